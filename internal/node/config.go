@@ -1,0 +1,32 @@
+// Package node holds the configuration that store and meta processes share.
+package node
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/perkv/perkv/internal/transport"
+)
+
+// Config describes one node. The disk, the network and the wall clock are injected, so that one process can run a
+// whole cluster. Timers use package time, which testing/synctest replaces.
+type Config struct {
+	FS               vfs.FS
+	Network          transport.Network
+	GetWallTime      func() time.Time // Only the oracle reads it.
+	DataDirectory    string
+	ListenAddress    string
+	AdvertiseAddress string
+	HTTPAddress      string   // Reported in the cluster status. The caller serves it.
+	JoinAddresses    []string // Addresses of meta members.
+	Zone             string
+	MemoryLimit      int64       // In bytes. Caches, queues and log segments are sized from it; at least 32 MiB.
+	ServerTLS        *tls.Config // Nil selects plaintext.
+	ClientTLS        *tls.Config
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
+}

@@ -1,0 +1,55 @@
+package transport
+
+// Method selects a handler. The values are part of the wire format.
+type Method uint8
+
+// Methods that stores serve.
+const (
+	MethodGet            Method = 1  // GetRequest, GetResponse.
+	MethodScan           Method = 2  // ScanRequest, ScanResponse.
+	MethodPrewrite       Method = 3  // PrewriteRequest, PrewriteResponse.
+	MethodCommit         Method = 4  // CommitRequest, CommitResponse.
+	MethodRollback       Method = 5  // RollbackRequest, Empty.
+	MethodResolveLocks   Method = 6  // ResolveLocksRequest, Empty.
+	MethodCheckStatus    Method = 7  // CheckStatusRequest, CheckStatusResponse.
+	MethodKeepAlive      Method = 8  // KeepAliveRequest, Empty.
+	MethodResolveBatch   Method = 9  // ResolveBatchRequest, ResolveBatchResponse.
+	MethodSplitRange     Method = 10 // SplitRangeRequest, Empty.
+	MethodChangeReplicas Method = 11 // ChangeReplicasRequest, Empty.
+	MethodTransferLeader Method = 12 // TransferLeaderRequest, Empty.
+	MethodCheckRange     Method = 13 // CheckRangeRequest, CheckRangeResponse.
+	MethodGetChecksum    Method = 14 // GetChecksumRequest, ReplicaChecksum.
+)
+
+// Methods of batches and reservations, which stores serve.
+const (
+	MethodExecuteBatch Method = 32
+	MethodReserveKeys  Method = 33
+	MethodReleaseKeys  Method = 34
+)
+
+// Methods that meta members serve.
+const (
+	MethodGetCluster       Method = 64 // Empty, GetClusterResponse.
+	MethodInit             Method = 65 // InitRequest, GetClusterResponse.
+	MethodGetTimestamps    Method = 66 // GetTimestampsRequest, GetTimestampsResponse.
+	MethodAdvanceOracle    Method = 67 // AdvanceOracleRequest, Empty.
+	MethodLocateRanges     Method = 68 // LocateRangesRequest, LocateRangesResponse.
+	MethodGetNodes         Method = 69 // GetNodesRequest, GetNodesResponse.
+	MethodRegisterStore    Method = 70 // RegisterStoreRequest, RegisterStoreResponse.
+	MethodStoreHeartbeat   Method = 71 // StoreHeartbeatRequest, StoreHeartbeatResponse.
+	MethodAllocateRangeIDs Method = 72 // AllocateRangeIdsRequest, AllocateRangeIdsResponse.
+	MethodSetHold          Method = 73 // Hold, Empty.
+	MethodDeleteHold       Method = 74 // DeleteHoldRequest, Empty.
+	MethodRemoveNode       Method = 75 // RemoveNodeRequest, Empty.
+	MethodScatterRanges    Method = 76 // ScatterRangesRequest, ScatterRangesResponse.
+	MethodGetStatus        Method = 77 // Empty, GetStatusResponse.
+	MethodListRanges       Method = 78 // ListRangesRequest, ListRangesResponse.
+)
+
+// Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package
+// multiraft. Only nodes may call them.
+const (
+	FirstMetaPeerMethod Method = 112
+	FirstRaftMethod     Method = 128
+)

@@ -1,0 +1,72 @@
+// Package connection bundles the client-side layers that reach one cluster. It also lets packages of this module
+// inject a network or a bundle into client.NewClient, through the context, so that the public API exposes neither.
+package connection
+
+import (
+	"context"
+	"crypto/tls"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+// Connection is safe for concurrent use.
+type Connection struct {
+	Pool        *transport.Pool
+	Meta        *metaclient.Client
+	Router      *routing.Router
+	Coordinator *coordinator.Coordinator
+}
+
+// Open connects to the cluster whose meta members include one of endpoints. A nil network selects TCP, and a nil
+// tlsConfig selects plaintext. It fails as metaclient.Connect does.
+func Open(ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string) (*Connection, error) {
+	if network == nil {
+		network = transport.TCPNetwork{}
+	}
+	pool := transport.NewPool(transport.PoolConfig{Network: network, TLS: tlsConfig})
+	meta, err := metaclient.Connect(ctx, pool, endpoints, 0)
+	if err != nil {
+		pool.Close()
+		return nil, err
+	}
+	router := routing.NewRouter(pool, meta)
+	return &Connection{Pool: pool, Meta: meta, Router: router, Coordinator: coordinator.NewCoordinator(router, meta)}, nil
+}
+
+// Close gives background commits a short time to finish, fails pending calls and waits for every goroutine.
+func (c *Connection) Close() {
+	c.Coordinator.Close()
+	c.Router.Close()
+	c.Meta.Close()
+	c.Pool.Close()
+}
+
+type (
+	networkKey    struct{}
+	connectionKey struct{}
+)
+
+// WithNetwork makes client.NewClient under the returned context dial through network.
+func WithNetwork(ctx context.Context, network transport.Network) context.Context {
+	return context.WithValue(ctx, networkKey{}, network)
+}
+
+// WithConnection makes client.NewClient under the returned context use shared and ignore its Config.
+// The caller closes shared after the client.
+func WithConnection(ctx context.Context, shared *Connection) context.Context {
+	return context.WithValue(ctx, connectionKey{}, shared)
+}
+
+// GetOrOpen returns the Connection of WithConnection, or opens one on the network of WithNetwork.
+// isOwned reports whether the caller must close it.
+func GetOrOpen(ctx context.Context, tlsConfig *tls.Config, endpoints []string) (c *Connection, isOwned bool, err error) {
+	if shared, ok := ctx.Value(connectionKey{}).(*Connection); ok {
+		return shared, false, nil
+	}
+	network, _ := ctx.Value(networkKey{}).(transport.Network)
+	c, err = Open(ctx, network, tlsConfig, endpoints)
+	return c, true, err
+}

@@ -92,6 +92,7 @@ func (x *GetClusterResponse) GetSettings() *ClusterSettings {
 }
 
 // InitRequest creates a cluster. The receiver coordinates with the other members of its --join list.
+// It fails with CODE_KEY_EXISTS if the cluster exists, and with CODE_UNAVAILABLE if a member does not answer.
 type InitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *ClusterSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"` // A zero field selects its default.
@@ -474,6 +475,7 @@ type RegisterStoreRequest struct {
 	Zone              string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	RegistrationToken uint64                 `protobuf:"fixed64,5,opt,name=registration_token,json=registrationToken,proto3" json:"registration_token,omitempty"` // Makes a retry with node_id 0 return the same id.
 	ReplacedNodeId    uint32                 `protobuf:"varint,6,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`         // With node_id 0: the former id of a store whose disk was old or corrupt.
+	MetaPositions     []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`               // As in StoreHeartbeatRequest.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *RegisterStoreRequest) GetReplacedNodeId() uint32 {
 		return x.ReplacedNodeId
 	}
 	return 0
+}
+
+func (x *RegisterStoreRequest) GetMetaPositions() []*LogPosition {
+	if x != nil {
+		return x.MetaPositions
+	}
+	return nil
 }
 
 type RegisterStoreResponse struct {
@@ -1288,7 +1297,8 @@ func (x *DeleteHoldRequest) GetName() string {
 	return ""
 }
 
-// RemoveNodeRequest drains and removes a store, or removes a meta member.
+// RemoveNodeRequest drains and removes a store, or removes a meta member. It returns once the removal is accepted;
+// the node is "draining" in the status until the removal has finished, and absent afterwards.
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1856,14 +1866,15 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x0fGetNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"D\n" +
 	"\x10GetNodesResponse\x120\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\xd9\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\x9c\x02\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12-\n" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
-	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\"\xb5\x01\n" +
+	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
+	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"\xb5\x01\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
@@ -2036,34 +2047,35 @@ var file_perkvpb_meta_proto_depIdxs = []int32{
 	29, // 2: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
 	30, // 3: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
 	28, // 4: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
-	31, // 5: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	29, // 6: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	32, // 7: perkv.cluster.RangeReport.range:type_name -> perkv.cluster.RangeDescriptor
-	11, // 8: perkv.cluster.StoreStatistics.hot_keys:type_name -> perkv.cluster.HotKey
-	31, // 9: perkv.cluster.StoreHeartbeatRequest.position:type_name -> perkv.cluster.LogPosition
-	13, // 10: perkv.cluster.StoreHeartbeatRequest.statistics:type_name -> perkv.cluster.StoreStatistics
-	12, // 11: perkv.cluster.StoreHeartbeatRequest.ranges:type_name -> perkv.cluster.RangeReport
-	32, // 12: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
-	33, // 13: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
-	31, // 14: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	32, // 15: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
-	32, // 16: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
-	31, // 17: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	33, // 18: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	13, // 19: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
-	30, // 20: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	23, // 21: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	23, // 22: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	18, // 23: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	24, // 24: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	11, // 25: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	29, // 26: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	24, // 27: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 5: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	31, // 6: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	29, // 7: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	32, // 8: perkv.cluster.RangeReport.range:type_name -> perkv.cluster.RangeDescriptor
+	11, // 9: perkv.cluster.StoreStatistics.hot_keys:type_name -> perkv.cluster.HotKey
+	31, // 10: perkv.cluster.StoreHeartbeatRequest.position:type_name -> perkv.cluster.LogPosition
+	13, // 11: perkv.cluster.StoreHeartbeatRequest.statistics:type_name -> perkv.cluster.StoreStatistics
+	12, // 12: perkv.cluster.StoreHeartbeatRequest.ranges:type_name -> perkv.cluster.RangeReport
+	32, // 13: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
+	33, // 14: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
+	31, // 15: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	32, // 16: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
+	32, // 17: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
+	31, // 18: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
+	33, // 19: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	13, // 20: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
+	30, // 21: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
+	23, // 22: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	23, // 23: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	18, // 24: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	24, // 25: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	11, // 26: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	29, // 27: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	24, // 28: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_proto_init() }

@@ -217,6 +217,13 @@ func (m *RegisterStoreRequest) CloneVT() *RegisterStoreRequest {
 	r.Zone = m.Zone
 	r.RegistrationToken = m.RegistrationToken
 	r.ReplacedNodeId = m.ReplacedNodeId
+	if rhs := m.MetaPositions; rhs != nil {
+		tmpContainer := make([]*LogPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MetaPositions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -949,6 +956,23 @@ func (this *RegisterStoreRequest) EqualVT(that *RegisterStoreRequest) bool {
 	}
 	if this.ReplacedNodeId != that.ReplacedNodeId {
 		return false
+	}
+	if len(this.MetaPositions) != len(that.MetaPositions) {
+		return false
+	}
+	for i, vx := range this.MetaPositions {
+		vy := that.MetaPositions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LogPosition{}
+			}
+			if q == nil {
+				q = &LogPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2134,6 +2158,18 @@ func (m *RegisterStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MetaPositions) > 0 {
+		for iNdEx := len(m.MetaPositions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MetaPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.ReplacedNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedNodeId))
@@ -3559,6 +3595,12 @@ func (m *RegisterStoreRequest) SizeVT() (n int) {
 	}
 	if m.ReplacedNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedNodeId))
+	}
+	if len(m.MetaPositions) > 0 {
+		for _, e := range m.MetaPositions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5102,6 +5144,40 @@ func (m *RegisterStoreRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaPositions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MetaPositions = append(m.MetaPositions, &LogPosition{})
+			if err := m.MetaPositions[len(m.MetaPositions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9156,6 +9232,40 @@ func (m *RegisterStoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaPositions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MetaPositions = append(m.MetaPositions, &LogPosition{})
+			if err := m.MetaPositions[len(m.MetaPositions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,154 @@
+// Package oracle issues the timestamps of one leadership term of the meta group.
+//
+// Invariants:
+//  1. Every issued timestamp is above the bound that was stored when the term began.
+//  2. Every issued timestamp is at most a bound that this term has committed.
+//  3. A timestamp reaches its caller only after a quorum has confirmed the term later than the request arrived.
+//
+// The wall clock only pulls timestamps forward. No request waits for it.
+package oracle
+
+import (
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// MaxCount bounds the timestamps of one request.
+	MaxCount = 1 << 22
+	// maxMinimumTS bounds the argument of Advance, so that the counter cannot overflow.
+	maxMinimumTS = 1 << 62
+	// A new bound is clockLead ahead of the wall clock. It is requested when less than minClockLead remains.
+	clockLead    = 3000 << kv.LogicalBits
+	minClockLead = 2000 << kv.LogicalBits
+	// counterLead is the distance of a new bound from the last timestamp while the wall clock is behind: 2.6 s at 10
+	// million timestamps/s. It is small because every failover skips that many timestamps.
+	counterLead    = 100 << kv.LogicalBits
+	maxWaiterCount = 1 << 16
+)
+
+// Group is the replication group in the oracle's term. Callbacks run exactly once, possibly before the method returns.
+type Group interface {
+	// RaiseBound calls done with nil once the stored bound is at least bound.
+	RaiseBound(bound kv.Timestamp, done func(error))
+	// ConfirmLeadership calls done with nil once a quorum has confirmed the term later than this call.
+	ConfirmLeadership(done func(error))
+}
+
+// Receiver gets the last of the requested timestamps. It must not block.
+type Receiver func(lastTS kv.Timestamp, err error)
+
+type waiter struct {
+	count   uint32
+	receive Receiver
+}
+
+// Oracle is safe for concurrent use. It starts no goroutine.
+type Oracle struct {
+	group       Group
+	getWallTime func() time.Time
+
+	mutex          sync.Mutex
+	lastTS         kv.Timestamp // Every later timestamp is greater. Only Advance moves it above bound.
+	bound          kv.Timestamp
+	isRaisingBound bool
+	waiters        []waiter // Requests that do not fit below bound. Not empty only while isRaisingBound.
+}
+
+// New returns the oracle of a term that began with storedBound.
+func New(group Group, storedBound kv.Timestamp, getWallTime func() time.Time) *Oracle {
+	return &Oracle{group: group, getWallTime: getWallTime, lastTS: storedBound, bound: storedBound}
+}
+
+// GetTimestamps passes the last of count consecutive timestamps to receive. It does not block.
+func (o *Oracle) GetTimestamps(count uint32, receive Receiver) {
+	if count == 0 || count > MaxCount {
+		receive(0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "timestamp count=%d: expected 1 to %d", count, MaxCount))
+		return
+	}
+	wallTS := kv.NewTimestamp(o.getWallTime())
+	o.mutex.Lock()
+	lastTS := max(o.lastTS, wallTS) + kv.Timestamp(count)
+	isAllocated := lastTS <= o.bound
+	isQueued := !isAllocated && len(o.waiters) < maxWaiterCount
+	if isAllocated {
+		o.lastTS = lastTS
+	} else if isQueued {
+		o.waiters = append(o.waiters, waiter{count, receive})
+	}
+	nextBound := o.selectNextBound(wallTS)
+	o.mutex.Unlock()
+
+	o.raiseBound(nextBound)
+	if isAllocated {
+		o.group.ConfirmLeadership(func(err error) {
+			if err != nil {
+				receive(0, err)
+				return
+			}
+			receive(lastTS, nil)
+		})
+	} else if !isQueued {
+		receive(0, kv.NewError(pb.Code_CODE_OVERLOADED, "%d timestamp requests wait for the meta log", maxWaiterCount))
+	}
+}
+
+// Advance makes every later timestamp, in any term, exceed minimumTS, and then calls receive.
+func (o *Oracle) Advance(minimumTS kv.Timestamp, receive Receiver) {
+	if minimumTS > maxMinimumTS {
+		receive(0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "minimum_ts=%d: expected at most %d", minimumTS, maxMinimumTS))
+		return
+	}
+	o.mutex.Lock()
+	o.lastTS = max(o.lastTS, minimumTS)
+	o.mutex.Unlock()
+	o.GetTimestamps(1, receive)
+}
+
+// Refresh raises the bound if little of it remains, and returns a timestamp that is below every later one, in any
+// term. Call it several times a second, so that no request has to wait for the log.
+func (o *Oracle) Refresh() kv.Timestamp {
+	wallTS := kv.NewTimestamp(o.getWallTime())
+	o.mutex.Lock()
+	o.lastTS = max(o.lastTS, min(wallTS, o.bound))
+	lowerTS := min(o.lastTS, o.bound)
+	nextBound := o.selectNextBound(wallTS)
+	o.mutex.Unlock()
+	o.raiseBound(nextBound)
+	return lowerTS
+}
+
+// selectNextBound returns the bound that the caller must pass to raiseBound, or 0. The caller holds mutex.
+func (o *Oracle) selectNextBound(wallTS kv.Timestamp) kv.Timestamp {
+	if o.isRaisingBound || (wallTS+minClockLead <= o.bound && o.lastTS+counterLead/2 <= o.bound) {
+		return 0
+	}
+	o.isRaisingBound = true
+	return max(wallTS+clockLead, o.lastTS+counterLead)
+}
+
+// raiseBound stores a non-zero bound, and then retries the waiting requests or fails them.
+func (o *Oracle) raiseBound(bound kv.Timestamp) {
+	if bound == 0 {
+		return
+	}
+	o.group.RaiseBound(bound, func(err error) {
+		o.mutex.Lock()
+		if err == nil {
+			o.bound = max(o.bound, bound)
+		}
+		waiters := o.waiters
+		o.waiters, o.isRaisingBound = nil, false
+		o.mutex.Unlock()
+		for _, request := range waiters {
+			if err != nil {
+				request.receive(0, err)
+			} else {
+				o.GetTimestamps(request.count, request.receive)
+			}
+		}
+	})
+}

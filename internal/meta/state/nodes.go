@@ -1,0 +1,131 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// GetNode returns the record of nodeID, or nil.
+func (s State) GetNode(nodeID kv.NodeID) *pb.NodeRecord {
+	if nodeID == 0 || int(nodeID) > len(s.Nodes) {
+		return nil
+	}
+	return s.Nodes[nodeID-1]
+}
+
+// FindNode returns the node that registered with token, or nil.
+func (s State) FindNode(token uint64) *pb.NodeRecord {
+	index := slices.IndexFunc(s.Nodes, func(node *pb.NodeRecord) bool { return node.RegistrationToken == token })
+	return s.GetNode(kv.NodeID(index + 1))
+}
+
+// ListMembers yields the meta members that are not removed, by id.
+func (s State) ListMembers() iter.Seq[*pb.NodeRecord] { return s.listNodes(true) }
+
+// ListStores yields the stores that are not removed, by id.
+func (s State) ListStores() iter.Seq[*pb.NodeRecord] { return s.listNodes(false) }
+
+func (s State) listNodes(isMeta bool) iter.Seq[*pb.NodeRecord] {
+	return func(yield func(*pb.NodeRecord) bool) {
+		for _, node := range s.Nodes {
+			if node.IsMeta == isMeta && node.Phase != pb.NodePhase_NODE_PHASE_REMOVED && !yield(node) {
+				return
+			}
+		}
+	}
+}
+
+// IsRetired reports whether node may no longer take part in the cluster.
+func IsRetired(node *pb.NodeRecord) bool { return node.GetPhase() >= pb.NodePhase_NODE_PHASE_REPLACED }
+
+// CheckNode returns an error unless nodeID is a node of the given role that is not retired.
+func (s State) CheckNode(nodeID kv.NodeID, isMeta bool) error {
+	switch node := s.GetNode(nodeID); {
+	case node == nil:
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is not registered in this cluster", nodeID)
+	case node.IsMeta != isMeta:
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is registered with another role", nodeID)
+	case IsRetired(node):
+		return kv.NewError(pb.Code_CODE_NODE_REMOVED,
+			"node_id=%d was removed or replaced: start the node with an empty data directory to add it again", nodeID)
+	}
+	return nil
+}
+
+func (d Draft) registerNode(registration *pb.NodeRegistration) error {
+	node := proto.CloneOf(registration.Node)
+	if node.NodeId == 0 {
+		node.NodeId = d.FindNode(node.RegistrationToken).GetNodeId()
+	}
+	if node.NodeId != 0 {
+		if err := d.CheckNode(node.NodeId, node.IsMeta); err != nil {
+			return err
+		}
+		previous := d.GetNode(node.NodeId)
+		node.RegistrationToken, node.Phase = previous.RegistrationToken, previous.Phase
+		d.replaceNode(node)
+		return nil
+	}
+	for other := range d.listNodes(node.IsMeta) {
+		if other.Address == node.Address || other.NodeId == registration.ReplacedNodeId {
+			d.setPhase(other.NodeId, pb.NodePhase_NODE_PHASE_REPLACED)
+		}
+	}
+	node.NodeId = kv.NodeID(len(d.Nodes) + 1)
+	d.Nodes = append(slices.Clip(d.Nodes), node)
+	return nil
+}
+
+func (d Draft) drainNode(nodeID kv.NodeID) error {
+	node := d.GetNode(nodeID)
+	if node == nil {
+		return kv.NewError(pb.Code_CODE_NOT_FOUND, "node_id=%d is not registered: `perkv status` lists the ids", nodeID)
+	}
+	if node.Phase != pb.NodePhase_NODE_PHASE_ACTIVE {
+		return nil
+	}
+	remainingCount := uint32(0)
+	for other := range d.listNodes(node.IsMeta) {
+		if other != node && other.Phase == pb.NodePhase_NODE_PHASE_ACTIVE {
+			remainingCount++
+		}
+	}
+	if node.IsMeta && remainingCount == 0 {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is the only meta member: add another first", nodeID)
+	}
+	if !node.IsMeta {
+		if err := d.CheckRemainingStores(nodeID, remainingCount); err != nil {
+			return err
+		}
+	}
+	d.setPhase(nodeID, pb.NodePhase_NODE_PHASE_DRAINING)
+	return nil
+}
+
+// CheckRemainingStores returns an error if remainingCount stores cannot take over the replicas of nodeID.
+func (s State) CheckRemainingStores(nodeID kv.NodeID, remainingCount uint32) error {
+	if replicaCount := s.GetSettings().ReplicaCount; s.FirstRange != nil && remainingCount < replicaCount {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"removing node_id=%d would leave %d usable stores for replica_count=%d: add a store first",
+			nodeID, remainingCount, replicaCount)
+	}
+	return nil
+}
+
+func (d Draft) setPhase(nodeID kv.NodeID, phase pb.NodePhase) {
+	if node := d.GetNode(nodeID); node != nil && node.Phase < phase {
+		node = proto.CloneOf(node)
+		node.Phase = phase
+		d.replaceNode(node)
+	}
+}
+
+func (d Draft) replaceNode(node *pb.NodeRecord) {
+	d.Nodes = slices.Clone(d.Nodes)
+	d.Nodes[node.NodeId-1] = node
+}

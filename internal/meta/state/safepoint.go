@@ -1,0 +1,78 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxHoldCount        = 100_000
+	samplesPerRetention = 32
+	roundsPerRetention  = 4
+	minRoundIntervalMs  = 1000
+)
+
+// advanceSafePoints expires holds, ends the current GC round if its locks are settled, and starts the next if it is
+// due. A round raises ReadSafePoint to the newest timestamp that was issued at least the retention time ago.
+func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
+	isExpired := func(hold *pb.HoldRecord) bool { return hold.ExpiryUptimeMs <= d.UptimeMs }
+	if slices.ContainsFunc(d.Holds, isExpired) {
+		d.Holds = slices.DeleteFunc(slices.Clone(d.Holds), isExpired)
+	}
+	retentionMs := d.GetSettings().GcRetentionMs
+	if len(d.Samples) == 0 || d.UptimeMs-d.Samples[len(d.Samples)-1].UptimeMs >= retentionMs/samplesPerRetention {
+		d.Samples = append(slices.Clip(d.Samples), tick.Sample)
+	}
+	for len(d.Samples) > 1 && d.UptimeMs-d.Samples[1].UptimeMs >= retentionMs {
+		d.Samples = d.Samples[1:]
+	}
+	if tick.SettledTs == d.ReadSafePoint {
+		d.GcSafePoint = d.ReadSafePoint
+	}
+
+	isDue := d.UptimeMs-d.GcRoundUptimeMs >= max(retentionMs/roundsPerRetention, minRoundIntervalMs)
+	if !isDue || d.GcSafePoint < d.ReadSafePoint || d.UptimeMs-d.Samples[0].UptimeMs < retentionMs {
+		return
+	}
+	candidate := d.Samples[0].Timestamp
+	for _, hold := range d.Holds {
+		candidate = min(candidate, hold.Timestamp)
+	}
+	if candidate > d.ReadSafePoint {
+		d.ReadSafePoint, d.GcRoundUptimeMs = candidate, d.UptimeMs
+	}
+}
+
+func (d Draft) setHold(hold *pb.HoldRecord) error {
+	if hold.Timestamp < d.ReadSafePoint {
+		err := kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
+			"timestamp=%d is below the safe point %d: use a newer timestamp", hold.Timestamp, d.ReadSafePoint)
+		err.Timestamp = d.ReadSafePoint
+		return err
+	}
+	switch index, found := d.findHold(hold.Name); {
+	case found:
+		d.Holds = slices.Clone(d.Holds)
+		d.Holds[index] = hold
+	case len(d.Holds) >= maxHoldCount:
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the cluster has %d holds, which is the limit: delete some", maxHoldCount)
+	default:
+		d.Holds = slices.Insert(slices.Clip(d.Holds), index, hold)
+	}
+	return nil
+}
+
+func (d Draft) deleteHold(name string) {
+	if index, found := d.findHold(name); found {
+		d.Holds = slices.Concat(d.Holds[:index], d.Holds[index+1:])
+	}
+}
+
+func (s State) findHold(name string) (int, bool) {
+	return slices.BinarySearchFunc(s.Holds, name, func(hold *pb.HoldRecord, name string) int {
+		return cmp.Compare(hold.Name, name)
+	})
+}

@@ -1,0 +1,115 @@
+// Package state defines the replicated state of the meta group and its transitions. It performs no I/O and reads no
+// clock. A State is immutable, so readers need no lock and cannot delay the Raft event loop.
+//
+// Invariants:
+//  1. OracleBound, NextRangeId, UptimeMs, both safe points and each node's position never decrease.
+//  2. GcSafePoint <= ReadSafePoint <= the timestamp of every hold.
+//  3. A node id is never reused, and a node never returns to an earlier phase.
+//  4. FirstRange is set at most once.
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// FirstRangeID is the id of the range that initially holds every key.
+const FirstRangeID = 1
+
+// State is one version of the replicated state. Neither it nor anything that it references may be modified.
+type State struct{ *pb.MetaState }
+
+// NewInitialState returns the state of a new cluster at the log position index and term.
+func NewInitialState(genesis *pb.Genesis, index, term uint64) State {
+	nodeIDs := make([]kv.NodeID, len(genesis.Founders))
+	for founderIndex, founder := range genesis.Founders {
+		nodeIDs[founderIndex] = founder.NodeId
+	}
+	return State{&pb.MetaState{
+		AppliedIndex: index, AppliedTerm: term, Membership: kv.NewMembership(nodeIDs...),
+		Genesis: genesis, Nodes: genesis.Founders, NextRangeId: FirstRangeID + 1,
+	}}
+}
+
+// GetSettings returns the cluster's settings.
+func (s State) GetSettings() *pb.ClusterSettings { return s.GetGenesis().GetSettings() }
+
+// GetPosition returns the highest recorded position of nodeID, or nil.
+func (s State) GetPosition(nodeID kv.NodeID) *pb.LogPosition {
+	if index, found := findPosition(s.Positions, nodeID); found {
+		return s.Positions[index]
+	}
+	return nil
+}
+
+// Draft is the next version of a State. It replaces the slices that it changes.
+type Draft struct{ State }
+
+// NewDraft returns a shallow copy of s at the log position index and term.
+func (s State) NewDraft(index, term uint64) Draft {
+	return Draft{State{&pb.MetaState{
+		AppliedIndex: index, AppliedTerm: term, Membership: s.Membership, Genesis: s.Genesis, Nodes: s.Nodes,
+		NextRangeId: s.NextRangeId, OracleBound: s.OracleBound, UptimeMs: s.UptimeMs, Positions: s.Positions,
+		DownStores: s.DownStores, ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint,
+		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
+		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
+	}}}
+}
+
+// ApplyCommand applies command, or leaves d unchanged and returns the error for the proposer.
+func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
+	switch command := command.Command.(type) {
+	case *pb.MetaCommand_Tick:
+		d.applyTick(command.Tick)
+	case *pb.MetaCommand_RaiseOracleBound:
+		d.OracleBound = max(d.OracleBound, command.RaiseOracleBound)
+	case *pb.MetaCommand_RaiseNextRangeId:
+		d.NextRangeId = max(d.NextRangeId, command.RaiseNextRangeId)
+	case *pb.MetaCommand_RegisterNode:
+		return d.registerNode(command.RegisterNode)
+	case *pb.MetaCommand_DrainNode:
+		return d.drainNode(command.DrainNode)
+	case *pb.MetaCommand_FinishNodeRemoval:
+		d.setPhase(command.FinishNodeRemoval, pb.NodePhase_NODE_PHASE_REMOVED)
+	case *pb.MetaCommand_SetHold:
+		return d.setHold(command.SetHold)
+	case *pb.MetaCommand_DeleteHold:
+		d.deleteHold(command.DeleteHold)
+	case *pb.MetaCommand_SetFirstRange:
+		d.FirstRange = cmp.Or(d.FirstRange, command.SetFirstRange)
+	case *pb.MetaCommand_SetLayout:
+		d.Layout = command.SetLayout
+	default:
+		return kv.NewError(pb.Code_CODE_INTERNAL, "meta command has the unknown type %T", command)
+	}
+	return nil
+}
+
+func (d Draft) applyTick(tick *pb.MetaTick) {
+	d.UptimeMs = max(d.UptimeMs, tick.GetSample().GetUptimeMs())
+	d.DownStores = tick.DownStores
+	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
+	d.Positions = slices.Clone(d.Positions)
+	for _, position := range tick.Positions {
+		if index, found := findPosition(d.Positions, position.NodeId); !found {
+			d.Positions = slices.Insert(d.Positions, index, position)
+		} else if IsPositionAhead(position, d.Positions[index]) {
+			d.Positions[index] = position
+		}
+	}
+	d.advanceSafePoints(tick)
+}
+
+// IsPositionAhead reports whether a is later than b in the log of one node. Either may be nil.
+func IsPositionAhead(a, b *pb.LogPosition) bool {
+	return cmp.Or(cmp.Compare(a.GetIncarnation(), b.GetIncarnation()), cmp.Compare(a.GetSequence(), b.GetSequence())) > 0
+}
+
+func findPosition(positions []*pb.LogPosition, nodeID kv.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(positions, nodeID, func(position *pb.LogPosition, nodeID kv.NodeID) int {
+		return cmp.Compare(position.NodeId, nodeID)
+	})
+}

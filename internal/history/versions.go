@@ -1,0 +1,80 @@
+package history
+
+import (
+	"math"
+	"sort"
+)
+
+// version is the state of a key after one write. The batches of a group add versions with equal commitTS, in order.
+type version struct {
+	keyState
+	commitTS uint64
+	writer   *write // Nil for the initial, absent state.
+}
+
+// keyHistory is everything that was written to one key.
+type keyHistory struct {
+	writes           []keyWrite // With any outcome, locks included.
+	unresolvedWrites []keyWrite // Of transactions without a reported outcome, by start timestamp.
+	versions         []version  // By commitTS. The first is the initial state.
+	unknownAfterTS   uint64     // An unresolved batch may have changed the key at any later timestamp.
+}
+
+func (c *checker) getKeyHistory(key Key) *keyHistory {
+	history := c.keys[key]
+	if history == nil {
+		history = &keyHistory{versions: []version{{}}, unknownAfterTS: math.MaxUint64}
+		c.keys[key] = history
+	}
+	return history
+}
+
+// findVersionIndex returns the index of the newest version at or below ts.
+func (h *keyHistory) findVersionIndex(ts uint64) int {
+	return sort.Search(len(h.versions), func(index int) bool { return h.versions[index].commitTS > ts }) - 1
+}
+
+// getVersion returns the newest known version at or below ts.
+func (h *keyHistory) getVersion(ts uint64) version {
+	newest := h.versions[h.findVersionIndex(ts)]
+	if ts > h.unknownAfterTS {
+		newest.keyState = unknownState
+	}
+	return newest
+}
+
+// listUnresolvedWrites returns the unresolved transactions that started between lowTS and highTS, both exclusive.
+// One that started before a committed version cannot follow that version.
+func (h *keyHistory) listUnresolvedWrites(lowTS, highTS uint64) []keyWrite {
+	writes := h.unresolvedWrites
+	writes = writes[sort.Search(len(writes), func(index int) bool { return writes[index].Timestamp > lowTS }):]
+	return writes[:sort.Search(len(writes), func(index int) bool { return writes[index].Timestamp >= highTS })]
+}
+
+// getState returns the state at ts, which is unknown if an unresolved transaction may have changed it.
+func (h *keyHistory) getState(ts uint64) keyState {
+	newest := h.getVersion(ts)
+	if len(h.listUnresolvedWrites(newest.commitTS, ts)) > 0 {
+		return unknownState
+	}
+	return newest.keyState
+}
+
+// hasStateBetween reports whether a state that the key may have had from lowTS to highTS satisfies isMatch.
+func (h *keyHistory) hasStateBetween(lowTS, highTS uint64, isMatch func(keyState) bool) bool {
+	if highTS > h.unknownAfterTS {
+		return true
+	}
+	versions := h.versions[h.findVersionIndex(lowTS) : h.findVersionIndex(max(lowTS, highTS))+1]
+	for _, version := range versions {
+		if version.isUnknown || isMatch(version.keyState) {
+			return true
+		}
+	}
+	for _, w := range h.listUnresolvedWrites(versions[0].commitTS, highTS) {
+		if isMatch(keyState{value: w.operation.Value}) {
+			return true
+		}
+	}
+	return false
+}

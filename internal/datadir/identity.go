@@ -1,0 +1,142 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// Identity is the content of the identity file.
+type Identity struct {
+	ClusterID         uint64      `json:"cluster_id,string"`         // 0 until the node has joined a cluster.
+	NodeID            kv.NodeID   `json:"node_id"`                   // 0 until an id is allocated.
+	RegistrationToken uint64      `json:"registration_token,string"` // Random; durable before the node asks for an id.
+	FormerNodeIDs     []kv.NodeID `json:"former_node_ids,omitempty"` // Retired ids with data on disk, oldest first.
+}
+
+type identityFile struct {
+	FormatVersion int    `json:"format_version"`
+	Role          string `json:"role"`
+	Identity
+	Checksum uint32 `json:"checksum"`
+}
+
+func (f identityFile) computeChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %s %d %d %d %d",
+		f.FormatVersion, f.Role, f.ClusterID, f.NodeID, f.RegistrationToken, f.FormerNodeIDs))
+}
+
+func newRegistrationToken() uint64 { return rand.Uint64() | 1 }
+
+// loadIdentity reads the identity file, or creates it in a new directory.
+func (d *Directory) loadIdentity() error {
+	content, err := d.readWholeFile(d.getPath(identityName))
+	if errors.Is(err, os.ErrNotExist) {
+		return d.storeIdentity(Identity{RegistrationToken: newRegistrationToken()})
+	} else if err != nil {
+		return err
+	}
+	var file identityFile
+	err = json.Unmarshal(content, &file)
+	switch {
+	case file.FormatVersion != formatVersion && file.FormatVersion != 0:
+		return fmt.Errorf("has format version %d, expected %d: run the release that wrote it",
+			file.FormatVersion, formatVersion)
+	case err != nil || file.Checksum != file.computeChecksum():
+		return fmt.Errorf("%s: %w: restore it, or empty the directory to join as a new node", identityName, ErrCorrupt)
+	case file.Role != d.role:
+		return fmt.Errorf("belongs to a %s node, not a %s node: run `perkv %s` or choose another directory",
+			file.Role, d.role, file.Role)
+	}
+	d.identity = file.Identity
+	return nil
+}
+
+func (d *Directory) storeIdentity(identity Identity) error {
+	file := identityFile{FormatVersion: formatVersion, Role: d.role, Identity: identity}
+	file.Checksum = file.computeChecksum()
+	content, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := d.replaceFile(d.getPath(identityName), append(content, '\n')); err != nil {
+		return err
+	}
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	d.identity = identity
+	return nil
+}
+
+// GetIdentity returns the current identity.
+func (d *Directory) GetIdentity() Identity {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	identity := d.identity
+	identity.FormerNodeIDs = slices.Clone(identity.FormerNodeIDs)
+	return identity
+}
+
+// SetNodeID durably records the cluster and the allocated id, and creates the id's subdirectory. It is idempotent.
+func (d *Directory) SetNodeID(clusterID uint64, nodeID kv.NodeID) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	identity := d.GetIdentity()
+	switch {
+	case identity.ClusterID != 0 && identity.ClusterID != clusterID:
+		return fmt.Errorf("data directory %q has cluster_id=%d, not %d: join that cluster or choose an empty directory",
+			d.path, identity.ClusterID, clusterID)
+	case identity.NodeID != 0 && identity.NodeID != nodeID:
+		return fmt.Errorf("data directory %q has node_id=%d: retire it before setting node_id=%d",
+			d.path, identity.NodeID, nodeID)
+	case slices.Contains(identity.FormerNodeIDs, nodeID):
+		return fmt.Errorf("data directory %q has retired node_id=%d: allocate a new id", d.path, nodeID)
+	case identity.ClusterID != clusterID || identity.NodeID != nodeID:
+		identity.ClusterID, identity.NodeID = clusterID, nodeID
+		if err := d.storeIdentity(identity); err != nil {
+			return err
+		}
+	}
+	return d.createNodeDirectory()
+}
+
+// RetireNodeID durably moves the current id to FormerNodeIDs and draws a new RegistrationToken.
+func (d *Directory) RetireNodeID() error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	identity := d.GetIdentity()
+	if identity.NodeID != 0 {
+		identity.FormerNodeIDs = append(identity.FormerNodeIDs, identity.NodeID)
+	}
+	identity.NodeID, identity.RegistrationToken = 0, newRegistrationToken()
+	return d.storeIdentity(identity)
+}
+
+// DeleteFormerNode deletes the data of a retired id. It is idempotent.
+func (d *Directory) DeleteFormerNode(nodeID kv.NodeID) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	identity := d.GetIdentity()
+	if nodeID == identity.NodeID {
+		return fmt.Errorf("delete node_id=%d in data directory %q: the id is not retired", nodeID, d.path)
+	}
+	index := slices.Index(identity.FormerNodeIDs, nodeID)
+	if index < 0 {
+		return nil
+	}
+	if err := d.fs.RemoveAll(d.getPath(formatNodeDirectoryName(nodeID))); err != nil {
+		return fmt.Errorf("delete the data of node_id=%d: %w", nodeID, err)
+	}
+	if err := fsutil.SyncDirectory(d.fs, d.path); err != nil {
+		return err
+	}
+	identity.FormerNodeIDs = slices.Delete(identity.FormerNodeIDs, index, index+1)
+	return d.storeIdentity(identity)
+}

@@ -1,0 +1,153 @@
+package wal
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// trySync waits until the log is idle, and reports whether it acknowledged a Sync.
+func trySync(l *Log) bool {
+	var isSynced atomic.Bool
+	l.Sync(func() { isSynced.Store(true) })
+	synctest.Wait()
+	return isSynced.Load()
+}
+
+func TestST2SegmentIsRecycledOnlyAfterItsReleaseIsSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		var isStalled atomic.Bool
+		resume := make(chan struct{})
+		config := newTestConfig(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && isStalled.Load() {
+				<-resume
+			}
+			return nil
+		})))
+		l := openLog(t, config)
+		entries := appendSyncedEntries(t, l, 50, 100)
+		isStalled.Store(true)
+		l.GetGroup(1).Truncate(50)
+		isSynced := trySync(l)
+		time.Sleep(time.Minute)
+		delay, unsyncedSize, crashed := l.GetSyncDelay(), l.GetUnsyncedSize(), cloneSynced(fs)
+		close(resume)
+		if isSynced || delay != time.Minute || unsyncedSize == 0 {
+			t.Fatalf("is_synced=%t delay=%v unsynced_size=%d during a stalled sync", isSynced, delay, unsyncedSize)
+		}
+		requireEntries(t, openLog(t, newTestConfig(crashed)).GetGroup(1), entries)
+
+		synctest.Wait()
+		if _, err := fs.Stat(config.getSegmentPath(1)); err == nil || l.GetSyncDelay() != 0 || l.GetUnsyncedSize() != 0 {
+			t.Fatalf("stat error=%v delay=%v unsynced_size=%d after the sync, expected no segment 1 and zeros",
+				err, l.GetSyncDelay(), l.GetUnsyncedSize())
+		}
+		requireEntries(t, openLog(t, newTestConfig(cloneSynced(fs))).GetGroup(1), nil)
+	})
+}
+
+// The test fails each write, sync, rename and directory sync of a run in turn. Later operations would succeed.
+func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
+	for failedIndex, wasInjected := int64(1), true; wasInjected; failedIndex++ {
+		synctest.Test(t, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			var operationCount, laterSyncCount atomic.Int64
+			var failedOperation atomic.Pointer[errorfs.Op]
+			config := newTestConfig(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFilePreallocate {
+					return nil
+				}
+				if failed := failedOperation.Load(); failed != nil && failed.Kind == operation.Kind &&
+					(operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync) {
+					laterSyncCount.Add(1)
+				}
+				if operationCount.Add(1) == failedIndex {
+					failedOperation.Store(&operation)
+					return syscall.EIO
+				}
+				return nil
+			})))
+			failures := make(chan error, 2)
+			config.OnFailure = func(err error) { failures <- err }
+			l, err := Open(config)
+			if errors.Is(err, syscall.EIO) {
+				return
+			}
+			requireNoError(t, err)
+			g := l.GetGroup(1)
+			var acknowledged *raftpb.Entry
+			for synctest.Wait(); g.getLastIndex() < 40 && failedOperation.Load() == nil; {
+				entry := appendEntry(g, 1, 5000)
+				g.Truncate(entry.GetIndex() - min(2, entry.GetIndex()))
+				if trySync(l) {
+					acknowledged = entry
+				}
+			}
+			if wasInjected = failedOperation.Load() != nil; !wasInjected {
+				_ = l.Close()
+				return
+			}
+			appendEntry(g, 1, 10)
+			if trySync(l) || !errors.Is(l.StartIncarnation(), syscall.EIO) {
+				t.Fatalf("the log acknowledged a write after %+v failed", failedOperation.Load())
+			}
+			requireNoError(t, l.Close())
+			if len(failures) != 1 || !errors.Is(<-failures, syscall.EIO) || laterSyncCount.Load() != 0 {
+				t.Fatalf("%+v: later_sync_count=%d, expected none and one OnFailure call with EIO",
+					failedOperation.Load(), laterSyncCount.Load())
+			}
+			if recovered := openLog(t, newTestConfig(cloneSynced(fs))).GetGroup(1); recovered.getLastIndex() <
+				acknowledged.GetIndex() {
+				t.Fatalf("last_index=%d, expected at least %d", recovered.getLastIndex(), acknowledged.GetIndex())
+			}
+		})
+	}
+}
+
+func TestST5LogContinuesInRecycledSegmentsOnFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		config := newTestConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		config.OnFailure = func(err error) { t.Errorf("unexpected failure: %v", err) }
+		l := openLog(t, config)
+		synctest.Wait()
+		isFull.Store(true)
+		requireNoError(t, l.Close())
+
+		l = openLog(t, config)
+		g := l.GetGroup(1)
+		for range 300 {
+			appendEntry(g, 1, 1000)
+			if !trySync(l) {
+				t.Fatalf("the log stalled at index=%d", g.getLastIndex())
+			}
+			g.Truncate(l.ListPinningGroups(1 << 30)[1])
+		}
+
+		// Without truncation the log stalls, and resumes when space is freed.
+		for range 100 {
+			appendEntry(g, 1, 5000)
+		}
+		if trySync(l) {
+			t.Fatal("the log synced more than its segments hold")
+		}
+		isFull.Store(false)
+		time.Sleep(outOfSpaceRetryInterval)
+		if !trySync(l) || len(l.ListPinningGroups(1<<30)) != 0 {
+			t.Fatal("the log did not resume with its full retention after space was freed")
+		}
+	})
+}

@@ -52,9 +52,10 @@ func TestIdentityChangesSurvivePowerLoss(t *testing.T) {
 	d := openStore(t, fs, testPath)
 	requireDurable := func(nodeID kv.NodeID, formerNodeIDs ...kv.NodeID) Identity {
 		t.Helper()
+		current := d.GetIdentity()
 		actual := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}), testPath).GetIdentity()
 		if actual.NodeID != nodeID || !slices.Equal(actual.FormerNodeIDs, formerNodeIDs) ||
-			actual.ClusterID != d.GetIdentity().ClusterID || actual.RegistrationToken != d.GetIdentity().RegistrationToken {
+			actual.ClusterID != current.ClusterID || actual.RegistrationToken != current.RegistrationToken {
 			t.Fatalf("recovered identity=%+v, expected node_id=%d former=%v", actual, nodeID, formerNodeIDs)
 		}
 		return actual
@@ -106,7 +107,7 @@ func TestPowerLossAtAnyOperationLeavesUsableDirectory(t *testing.T) {
 		content, err := openStore(t, image, testPath).ReadFile("peers")
 		isComplete := bytes.Equal(content, versions[0]) || bytes.Equal(content, versions[1])
 		if !isComplete && !errors.Is(err, os.ErrNotExist) {
-			t.Fatalf("image %d: read %d bytes with error=%v, expected a complete version or no file", i, len(content), err)
+			t.Fatalf("image %d: size=%d error=%v, expected a complete version or no file", i, len(content), err)
 		}
 	}
 }
@@ -120,11 +121,15 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 		}
 	}
 	for expected, modify := range map[string]func(path string) error{
-		"format version 2":                  editIdentity(`"format_version": 1`, `"format_version": 2`),
-		"identity.json: file is corrupt":    editIdentity(`"node_id": 4`, `"node_id": 5`),
-		"file is corrupt: restore":          editIdentity(`{`, `[`),
-		`foreign file "photo.jpg"`:          func(path string) error { return os.WriteFile(path+"/photo.jpg", nil, 0o600) },
-		"holds node-4 but no identity.json": func(path string) error { return os.Remove(filepath.Join(path, identityName)) },
+		"format version 2":               editIdentity(`"format_version": 1`, `"format_version": 2`),
+		"identity.json: file is corrupt": editIdentity(`"node_id": 4`, `"node_id": 5`),
+		"file is corrupt: restore":       editIdentity(`{`, `[`),
+		`foreign file "photo.jpg"`: func(path string) error {
+			return os.WriteFile(path+"/photo.jpg", nil, 0o600)
+		},
+		"holds node-4 but no identity.json": func(path string) error {
+			return os.Remove(filepath.Join(path, identityName))
+		},
 	} {
 		path := t.TempDir()
 		d := openStore(t, vfs.Default, path)

@@ -46,7 +46,8 @@ func TestST2SegmentIsRecycledOnlyAfterItsReleaseIsSynced(t *testing.T) {
 		requireEntries(t, openLog(t, newTestConfig(crashed)).GetGroup(1), entries)
 
 		synctest.Wait()
-		if _, err := fs.Stat(config.getSegmentPath(1)); err == nil || l.GetSyncDelay() != 0 || l.GetUnsyncedSize() != 0 {
+		_, err := fs.Stat(config.getSegmentPath(1))
+		if err == nil || l.GetSyncDelay() != 0 || l.GetUnsyncedSize() != 0 {
 			t.Fatalf("stat error=%v delay=%v unsynced_size=%d after the sync, expected no segment 1 and zeros",
 				err, l.GetSyncDelay(), l.GetUnsyncedSize())
 		}
@@ -104,8 +105,8 @@ func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
 				t.Fatalf("%+v: later_sync_count=%d, expected none and one OnFailure call with EIO",
 					failedOperation.Load(), laterSyncCount.Load())
 			}
-			if recovered := openLog(t, newTestConfig(cloneSynced(fs))).GetGroup(1); recovered.getLastIndex() <
-				acknowledged.GetIndex() {
+			recovered := openLog(t, newTestConfig(cloneSynced(fs))).GetGroup(1)
+			if recovered.getLastIndex() < acknowledged.GetIndex() {
 				t.Fatalf("last_index=%d, expected at least %d", recovered.getLastIndex(), acknowledged.GetIndex())
 			}
 		})

@@ -110,7 +110,7 @@ func Open(config Config) (*Log, error) {
 		return nil, fmt.Errorf("open log in %q: %w", config.Directory, errors.Join(err, l.closeFiles()))
 	}
 	l.goroutines.Go(l.runWriter)
-	l.goroutines.Go(func() { l.stopWithError(l.recycler.runLoop()) })
+	l.goroutines.Go(func() { _ = l.stopWithError(l.recycler.runLoop()) })
 	return l, nil
 }
 

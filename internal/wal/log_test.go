@@ -170,7 +170,8 @@ func TestConcurrentGroupsShareBoundedCache(t *testing.T) {
 					<-synced
 					l.ListPinningGroups(testSegmentSize)
 				}
-				if entries, err := g.Entries(g.firstIndex, index+1, 1<<30); !areEntriesEqual(entries, expected[groupID]) {
+				entries, err := g.Entries(g.firstIndex, index+1, 1<<30)
+				if !areEntriesEqual(entries, expected[groupID]) {
 					t.Errorf("group_id=%d index=%d: unexpected entries, error=%v", groupID, index, err)
 					return
 				}

@@ -163,7 +163,8 @@ func (m *logModel) mutateGroup(t *rapid.T) {
 		if count == 0 {
 			return
 		}
-		state.truncatedIndex, state.truncatedTerm = state.truncatedIndex+uint64(count), expected.entries[count-1].GetTerm()
+		state.truncatedIndex += uint64(count)
+		state.truncatedTerm = expected.entries[count-1].GetTerm()
 		expected.entries = expected.entries[count:]
 	case "commit":
 		state.commit = value

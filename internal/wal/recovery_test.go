@@ -155,7 +155,8 @@ func TestOpenRefusesLogOfAnotherCluster(t *testing.T) {
 	config := newTestConfig(vfs.NewMem())
 	requireNoError(t, openLog(t, config).Close())
 	config.ClusterID++
-	if _, err := Open(config); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "cluster_id=7") {
+	_, err := Open(config)
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "cluster_id=7") {
 		t.Fatalf("error=%v, expected a cluster id mismatch", err)
 	}
 }

@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"strings"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/security"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// ClientHoldPrefix starts the name of every hold that a read-only client may set or delete.
+const ClientHoldPrefix = "client/"
+
+// getRequiredRole returns the lowest role that may call method.
+func getRequiredRole(method Method) security.Role {
+	switch method {
+	case MethodGet, MethodScan, MethodGetTimestamps, MethodLocateRanges, MethodGetCluster, MethodGetNodes,
+		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold:
+		return security.RoleReadOnly
+	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
+		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
+		MethodScatterRanges:
+		return security.RoleClient
+	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
+		MethodCheckRange:
+		return security.RoleAdmin
+	default:
+		return security.RoleNode
+	}
+}
+
+// isPriorityMethod reports whether method finishes work or keeps the cluster running. New work cannot exhaust the
+// handler budget of these methods.
+func isPriorityMethod(method Method) bool {
+	switch method {
+	case MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive, MethodResolveBatch,
+		MethodReleaseKeys, MethodStoreHeartbeat, MethodGetTimestamps:
+		return true
+	default:
+		return method >= FirstMetaPeerMethod
+	}
+}
+
+// isBootstrapMethod reports whether a caller without a cluster id may use method.
+func isBootstrapMethod(method Method) bool {
+	return method == MethodGetCluster || method == MethodInit || method >= FirstMetaPeerMethod && method < FirstRaftMethod
+}
+
+// authorizeFrame checks the caller's role and cluster id. It runs for each frame, because either side may learn its
+// cluster id after the handshake.
+func (c *serverConnection) authorizeFrame(header FrameHeader) error {
+	if c.role != security.RoleNode {
+		requiredRole := getRequiredRole(header.Method)
+		if header.Kind == FrameMessage {
+			requiredRole = security.RoleNode
+		}
+		if c.role < requiredRole {
+			return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+				"method %d requires the %s role: the caller's certificate has the %s role", header.Method, requiredRole, c.role)
+		}
+	}
+	localClusterID := c.server.clusterID.Load()
+	if c.clusterID != 0 || isBootstrapMethod(header.Method) {
+		return checkClusterID(c.clusterID, localClusterID)
+	}
+	code := pb.Code_CODE_WRONG_CLUSTER
+	if localClusterID == 0 {
+		code = pb.Code_CODE_NOT_INITIALIZED
+	}
+	return kv.NewError(code, "method %d requires a cluster id: the caller presented none", header.Method)
+}
+
+// authorizeRequest applies the rules that depend on the content of request.
+func authorizeRequest(role security.Role, method Method, request Message) error {
+	if role > security.RoleReadOnly || method != MethodSetHold && method != MethodDeleteHold {
+		return nil
+	}
+	if hold, ok := request.(interface{ GetName() string }); ok && strings.HasPrefix(hold.GetName(), ClientHoldPrefix) {
+		return nil
+	}
+	return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+		"the %s role may change only holds whose name starts with %q", role, ClientHoldPrefix)
+}

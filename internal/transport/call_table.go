@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// slotBits is the number of low bits of a call id that hold the slot index. The other bits hold a sequence number.
+const slotBits = 17
+
+// callResult is the undecoded reply to a call, or the error that ended the wait for it.
+type callResult struct {
+	payload []byte
+	isError bool // Whether payload is a pb.Error.
+	err     error
+}
+
+// decodeInto returns the outcome of the call, and fills response if it succeeded.
+func (r callResult) decodeInto(response Message) error {
+	var remoteError error
+	switch {
+	case r.err != nil:
+		return r.err
+	case r.isError:
+		coded := new(pb.Error)
+		response, remoteError = coded, coded
+	case response == nil:
+		return nil
+	}
+	if err := response.UnmarshalVTUnsafe(r.payload); err != nil {
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "decode reply of %d bytes: %v", len(r.payload), err)
+	}
+	return remoteError
+}
+
+// pendingCall waits for a reply, through either waiter or done. Whoever removes it from the table completes it.
+type pendingCall struct {
+	id       uint64 // Zero in a free slot.
+	method   Method
+	isLocal  bool // Served by the local Server, and so independent of the connection.
+	timeout  time.Duration
+	deadline time.Time // Set by the first sweep, so that starting a call reads no clock.
+	waiter   chan callResult
+	response Message
+	done     func(error)
+}
+
+func (c *pendingCall) complete(result callResult) {
+	if c.waiter != nil {
+		c.waiter <- result // The caller decodes, which keeps that work off the reader goroutine.
+		return
+	}
+	c.done(result.decodeInto(c.response))
+}
+
+// callTable maps call ids to pending calls without hashing or allocation.
+type callTable struct {
+	slots       []pendingCall
+	freeIndexes []uint32
+	sequence    uint64
+}
+
+func (t *callTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
+
+// addCall stores call and returns its id. It requires getCount() < maxPendingCalls.
+func (t *callTable) addCall(call *pendingCall) uint64 {
+	index := len(t.slots)
+	if last := len(t.freeIndexes) - 1; last >= 0 {
+		index, t.freeIndexes = int(t.freeIndexes[last]), t.freeIndexes[:last]
+	} else {
+		t.slots = append(t.slots, pendingCall{})
+	}
+	t.sequence++
+	call.id = t.sequence<<slotBits | uint64(index)
+	t.slots[index] = *call
+	return call.id
+}
+
+func (t *callTable) removeCall(id uint64) (call pendingCall, isFound bool) {
+	index := uint32(id % maxPendingCalls)
+	if id == 0 || int(index) >= len(t.slots) || t.slots[index].id != id {
+		return call, false
+	}
+	call, t.slots[index] = t.slots[index], pendingCall{}
+	t.freeIndexes = append(t.freeIndexes, index)
+	return call, true
+}
+
+// removeCalls removes and returns the calls for which shouldRemove is true.
+func (t *callTable) removeCalls(shouldRemove func(*pendingCall) bool) (removed []pendingCall) {
+	for index := range t.slots {
+		if slot := &t.slots[index]; slot.id != 0 && shouldRemove(slot) {
+			call, _ := t.removeCall(slot.id)
+			removed = append(removed, call)
+		}
+	}
+	return removed
+}

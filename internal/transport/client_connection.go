@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// clientConnection is one connection attempt of a Peer. The Peer's mutex guards its fields.
+type clientConnection struct {
+	queue        *sendQueue
+	abort        context.CancelCauseFunc // Nil until the handshake is complete.
+	hasReceived  atomic.Bool             // Whether a byte arrived since the last sweep.
+	isAnswerDue  bool                    // Whether a frame was queued since a sweep last saw hasReceived.
+	silentSweeps int
+}
+
+func (p *Peer) newConnection() *clientConnection {
+	return &clientConnection{queue: newSendQueue(&p.mutex)}
+}
+
+// runConnections serves connection, and then redials for as long as the Peer is down and in use. At most one
+// instance changes the state of a Peer at a time.
+func (p *Peer) runConnections(connection *clientConnection) {
+	interval, demandTime := minDialInterval, time.Now()
+	for {
+		// The interval runs from the start of the previous dial, so a dial that timed out is repeated at once.
+		select {
+		case <-time.After(time.Until(p.lastDialTime.Add(interval/2 + rand.N(interval/2)))):
+		case <-p.pool.ctx.Done():
+			return
+		}
+		p.lastDialTime = time.Now()
+		err := p.runConnection(connection)
+		if p.pool.ctx.Err() != nil {
+			return
+		}
+
+		p.mutex.Lock()
+		wasConnected, wasDown := connection.abort != nil, p.downError != nil
+		if p.hasDemand || wasConnected {
+			p.hasDemand, demandTime = false, time.Now()
+		}
+		callError := p.newDownError(err)
+		p.connection, p.downError = nil, callError
+		// After a reset or an orderly close, the server may already be back, so the next call waits for a dial.
+		isIdle := wasConnected && !errors.Is(err, errSilentServer) || time.Since(demandTime) > redialDuration
+		if isIdle {
+			p.downError = nil
+		}
+		calls := p.calls.removeCalls(func(call *pendingCall) bool { return !call.isLocal })
+		p.mutex.Unlock()
+
+		interval = min(2*interval, maxDialInterval)
+		if wasConnected {
+			interval, callError = minDialInterval, p.newError(pb.Code_CODE_OUTCOME_UNKNOWN, "connection lost: %v", err)
+		}
+		if !wasDown {
+			p.pool.config.Logger.Info("connection failed", "address", p.address, "error", err)
+		}
+		failCalls(calls, callError)
+		if isIdle {
+			return
+		}
+		connection = p.newConnection()
+	}
+}
+
+// newDownError returns the error for a request that was not sent because of err.
+func (p *Peer) newDownError(err error) *pb.Error {
+	if coded, ok := errors.AsType[*pb.Error](err); ok {
+		return p.newError(coded.Code, "%s", coded.Message)
+	}
+	return p.newError(pb.Code_CODE_NOT_SENT, "not connected: %v", err)
+}
+
+// runConnection dials and transfers frames. It returns the cause of the failure once the socket is closed.
+func (p *Peer) runConnection(connection *clientConnection) error {
+	pool := p.pool
+	dialCtx, cancelDial := context.WithTimeout(pool.ctx, dialTimeout)
+	socket, err := pool.config.Network.Dial(dialCtx, p.address)
+	cancelDial()
+	if err != nil {
+		return err
+	}
+	ctx, abort := context.WithCancelCause(pool.ctx)
+	isSocketClosed := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		defer close(isSocketClosed)
+		if tcp, ok := socket.(*net.TCPConn); ok && errors.Is(context.Cause(ctx), errSilentServer) {
+			_ = tcp.SetLinger(0) // The kernel need not retransmit the frames of failed calls.
+		}
+		_ = socket.Close()
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		connection.queue.close()
+	})
+	defer func() {
+		abort(nil)
+		<-isSocketClosed
+	}()
+
+	clusterID := pool.clusterID.Load()
+	stream, err := runClientHandshake(socket, p.address, pool.config.TLS, clusterID)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	p.connection, p.downError, connection.abort = connection, nil, abort
+	if current := pool.clusterID.Load(); current != clusterID {
+		connection.queue.pushControlFrame(FrameClusterID, current)
+	}
+	p.mutex.Unlock()
+
+	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream)) })
+	abort(readFrames(stream, func() { connection.hasReceived.Store(true) }, p.handleFrame))
+	return context.Cause(ctx)
+}
+
+func (p *Peer) handleFrame(header FrameHeader, payload []byte) error {
+	switch header.Kind {
+	case FrameReply, FrameError:
+		if call, isFound := p.removeCall(header.ID); isFound {
+			call.complete(callResult{payload: payload, isError: header.Kind == FrameError})
+		}
+	case FramePong:
+	default:
+		return fmt.Errorf("malformed frame: the server sent kind %d", header.Kind)
+	}
+	return nil
+}

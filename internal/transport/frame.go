@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// FrameHeaderSize is the size of a frame header: payload size (4 bytes), kind (1), method (1) and id (8), all little
+// endian.
+const FrameHeaderSize = 14
+
+// FrameKind is the type of a frame. The values are part of the wire format.
+type FrameKind uint8
+
+// The frame kinds. Those up to FrameMessage carry a payload; the others control the connection.
+const (
+	FrameRequest   FrameKind = 1
+	FrameReply     FrameKind = 2
+	FrameError     FrameKind = 3 // A reply whose payload is a pb.Error.
+	FrameMessage   FrameKind = 4 // A one-way message.
+	FramePing      FrameKind = 5
+	FramePong      FrameKind = 6
+	FrameClusterID FrameKind = 7 // ID replaces the cluster id that the caller presented in the handshake.
+)
+
+// FrameHeader precedes every payload. A reply repeats the Method and the ID of its request.
+type FrameHeader struct {
+	PayloadSize int
+	Kind        FrameKind
+	Method      Method
+	ID          uint64
+}
+
+// ParseFrameHeader decodes and validates the first FrameHeaderSize bytes of data.
+func ParseFrameHeader(data []byte) (FrameHeader, error) {
+	size, kind := binary.LittleEndian.Uint32(data), FrameKind(data[4])
+	switch {
+	case kind < FrameRequest || kind > FrameClusterID:
+		return FrameHeader{}, fmt.Errorf("malformed frame: unknown kind %d", kind)
+	case size > MaxMessageSize:
+		return FrameHeader{}, fmt.Errorf("malformed frame: payload has %d bytes: the limit is %d", size, MaxMessageSize)
+	case kind > FrameMessage && size != 0:
+		return FrameHeader{}, fmt.Errorf("malformed frame: control frame of kind %d has %d payload bytes", kind, size)
+	}
+	return FrameHeader{int(size), kind, Method(data[5]), binary.LittleEndian.Uint64(data[6:])}, nil
+}
+
+// appendFrame encodes header and message, whose size is header.PayloadSize. On an error, it appends nothing.
+func appendFrame(buffer []byte, header FrameHeader, message Message) ([]byte, error) {
+	start, size := len(buffer), FrameHeaderSize+header.PayloadSize
+	buffer = slices.Grow(buffer, size)[:start+size]
+	frame := buffer[start:]
+	binary.LittleEndian.PutUint32(frame, uint32(header.PayloadSize))
+	frame[4], frame[5] = byte(header.Kind), byte(header.Method)
+	binary.LittleEndian.PutUint64(frame[6:], header.ID)
+	if header.PayloadSize == 0 {
+		return buffer, nil
+	}
+	if written, err := message.MarshalToSizedBufferVT(frame[FrameHeaderSize:]); err != nil || written != header.PayloadSize {
+		return buffer[:start], kv.NewError(pb.Code_CODE_INTERNAL,
+			"encode message of method %d: wrote %d of %d bytes: error %v", header.Method, written, header.PayloadSize, err)
+	}
+	return buffer, nil
+}
+
+// measureMessage returns the encoded size of message, which may be nil, or CODE_TOO_LARGE.
+func measureMessage(method Method, message Message) (int, error) {
+	if message == nil {
+		return 0, nil
+	}
+	size := message.SizeVT()
+	if size > MaxMessageSize {
+		return 0, kv.NewError(pb.Code_CODE_TOO_LARGE,
+			"message of method %d has %d bytes: the limit is %d bytes (16 MiB)", method, size, MaxMessageSize)
+	}
+	return size, nil
+}
+
+// readFrame returns the next frame, with its payload in a new allocation of the exact size.
+func readFrame(reader *bufio.Reader) (FrameHeader, []byte, error) {
+	data, err := reader.Peek(FrameHeaderSize)
+	if err != nil {
+		return FrameHeader{}, nil, err
+	}
+	header, err := ParseFrameHeader(data)
+	if err != nil {
+		return FrameHeader{}, nil, err
+	}
+	// Peek and Discard cannot fail within the buffered bytes.
+	if frameSize := FrameHeaderSize + header.PayloadSize; frameSize <= reader.Buffered() {
+		data, _ = reader.Peek(frameSize)
+		data = data[FrameHeaderSize:]
+		payload := make([]byte, len(data)) // The compiler omits zeroing when a copy follows.
+		copy(payload, data)
+		_, _ = reader.Discard(frameSize)
+		return header, payload, nil
+	}
+	_, _ = reader.Discard(FrameHeaderSize)
+	payload := make([]byte, header.PayloadSize)
+	_, err = io.ReadFull(reader, payload)
+	return header, payload, err
+}
+
+// observedReader invokes onProgress after each read that returns bytes.
+type observedReader struct {
+	source     io.Reader
+	onProgress func()
+}
+
+func (r observedReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if count > 0 {
+		r.onProgress()
+	}
+	return count, err
+}
+
+// readFrames passes each frame of source to handleFrame until either fails.
+func readFrames(source io.Reader, onProgress func(), handleFrame func(FrameHeader, []byte) error) error {
+	reader := bufio.NewReaderSize(observedReader{source, onProgress}, readBufferBytes)
+	for {
+		header, payload, err := readFrame(reader)
+		if err == nil {
+			err = handleFrame(header, payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

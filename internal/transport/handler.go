@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"context"
+	"errors"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// MessagePointer constrains a type parameter to a Message that is a *T.
+type MessagePointer[T any] interface {
+	*T
+	Message
+}
+
+// Handler serves one method. A request from the local Pool is the caller's own object, so a handler must not modify a
+// request or use it after the reply.
+type Handler[Request, Response any] struct {
+	// Serve runs on a pooled goroutine and may block. ctx ends when the connection closes.
+	Serve func(ctx context.Context, request *Request, response *Response) error
+	// ServeInline, if not nil, is tried first for remote requests, on the connection's reader goroutine. It must not
+	// block. It returns true if it has called, or will call, responder.Reply, and false to pass the request to Serve.
+	// The requests that it retains do not count against the server's limits, so it must bound them itself.
+	ServeInline func(request *Request, responder Responder) bool
+}
+
+// methodHandler is a Handler without its type parameters.
+type methodHandler struct {
+	serveRemote  func(payload []byte, responder Responder)
+	acceptsLocal func(request, response Message) bool
+	serveLocal   func(ctx context.Context, request, response Message) error
+}
+
+// Handle registers handler for method.
+func Handle[Request, Response any, RequestPointer MessagePointer[Request], ResponsePointer MessagePointer[Response]](
+	server *Server, method Method, handler Handler[Request, Response],
+) {
+	serveJob := func(request Message, responder Responder) (Message, error) {
+		response := new(Response)
+		return ResponsePointer(response), handler.Serve(responder.GetContext(), request.(RequestPointer), response)
+	}
+	server.handlers[method].Store(&methodHandler{
+		serveRemote: func(payload []byte, responder Responder) {
+			request := RequestPointer(new(Request))
+			err := decodeRequest(payload, request, responder)
+			switch {
+			case err != nil:
+			case handler.ServeInline != nil && handler.ServeInline(request, responder):
+			case handler.Serve == nil:
+				err = newNoHandlerError(method)
+			default:
+				err = server.workers.submitJob(job{serveJob, request, len(payload), responder})
+			}
+			if err != nil {
+				responder.Reply(nil, err)
+			}
+		},
+		acceptsLocal: func(request, response Message) bool {
+			_, isRequest := request.(RequestPointer)
+			_, isResponse := response.(ResponsePointer)
+			return isRequest && isResponse && handler.Serve != nil
+		},
+		serveLocal: func(ctx context.Context, request, response Message) error {
+			return handler.Serve(ctx, request.(RequestPointer), response.(ResponsePointer))
+		},
+	})
+}
+
+func decodeRequest(payload []byte, request Message, responder Responder) error {
+	if err := request.UnmarshalVTUnsafe(payload); err != nil {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "decode request of method %d: %v", responder.method, err)
+	}
+	return authorizeRequest(responder.connection.role, responder.method, request)
+}
+
+func newNoHandlerError(method Method) error {
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "this node does not serve method %d", method)
+}
+
+// convertHandlerError returns the error that the caller receives. An interrupted handler may have had an effect.
+func convertHandlerError(err error) *pb.Error {
+	coded := kv.ConvertError(err)
+	if coded.Code == pb.Code_CODE_INTERNAL && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "handler interrupted: %v", err)
+	}
+	return coded
+}

@@ -1,0 +1,49 @@
+package transport
+
+import "time"
+
+// Memory bounds. A send queue counts both the queued bytes and those of the write in progress.
+const (
+	maxSendQueueBytes = 64 << 20 // For each Peer. Beyond it, calls and messages fail with CODE_NOT_SENT.
+	maxPendingCalls   = 1 << slotBits
+
+	replyPauseBytes    = 32 << 20 // Above it, the server stops reading requests from the connection.
+	maxReplyQueueBytes = 96 << 20 // Above it, an error replaces each reply larger than smallReplyBytes.
+	smallReplyBytes    = 512
+
+	maxConnections = 16384
+
+	// Blocking handlers and their request bytes, for each Server. Priority methods have a separate budget.
+	maxHandlers             = 16384
+	maxHandlerBytes         = 256 << 20
+	maxPriorityHandlers     = 65536
+	maxPriorityHandlerBytes = 512 << 20
+
+	readBufferBytes        = 64 << 10
+	maxRetainedBufferBytes = 1 << 20 // A larger write buffer is released after its write.
+	writeChunkBytes        = 256 << 10
+)
+
+// Timing.
+const (
+	dialTimeout      = time.Second
+	handshakeTimeout = time.Second
+	// The server waits longer than the client, so that only a caller that has given up is disconnected.
+	serverHandshakeTimeout = 5 * time.Second
+	// A write chunk that the peer does not accept within half to all of writeTimeout closes the connection.
+	writeTimeout = time.Minute
+
+	minDialInterval = 10 * time.Millisecond
+	maxDialInterval = 250 * time.Millisecond
+	// A Peer that is down and receives no call for redialDuration stops dialing; its next call waits for a dial.
+	redialDuration = 3 * time.Second
+
+	// Silence is counted in sweeps and not in elapsed time, so a pause of this process does not count.
+	sweepInterval   = 25 * time.Millisecond
+	sweepsPerPing   = 4
+	maxSilentSweeps = 24
+	// A server that receives bytes sends a pong this often, because a ping may be queued behind a large message.
+	pongInterval = 100 * time.Millisecond
+
+	workerIdleTimeout = 5 * time.Second
+)

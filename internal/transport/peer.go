@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Peer is one multiplexed connection. While calls are pending it pings the server; if no byte arrives for about
+// 600 ms, they fail with CODE_OUTCOME_UNKNOWN, and new calls fail at once with CODE_NOT_SENT until the server answers.
+// Every method encodes its message before it returns.
+//
+// A Peer is idle (connection and downError are nil), dialing or connected (connection is set), or down (downError is
+// set, and a goroutine redials).
+type Peer struct {
+	pool    *Pool
+	address string
+
+	mutex        sync.Mutex
+	connection   *clientConnection
+	downError    *pb.Error
+	hasDemand    bool // Whether a call was refused with downError since the last dial.
+	lastDialTime time.Time
+	calls        callTable
+	isSweeping   bool
+	isClosed     bool
+}
+
+// Call sends request and waits for the reply. A positive timeout bounds the wait coarsely, without a timer for each
+// call, and ends it with CODE_OUTCOME_UNKNOWN. Call does not touch response after it returns.
+func (p *Peer) Call(ctx context.Context, method Method, request, response Message, timeout time.Duration) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if local := p.pool.local.Load(); local != nil && local.address == p.address {
+		if handler := local.server.handlers[method].Load(); handler != nil && handler.acceptsLocal(request, response) {
+			return p.callLocal(ctx, local.server, method, timeout, func(ctx context.Context) error {
+				return handler.serveLocal(ctx, request, response)
+			})
+		}
+	}
+	waiter := p.pool.waiters.Get().(chan callResult)
+	defer p.pool.waiters.Put(waiter)
+	call := pendingCall{method: method, timeout: timeout, waiter: waiter}
+	if err := p.sendFrame(method, request, &call); err != nil {
+		return err
+	}
+	canceled := ctx.Done()
+	if canceled == nil {
+		return (<-waiter).decodeInto(response)
+	}
+	select {
+	case result := <-waiter:
+		return result.decodeInto(response)
+	case <-canceled:
+		if _, isFound := p.removeCall(call.id); isFound {
+			return ctx.Err()
+		}
+		return (<-waiter).decodeInto(response) // Another goroutine is completing the call.
+	}
+}
+
+// StartCall is Call without the wait. It invokes done exactly once, possibly before it returns; done must not block.
+func (p *Peer) StartCall(method Method, request, response Message, timeout time.Duration, done func(error)) {
+	call := pendingCall{method: method, timeout: timeout, response: response, done: done}
+	if err := p.sendFrame(method, request, &call); err != nil {
+		done(err)
+	}
+}
+
+// Send queues a one-way message without blocking. It fails with CODE_NOT_SENT if the peer is down or the queue is full.
+func (p *Peer) Send(method Method, message Message) error { return p.sendFrame(method, message, nil) }
+
+// sendFrame queues message as the request of call, or as a one-way message if call is nil.
+func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) error {
+	size, err := measureMessage(method, message)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.checkCapacityLocked(); err != nil {
+		return err
+	}
+	if p.downError != nil {
+		p.hasDemand = true
+		return p.downError
+	}
+	if p.connection == nil {
+		connection := p.newConnection()
+		p.connection = connection
+		p.pool.goroutines.Go(func() { p.runConnections(connection) })
+	}
+	queue := p.connection.queue
+	if queue.getSize()+size > maxSendQueueBytes {
+		return p.newError(pb.Code_CODE_NOT_SENT, "send queue is full: the limit is %d bytes", maxSendQueueBytes)
+	}
+	header := FrameHeader{PayloadSize: size, Kind: FrameMessage, Method: method}
+	if call != nil {
+		header.Kind, header.ID = FrameRequest, p.calls.addCall(call)
+	}
+	if err := queue.pushFrame(header, message); err != nil {
+		p.calls.removeCall(header.ID)
+		return err
+	}
+	p.connection.isAnswerDue = true
+	p.startSweepLocked()
+	return nil
+}
+
+func (p *Peer) checkCapacityLocked() error {
+	switch {
+	case p.isClosed:
+		return p.newError(pb.Code_CODE_NOT_SENT, "connection pool is closed")
+	case p.calls.getCount() >= maxPendingCalls:
+		return p.newError(pb.Code_CODE_NOT_SENT, "too many pending calls: the limit is %d", maxPendingCalls)
+	}
+	return nil
+}
+
+// callLocal runs serve with a context that also ends at the timeout, and when the pool or server closes.
+func (p *Peer) callLocal(
+	ctx context.Context, server *Server, method Method, timeout time.Duration, serve func(context.Context) error,
+) error {
+	if !server.addGoroutine() {
+		return p.newError(pb.Code_CODE_NOT_SENT, "server is closed")
+	}
+	defer server.goroutines.Done()
+	handlerCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(server.ctx, func() { cancel(nil) })()
+
+	call := pendingCall{method: method, isLocal: true, timeout: timeout, done: cancel}
+	p.mutex.Lock()
+	err := p.checkCapacityLocked()
+	if err == nil {
+		p.calls.addCall(&call)
+		p.startSweepLocked()
+	}
+	p.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	defer p.removeCall(call.id)
+
+	switch err = serve(handlerCtx); {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case handlerCtx.Err() != nil:
+		return convertHandlerError(context.Cause(handlerCtx))
+	}
+	return convertHandlerError(err)
+}
+
+func (p *Peer) removeCall(id uint64) (pendingCall, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.calls.removeCall(id)
+}
+
+func (p *Peer) announceClusterID() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connection != nil {
+		p.connection.queue.pushControlFrame(FrameClusterID, p.pool.clusterID.Load())
+	}
+}
+
+func (p *Peer) close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	calls := p.calls.removeCalls(func(*pendingCall) bool { return true })
+	p.mutex.Unlock()
+	failCalls(calls, p.newError(pb.Code_CODE_OUTCOME_UNKNOWN, "connection pool is closed"))
+}
+
+func (p *Peer) newError(code pb.Code, format string, arguments ...any) *pb.Error {
+	err := kv.NewError(code, format, arguments...)
+	err.Message = p.address + ": " + err.Message
+	return err
+}
+
+func failCalls(calls []pendingCall, err error) {
+	for index := range calls {
+		calls[index].complete(callResult{err: err})
+	}
+}

@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// PoolConfig configures a Pool.
+type PoolConfig struct {
+	Network Network     // Nil selects TCPNetwork.
+	TLS     *tls.Config // Nil selects plaintext.
+	Logger  *slog.Logger
+}
+
+type peerKey struct {
+	address string
+	lane    Lane
+}
+
+type localServer struct {
+	address string
+	server  *Server
+}
+
+// Pool holds the outgoing connections of a process. It is safe for concurrent use.
+type Pool struct {
+	config     PoolConfig
+	ctx        context.Context // Ends at Close.
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	clusterID  atomic.Uint64
+	local      atomic.Pointer[localServer]
+	waiters    sync.Pool // Of chan callResult, with capacity 1 and empty.
+
+	mutex sync.Mutex                        // Serializes the replacement of peers.
+	peers atomic.Pointer[map[peerKey]*Peer] // Copied on write.
+}
+
+// NewPool returns a Pool without connections.
+func NewPool(config PoolConfig) *Pool {
+	config.Network = cmp.Or[Network](config.Network, TCPNetwork{})
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	pool := &Pool{config: config}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.waiters.New = func() any { return make(chan callResult, 1) }
+	pool.peers.Store(&map[peerKey]*Peer{})
+	return pool
+}
+
+// SetClusterID sets the id that this process presents, also on existing connections. A server of another cluster
+// answers CODE_WRONG_CLUSTER.
+func (p *Pool) SetClusterID(clusterID uint64) {
+	p.clusterID.Store(clusterID)
+	for _, peer := range p.listPeers() {
+		peer.announceClusterID()
+	}
+}
+
+// SetLocalServer makes Call to address invoke server's Handle handlers on the caller's goroutine, without encoding.
+func (p *Pool) SetLocalServer(address string, server *Server) {
+	p.local.Store(&localServer{address, server})
+}
+
+// GetPeer returns the Peer for address and lane. It connects on first use and reconnects with backoff.
+func (p *Pool) GetPeer(address string, lane Lane) *Peer {
+	key := peerKey{address, lane}
+	if peer := (*p.peers.Load())[key]; peer != nil {
+		return peer
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	peers := maps.Clone(*p.peers.Load())
+	if peers[key] == nil {
+		peers[key] = &Peer{pool: p, address: address, isClosed: p.ctx.Err() != nil}
+		p.peers.Store(&peers)
+	}
+	return peers[key]
+}
+
+func (p *Pool) listPeers() []*Peer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(*p.peers.Load()))
+}
+
+// Close fails all pending calls and waits for the pool's goroutines.
+func (p *Pool) Close() {
+	p.cancel()
+	for _, peer := range p.listPeers() {
+		peer.close()
+	}
+	p.goroutines.Wait()
+}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+// yieldBelowBytes is the queue size below which the writer yields once before a write, so that runnable senders can
+// add their frames. See journal/transport.md.
+const yieldBelowBytes = 16 << 10
+
+// sendQueue collects the frames of one connection. Senders encode into one buffer while the writer goroutine writes
+// the other. The owner's mutex guards it, and every method except runWriter requires that mutex.
+type sendQueue struct {
+	hasFrames    sync.Cond
+	hasSpace     sync.Cond
+	buffer       []byte
+	writingBytes int
+	isClosed     bool
+}
+
+func newSendQueue(mutex *sync.Mutex) *sendQueue {
+	return &sendQueue{hasFrames: sync.Cond{L: mutex}, hasSpace: sync.Cond{L: mutex}}
+}
+
+func (q *sendQueue) getSize() int { return len(q.buffer) + q.writingBytes }
+
+// pushFrame encodes a frame into the queue. A closed queue discards it.
+func (q *sendQueue) pushFrame(header FrameHeader, message Message) (err error) {
+	if q.isClosed {
+		return nil
+	}
+	if len(q.buffer) == 0 {
+		q.hasFrames.Signal()
+	}
+	q.buffer, err = appendFrame(q.buffer, header, message)
+	return err
+}
+
+func (q *sendQueue) pushControlFrame(kind FrameKind, id uint64) {
+	_ = q.pushFrame(FrameHeader{Kind: kind, ID: id}, nil) // Only a payload can fail to encode.
+}
+
+func (q *sendQueue) close() {
+	q.isClosed, q.buffer = true, nil
+	q.hasFrames.Signal()
+	q.hasSpace.Broadcast()
+}
+
+// runWriter writes the queued frames to connection until the queue is closed or a write fails.
+func (q *sendQueue) runWriter(connection net.Conn) error {
+	var batch []byte
+	var deadline time.Time
+	for {
+		if batch = q.swapBuffer(batch); batch == nil {
+			return nil
+		}
+		for chunk := range slices.Chunk(batch, writeChunkBytes) {
+			if time.Until(deadline) < writeTimeout/2 {
+				deadline = time.Now().Add(writeTimeout)
+				_ = connection.SetWriteDeadline(deadline) // It fails only on a closed connection, as Write does.
+			}
+			if _, err := connection.Write(chunk); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// swapBuffer waits for frames and exchanges them for the written buffer. It returns nil once the queue is closed.
+func (q *sendQueue) swapBuffer(written []byte) []byte {
+	if cap(written) > maxRetainedBufferBytes {
+		written = nil
+	}
+	mutex := q.hasFrames.L
+	mutex.Lock()
+	defer mutex.Unlock()
+	q.writingBytes = 0
+	q.hasSpace.Broadcast()
+	for len(q.buffer) == 0 && !q.isClosed {
+		q.hasFrames.Wait()
+	}
+	if len(q.buffer) < yieldBelowBytes {
+		mutex.Unlock()
+		runtime.Gosched()
+		mutex.Lock()
+	}
+	if q.isClosed {
+		return nil
+	}
+	batch := q.buffer
+	q.buffer, q.writingBytes = written[:0], len(batch)
+	return batch
+}

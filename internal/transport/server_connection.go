@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/security"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// serverConnection is an accepted connection.
+type serverConnection struct {
+	server *Server
+	socket net.Conn
+	stream net.Conn        // The socket, or TLS over it.
+	ctx    context.Context // Ends when the connection closes.
+	role   security.Role
+
+	// Only the reader goroutine uses these.
+	clusterID    uint64
+	lastPongTime time.Time
+
+	mutex sync.Mutex
+	queue *sendQueue
+}
+
+func (s *Server) serveConnection(socket net.Conn) {
+	ctx, abort := context.WithCancelCause(s.ctx)
+	c := &serverConnection{server: s, socket: socket, ctx: ctx}
+	c.queue = newSendQueue(&c.mutex)
+	s.goroutines.Add(1)
+	context.AfterFunc(ctx, func() {
+		defer s.goroutines.Done()
+		_ = socket.Close()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.queue.close()
+	})
+
+	err := c.runHandshake()
+	isEstablished := err == nil
+	if isEstablished {
+		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream)) })
+		err = readFrames(c.stream, c.acknowledgeProgress, c.handleFrame)
+	}
+	if _, isNetworkError := errors.AsType[*net.OpError](err); !isNetworkError && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		s.logWarning("closing connection", "remote_address", socket.RemoteAddr().String(), "error", err)
+	}
+	if !isEstablished {
+		// Closing with unread bytes would send a reset, which can overtake the explanation.
+		_, _ = io.CopyN(io.Discard, socket, readBufferBytes)
+	}
+	abort(err)
+}
+
+// acknowledgeProgress runs after each read. It proves liveness to a caller whose ping is behind other bytes, and it
+// suspends the reader while the caller does not read its replies.
+func (c *serverConnection) acknowledgeProgress() {
+	isPongDue := time.Since(c.lastPongTime) >= pongInterval
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isPongDue {
+		c.lastPongTime = time.Now()
+		c.queue.pushControlFrame(FramePong, 0)
+	}
+	for c.queue.getSize() > replyPauseBytes && !c.queue.isClosed {
+		c.queue.hasSpace.Wait()
+	}
+}
+
+func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error {
+	switch header.Kind {
+	case FrameRequest:
+		responder := Responder{connection: c, id: header.ID, method: header.Method}
+		if err := c.authorizeFrame(header); err != nil {
+			responder.Reply(nil, err)
+		} else if handler := c.server.handlers[header.Method].Load(); handler != nil {
+			handler.serveRemote(payload, responder)
+		} else {
+			responder.Reply(nil, newNoHandlerError(header.Method))
+		}
+	case FrameMessage:
+		if err := c.authorizeFrame(header); err != nil {
+			return err
+		}
+		if receive := c.server.receivers[header.Method].Load(); receive != nil {
+			return (*receive)(payload)
+		}
+	case FramePing:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.queue.pushControlFrame(FramePong, 0)
+	case FrameClusterID:
+		c.clusterID = header.ID
+	default:
+		return fmt.Errorf("malformed frame: the caller sent kind %d", header.Kind)
+	}
+	return nil
+}
+
+// Responder answers one request. It is a small value that may be copied.
+type Responder struct {
+	connection *serverConnection
+	id         uint64
+	method     Method
+}
+
+// GetContext returns a context that ends when the caller's connection closes.
+func (r Responder) GetContext() context.Context { return r.connection.ctx }
+
+// Reply sends err if it is not nil, and response otherwise. It does not block and may be called from any goroutine.
+// It encodes response before it returns.
+func (r Responder) Reply(response Message, err error) {
+	kind := FrameReply
+	if err != nil {
+		kind, response = FrameError, convertHandlerError(err)
+	}
+	if err := r.pushReply(kind, response); err != nil {
+		_ = r.pushReply(FrameError, kv.ConvertError(err)) // This error is small, so it is always accepted.
+	}
+}
+
+func (r Responder) pushReply(kind FrameKind, message Message) error {
+	size, err := measureMessage(r.method, message)
+	if err != nil {
+		return err
+	}
+	c := r.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if size > smallReplyBytes && c.queue.getSize()+size > maxReplyQueueBytes {
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN,
+			"reply of %d bytes discarded: the connection's reply queue is limited to %d bytes", size, maxReplyQueueBytes)
+	}
+	return c.queue.pushFrame(FrameHeader{PayloadSize: size, Kind: kind, Method: r.method, ID: r.id}, message)
+}

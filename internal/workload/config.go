@@ -1,0 +1,129 @@
+// Package workload runs the wallet mix against a cluster, measures it and checks every answer that it can decide.
+//
+// Invariants of the data set, which every run checks and preserves:
+//  1. The balances of the loaded wallets sum to the wallet count times the initial balance.
+//  2. No balance is negative.
+//  3. A balance is the initial balance plus the amounts of the wallet's ledger entries.
+//  4. A committed transfer has one entry in the payer's ledger and one in the payee's. Any other transfer has none.
+//
+// A transfer is a pure function of the seed, the run id and its sequence number, so a run keeps four bits for each.
+//
+// The package works inside testing/synctest. A closed loop there needs a network with latency, or time cannot advance.
+package workload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+)
+
+// The values of Config.Skew.
+const (
+	SkewMerchant = "merchant"
+	SkewUniform  = "uniform"
+	SkewSingle   = "single"
+)
+
+const (
+	maxWalletCount        = 9_999_999_999 // Wallet ids, and the exclusive bound of a scan, have 10 digits.
+	maxRate               = 10_000_000
+	defaultInitialBalance = 1_000_000_000
+	defaultTimeout        = 10 * time.Second
+	defaultClientCount    = 256
+)
+
+// Config describes one run. WalletCount and Duration are required; any other zero field selects its default.
+type Config struct {
+	WalletCount    int64
+	InitialBalance int64 // Ignored if the cluster already has a data set.
+	RangeCount     int   // Ranges to create before loading. See ChooseRangeCount.
+
+	Rate        float64 // Transfers per second. 0 selects a closed loop.
+	Concurrency int     // Clients of a closed loop, or the limit on an open loop's transfers in flight.
+	StartTime   time.Time
+	Warmup      time.Duration
+	Duration    time.Duration
+	Timeout     time.Duration // Of one operation, from its scheduled arrival.
+	Skew        string
+	API         string
+	CrashRate   float64 // Fraction of the transfers whose coordinator stops in mid-commit.
+	Seed        uint64
+
+	// Instances that set InstanceCount divide the work that does not grow with their number: instance 0 runs the
+	// report and reads the servers' CPU time, and each instance scans one share of the wallets at the end.
+	InstanceIndex, InstanceCount int
+
+	// OnPhaseProgress receives the progress of a Phase, possibly from several goroutines at once.
+	OnPhaseProgress func(phase Phase, completedCount, totalCount int64)
+	// OnSample receives the figures of each second, those of the warm-up included.
+	OnSample func(Sample)
+	// ReadClientCPU returns the CPU time of this process.
+	ReadClientCPU func() time.Duration
+	// ReadServerCPU returns the CPU time of each node that answers, by address.
+	ReadServerCPU func(ctx context.Context) map[string]time.Duration
+}
+
+// Phase is a step of a run that has a known amount of work.
+type Phase string
+
+// The phases. Both count wallets.
+const (
+	PhaseLoad   Phase = "loading wallets"
+	PhaseVerify Phase = "verifying ledgers"
+)
+
+// Validate returns an error that names the first invalid field by its command-line flag.
+func (c Config) Validate() error {
+	switch {
+	case c.WalletCount < 2 || c.WalletCount > maxWalletCount:
+		return fmt.Errorf("--wallet-count is %d: expected 2 to %d", c.WalletCount, int64(maxWalletCount))
+	case c.InitialBalance < 0:
+		return fmt.Errorf("--initial-balance is %d: expected a positive amount", c.InitialBalance)
+	case c.RangeCount < 0 || int64(c.RangeCount) > c.WalletCount:
+		return fmt.Errorf("--range-count is %d: expected 0 to the wallet count, %d", c.RangeCount, c.WalletCount)
+	case c.Rate != 0 && !(c.Rate >= 0.001 && c.Rate <= maxRate):
+		return fmt.Errorf("--rate is %g: expected 0 (closed loop), or 0.001 to %d", c.Rate, maxRate)
+	case c.Concurrency < 0 || c.Concurrency > 1_000_000:
+		return fmt.Errorf("--concurrency is %d: expected 0 (automatic) to 1000000", c.Concurrency)
+	case c.Duration <= 0:
+		return fmt.Errorf("--duration is %s: expected a positive duration", c.Duration)
+	case c.Warmup < 0 || c.Timeout < 0:
+		return fmt.Errorf("--warmup is %s and --timeout is %s: expected neither to be negative", c.Warmup, c.Timeout)
+	case c.Skew != "" && c.Skew != SkewMerchant && c.Skew != SkewUniform && c.Skew != SkewSingle:
+		return fmt.Errorf("--skew is %q: expected merchant, uniform or single", c.Skew)
+	case !(c.CrashRate >= 0 && c.CrashRate <= 1):
+		return fmt.Errorf("--coordinator-crash-rate is %g: expected a fraction from 0 to 1", c.CrashRate)
+	case c.InstanceCount < 0 || c.InstanceIndex < 0 || c.InstanceIndex >= max(c.InstanceCount, 1):
+		return fmt.Errorf("--instance-index is %d: expected 0 to --instance-count (%d) minus 1",
+			c.InstanceIndex, c.InstanceCount)
+	}
+	_, err := selectTransferAPI(cmp.Or(c.API, DefaultAPI))
+	return err
+}
+
+func (c Config) applyDefaults() Config {
+	c.InitialBalance = cmp.Or(c.InitialBalance, defaultInitialBalance)
+	c.Timeout = cmp.Or(c.Timeout, defaultTimeout)
+	c.Skew = cmp.Or(c.Skew, SkewMerchant)
+	c.API = cmp.Or(c.API, DefaultAPI)
+	c.InstanceCount = max(c.InstanceCount, 1)
+	// An open loop can have 100 ms of arrivals in flight before any of them queues in the generator.
+	c.Concurrency = cmp.Or(c.Concurrency, min(max(int(c.Rate/10), defaultClientCount), 16384))
+	if c.OnPhaseProgress == nil {
+		c.OnPhaseProgress = func(Phase, int64, int64) {}
+	}
+	return c
+}
+
+// ChooseRangeCount returns the number of ranges that spreads walletCount wallets over storeCount stores and leaves
+// each range at most half of rangeSize bytes. A small data set is not split.
+func ChooseRangeCount(walletCount int64, storeCount int, rangeSize uint64) int {
+	const (
+		storedWalletSize   = 48 // Key, version suffix and commit record of a balance.
+		rangeCountPerStore = 4
+		minWalletsPerRange = 2500
+	)
+	rangeCount := max(int64(storeCount)*rangeCountPerStore, walletCount*storedWalletSize/int64(max(rangeSize/2, 1)))
+	return int(max(min(rangeCount, walletCount/minWalletsPerRange), 1))
+}

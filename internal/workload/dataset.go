@@ -1,0 +1,180 @@
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/client"
+)
+
+const (
+	datasetKey           = "bench/wallet"
+	datasetVersion       = 1
+	walletsPerLoadChunk  = 4000
+	bulkWorkerCount      = 16
+	bulkTimeout          = time.Minute // Limit on a time without progress while loading or verifying.
+	bulkRetryDelay       = 200 * time.Millisecond
+	splitTimeoutPerRange = 200 * time.Millisecond
+)
+
+// dataset is the record under datasetKey, through which the runs on one cluster agree.
+type dataset struct {
+	Version        int   `json:"version"`
+	InitialBalance int64 `json:"initial_balance"`
+	// WalletCount rises only after the added wallets are loaded, and before any transfer uses them. At any snapshot,
+	// the wallets below it therefore hold all the money that was ever moved.
+	WalletCount int64  `json:"wallet_count"`
+	RunCount    uint32 `json:"run_count"`
+}
+
+// readDataset returns a zero dataset if the record is absent.
+func readDataset(ctx context.Context, reader client.Reader) (record dataset, err error) {
+	value, isFound, err := reader.GetValue(ctx, []byte(datasetKey))
+	if err != nil || !isFound {
+		return dataset{}, err
+	}
+	if json.Unmarshal(value, &record) != nil || record.Version != datasetVersion {
+		return dataset{}, fmt.Errorf("key %q holds %q: expected a data set record of version %d",
+			datasetKey, value, datasetVersion)
+	}
+	return record, nil
+}
+
+// retryBulkStep repeats an idempotent step while it fails for a temporary reason, for at most timeout.
+func retryBulkStep(ctx context.Context, timeout time.Duration, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		err := step(ctx)
+		isTemporary := errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) ||
+			errors.Is(err, client.ErrCommitUnknown) || errors.Is(err, client.ErrConflict)
+		if !isTemporary || !waitFor(ctx, bulkRetryDelay) {
+			return err
+		}
+	}
+}
+
+// processInParallel calls process for every index in [0, count), and stops at the first error.
+func processInParallel(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(bulkWorkerCount)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return process(groupContext, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// updateDataset applies update to the record, which it creates if absent. update may take effect more than once.
+func updateDataset(ctx context.Context, database database, config Config, update func(*dataset)) (dataset, error) {
+	var record dataset
+	err := retryBulkStep(ctx, bulkTimeout, func(ctx context.Context) error {
+		_, err := database.RunTransaction(ctx, func(transaction transaction) (err error) {
+			if record, err = readDataset(ctx, transaction); err != nil {
+				return err
+			}
+			if record.Version == 0 {
+				record = dataset{Version: datasetVersion, InitialBalance: config.InitialBalance}
+				startKey, endKey := newWalletSpan(0, maxWalletCount)
+				for row, err := range transaction.ScanRange(ctx, startKey, endKey, client.ScanOptions{Limit: 1}) {
+					if err == nil {
+						err = fmt.Errorf("key %q was not written by this benchmark: use a cluster without wallets", row.Key)
+					}
+					return err
+				}
+			}
+			update(&record)
+			value, err := json.Marshal(record)
+			if err != nil {
+				return err
+			}
+			return transaction.SetValue([]byte(datasetKey), value)
+		})
+		return err
+	})
+	return record, err
+}
+
+// prepareDataset allocates a run id, which is the RunCount of the result, and loads the wallets that are absent.
+func prepareDataset(ctx context.Context, database database, config Config) (dataset, error) {
+	record, err := updateDataset(ctx, database, config, func(record *dataset) { record.RunCount++ })
+	if err != nil || record.WalletCount >= config.WalletCount {
+		return record, err
+	}
+	config.OnPhaseProgress(PhaseLoad, 0, config.WalletCount)
+	if err := splitWalletRanges(ctx, database, config); err != nil {
+		return record, fmt.Errorf("split into %d ranges: %w", config.RangeCount, err)
+	}
+	// A random order spreads the workers over the ranges, and concurrent runs over the chunks.
+	chunkCount := int((config.WalletCount + walletsPerLoadChunk - 1) / walletsPerLoadChunk)
+	chunkIndexes := rand.New(rand.NewPCG(config.Seed, uint64(record.RunCount))).Perm(chunkCount)
+	var loadedCount atomic.Int64
+	err = processInParallel(ctx, chunkCount, func(ctx context.Context, index int) error {
+		startID := int64(chunkIndexes[index]) * walletsPerLoadChunk
+		endID := min(startID+walletsPerLoadChunk, config.WalletCount)
+		err := retryBulkStep(ctx, bulkTimeout, func(ctx context.Context) error {
+			return loadChunk(ctx, database, max(startID, record.WalletCount), endID, record.InitialBalance)
+		})
+		if err == nil {
+			config.OnPhaseProgress(PhaseLoad, loadedCount.Add(endID-startID), config.WalletCount)
+		}
+		return err
+	})
+	if err == nil {
+		_, err = updateDataset(ctx, database, config, func(record *dataset) {
+			record.WalletCount = max(record.WalletCount, config.WalletCount)
+		})
+	}
+	return record, err
+}
+
+func splitWalletRanges(ctx context.Context, database database, config Config) error {
+	var keys [][]byte
+	for index := int64(1); index < int64(config.RangeCount); index++ {
+		keys = append(keys, appendWalletPrefix(nil, index*config.WalletCount/int64(config.RangeCount)))
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	timeout := bulkTimeout + time.Duration(len(keys))*splitTimeoutPerRange
+	return retryBulkStep(ctx, timeout, func(ctx context.Context) error { return database.SplitRanges(ctx, keys) })
+}
+
+// loadChunk creates the absent wallets of [startID, endID), which lies within one chunk. The present wallets of a
+// chunk are always a prefix of it. A concurrent run that creates the same wallets causes a write conflict.
+func loadChunk(ctx context.Context, database database, startID, endID, initialBalance int64) error {
+	if startID >= endID {
+		return nil
+	}
+	keys, balance := newBalanceKeys(startID, endID), encodeBalance(initialBalance)
+	_, err := database.RunTransaction(ctx, func(transaction transaction) error {
+		present, err := transaction.GetValues(ctx, [][]byte{newBalanceKey(startID), newBalanceKey(endID - 1)})
+		if err != nil || present[string(keys[len(keys)-1])] != nil {
+			return err
+		}
+		if len(present) > 0 {
+			if present, err = transaction.GetValues(ctx, keys); err != nil {
+				return err
+			}
+		}
+		for _, key := range keys {
+			if present[string(key)] != nil {
+				continue
+			}
+			if err := transaction.SetValue(key, balance); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,193 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/client"
+)
+
+// runner is the state of one run.
+type runner struct {
+	config          Config
+	database        database
+	executeTransfer transferAPI
+	initialBalance  int64
+	generator       generator
+	history         *history
+	recent          recentTransfers
+	recorder        *recorder
+	violations      messageLog
+	failures        messageLog
+	isAuditing      atomic.Bool // Admits one auditBalance at a time.
+
+	declinedCount, crashedCount, reportCount, reportWalletCount atomic.Int64
+
+	unknownMutex   sync.Mutex
+	unknownCommits []unknownCommit
+}
+
+// unknownCommit is a transfer whose outcome is resolved at the end of the run.
+type unknownCommit struct {
+	sequence uint64
+	err      error
+}
+
+// Run loads the wallets that are absent, runs the mix and verifies the ledgers. A wrong answer is counted in the
+// result and is not an error. If the verification cannot finish, Run returns the result so far with the error.
+func Run(ctx context.Context, database *client.Client, config Config) (*Result, error) {
+	return runOnDatabase(ctx, clientDatabase{database}, config)
+}
+
+func runOnDatabase(ctx context.Context, database database, config Config) (*Result, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config = config.applyDefaults()
+	executeTransfer, err := selectTransferAPI(config.API)
+	if err != nil {
+		return nil, err
+	}
+	record, err := prepareDataset(ctx, database, config)
+	if err != nil {
+		return nil, fmt.Errorf("load wallets: %w", err)
+	}
+	if !waitFor(ctx, time.Until(config.StartTime)) {
+		return nil, ctx.Err()
+	}
+	r := &runner{
+		config: config, database: database, executeTransfer: executeTransfer, initialBalance: record.InitialBalance,
+		generator: newGenerator(config, record.RunCount), history: newHistory(record.RunCount),
+		recorder: newRecorder(config.Warmup, config.Duration),
+	}
+	measurement := r.runMix(ctx)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if err = r.verifyLedgers(ctx); err != nil {
+		err = fmt.Errorf("verify ledgers: %w", err)
+	}
+	return r.buildResult(measurement), err
+}
+
+// runMix returns when every operation and the last report have ended.
+func (r *runner) runMix(ctx context.Context) *measurement {
+	m := &measurement{}
+	var group sync.WaitGroup
+	group.Go(func() { m.timeline = r.recorder.sampleTimeline(ctx, r.config.OnSample) })
+	group.Go(func() { r.measureCPU(ctx, m) })
+	if r.config.InstanceIndex == 0 {
+		group.Go(func() { r.runReports(ctx) })
+	}
+	if r.config.Rate == 0 {
+		for index := range r.config.Concurrency {
+			group.Go(func() { r.runClosedLoopClient(ctx, index) })
+		}
+	} else {
+		group.Go(func() { r.runOpenLoop(ctx, r.config.Rate, r.config.Concurrency, (*worker).runTransfer) })
+		group.Go(func() { r.runOpenLoop(ctx, r.config.Rate*readsPerTransfer, 4*r.config.Concurrency, (*worker).runRead) })
+	}
+	group.Wait()
+	return m
+}
+
+// runTransfer executes the next transfer and records its outcome.
+func (w *worker) runTransfer(arrival time.Duration) error {
+	ctx, err := w.getContext(arrival)
+	if err != nil {
+		w.recordOperation(operationTransfer, arrival, err)
+		return err
+	}
+	r, t := w.runner, &w.transfer
+	*t = r.getTransfer(r.history.allocateSequence())
+	result, err := r.commitTransfer(ctx, t)
+	switch {
+	case err == nil:
+		r.history.setFlags(t.sequence, flagCommitted)
+		r.recent.addAcknowledgement(acknowledgement{*t, result})
+	case errors.Is(err, client.ErrCommitUnknown):
+		r.unknownMutex.Lock()
+		r.unknownCommits = append(r.unknownCommits, unknownCommit{t.sequence, err})
+		r.unknownMutex.Unlock()
+		if t.crashPoint != 0 && ctx.Err() == nil {
+			r.crashedCount.Add(1)
+			return nil
+		}
+	case errors.Is(err, errInsufficientFunds):
+		r.declinedCount.Add(1)
+		return nil
+	case errors.Is(err, errInvalidBalance):
+		r.violations.addMessage("transfer %016x: %v", t.id, err)
+	case errors.Is(err, client.ErrKeyExists):
+		r.violations.addMessage("transfer %016x has a ledger entry, although each of its attempts was aborted", t.id)
+	}
+	kind := operationTransfer
+	if t.payeeID == busiestMerchantID && r.config.Skew != SkewUniform {
+		kind = operationMerchantTransfer
+	}
+	w.recordOperation(kind, arrival, err)
+	return err
+}
+
+func (r *runner) getTransfer(sequence uint64) transfer {
+	return r.generator.generateTransfer(sequence, r.history.getTransferID(sequence))
+}
+
+// measureCPU reads the CPU times at both ends of the measured interval.
+func (r *runner) measureCPU(ctx context.Context, m *measurement) {
+	var clientTimes [2]time.Duration
+	var serverTimes [2]map[string]time.Duration
+	for index, offset := range []time.Duration{r.recorder.measureStart, r.recorder.measureEnd} {
+		if !waitFor(ctx, offset-r.recorder.getElapsed()) {
+			return
+		}
+		if r.config.ReadClientCPU != nil {
+			clientTimes[index] = r.config.ReadClientCPU()
+		}
+		if r.config.ReadServerCPU != nil && r.config.InstanceIndex == 0 {
+			serverTimes[index] = r.config.ReadServerCPU(ctx)
+		}
+	}
+	m.clientCPU = clientTimes[1] - clientTimes[0]
+	m.isServerCPUComplete = len(serverTimes[0]) > 0 && len(serverTimes[0]) == len(serverTimes[1])
+	for address, endTime := range serverTimes[1] {
+		startTime, isFound := serverTimes[0][address]
+		if !isFound || startTime > endTime { // The node started or restarted during the run.
+			startTime, m.isServerCPUComplete = 0, false
+		}
+		m.serverCPU += endTime - startTime
+	}
+}
+
+// waitFor sleeps for duration, and reports whether ctx is still live.
+func waitFor(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+const maxMessageCount = 20
+
+// messageLog counts events and keeps the messages of the first few. It is safe for concurrent use.
+type messageLog struct {
+	count    atomic.Int64
+	mutex    sync.Mutex
+	messages []string
+}
+
+func (l *messageLog) addMessage(format string, arguments ...any) {
+	if l.count.Add(1) > maxMessageCount {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.messages = append(l.messages, fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minPacingInterval bounds the timers of an open loop. The operations that become due meanwhile start together,
+	// and their latency includes the delay.
+	minPacingInterval = 200 * time.Microsecond
+	arrivalQueueSize  = 1024
+	// failureDelay keeps a closed-loop client from spinning on an error that is returned at once.
+	failureDelay = 10 * time.Millisecond
+)
+
+var errQueueTimeout = errors.New("timed out in the generator's queue: the rate is above the cluster's capacity, " +
+	"or --concurrency is too low")
+
+// worker runs one operation at a time. All times are offsets from the start of the run.
+type worker struct {
+	runner   *runner
+	parent   context.Context
+	shard    *recorderShard
+	stream   randomStream
+	transfer transfer
+
+	// Consecutive operations share one context, because a context for each would cost more than the generator.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	deadline time.Duration
+}
+
+func (r *runner) newWorker(ctx context.Context, index int) *worker {
+	return &worker{
+		runner: r, parent: ctx, shard: r.recorder.getShard(index), cancel: func() {},
+		stream: newRandomStream(^r.generator.seed, uint64(index)),
+	}
+}
+
+// getContext returns a context that ends between 1 and 1.25 timeouts after arrival.
+func (w *worker) getContext(arrival time.Duration) (context.Context, error) {
+	timeout, recorder := w.runner.config.Timeout, w.runner.recorder
+	if recorder.getElapsed() >= arrival+timeout {
+		return nil, errQueueTimeout
+	}
+	if w.deadline < arrival+timeout {
+		w.cancel()
+		w.deadline = arrival + timeout + timeout/4
+		w.ctx, w.cancel = context.WithDeadline(w.parent, recorder.startTime.Add(w.deadline))
+	}
+	return w.ctx, nil
+}
+
+func (w *worker) close() { w.cancel() }
+
+// recordOperation records an operation that has just ended. A failure counts with at least the latency of a timeout.
+func (w *worker) recordOperation(kind operationKind, arrival time.Duration, err error) {
+	now := w.runner.recorder.getElapsed()
+	latency := now - arrival
+	if err != nil {
+		latency = max(latency, w.runner.config.Timeout)
+		w.runner.failures.addMessage("%s at %.3f s: %v", kind, now.Seconds(), err)
+	}
+	w.runner.recorder.recordOperation(w.shard, kind, arrival, now, latency, err == nil)
+}
+
+// runClosedLoopClient alternates one transfer with its share of reads.
+func (r *runner) runClosedLoopClient(ctx context.Context, index int) {
+	w := r.newWorker(ctx, index)
+	defer w.close()
+	// The random phase keeps the clients from starting their transfers in step.
+	for dueReadCount := w.stream.drawFraction() * (readsPerTransfer + 1); ctx.Err() == nil; {
+		arrival := r.recorder.getElapsed()
+		if arrival >= r.recorder.measureEnd {
+			return
+		}
+		var err error
+		if dueReadCount >= 1 {
+			dueReadCount--
+			err = w.runRead(arrival)
+		} else {
+			dueReadCount += readsPerTransfer
+			err = w.runTransfer(arrival)
+		}
+		if err != nil {
+			waitFor(ctx, failureDelay)
+		}
+	}
+}
+
+// runOpenLoop schedules rate evenly spaced arrivals per second. It starts a worker when an arrival finds none idle, up
+// to maxWorkerCount. An arrival time depends only on the arrival's index, so a full queue hides no latency.
+func (r *runner) runOpenLoop(
+	ctx context.Context, rate float64, maxWorkerCount int, runOperation func(*worker, time.Duration) error,
+) {
+	arrivals := make(chan time.Duration, arrivalQueueSize)
+	var pendingCount atomic.Int64 // Arrivals that are queued or running.
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(arrivals)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	now, workerCount := time.Duration(0), 0
+	for index := 0; ctx.Err() == nil; index++ {
+		arrival := time.Duration(float64(index) / rate * float64(time.Second))
+		if arrival >= r.recorder.measureEnd {
+			return
+		}
+		if arrival > now {
+			now = r.recorder.getElapsed()
+		}
+		if arrival > now {
+			timer.Reset(max(arrival-now, minPacingInterval))
+			select {
+			case <-timer.C:
+			case <-ctx.Done():
+				return
+			}
+			now = r.recorder.getElapsed()
+		}
+		if pendingCount.Add(1) > int64(workerCount) && workerCount < maxWorkerCount {
+			w := r.newWorker(ctx, workerCount)
+			workerCount++
+			group.Go(func() {
+				defer w.close()
+				for arrival := range arrivals {
+					_ = runOperation(w, arrival) // It records its own failure.
+					pendingCount.Add(-1)
+				}
+			})
+		}
+		arrivals <- arrival
+	}
+}

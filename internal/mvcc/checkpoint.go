@@ -1,0 +1,171 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A checkpoint is page 0, which holds a checkpointHeader, and the lock column in pages 1 and up. Every checkpoint
+// overwrites the same keys, so the number of past locks leaves no trace.
+const lockPageSize = 256 << 10
+
+func getCheckpointKey(rangeID kv.RangeID, page int) []byte {
+	key := binary.BigEndian.AppendUint64([]byte{columnCheckpoint}, rangeID)
+	return append(binary.BigEndian.AppendUint32(key, uint32(page)), 0)
+}
+
+type checkpointHeader struct {
+	state      *pb.RangeState
+	statistics rangeStatistics
+	safePoint  kv.Timestamp // The range's records may have been collected at it.
+}
+
+func (h *checkpointHeader) appendTo(buffer []byte) []byte {
+	s, isEstimate := &h.statistics, uint64(0)
+	if s.isEstimate {
+		isEstimate = 1
+	}
+	buffer = appendUint64s(buffer, h.safePoint, s.maxCommitTS, s.maxRollbackTS, s.oldestGarbageTS,
+		uint64(s.versions.size), uint64(s.versions.count), isEstimate)
+	state, _ := h.state.MarshalVT() // The message has no field that can fail.
+	return appendBytes(buffer, state)
+}
+
+func (d *decoder) readCheckpointHeader() checkpointHeader {
+	header := checkpointHeader{state: new(pb.RangeState), safePoint: d.readUint64(), statistics: rangeStatistics{
+		maxCommitTS: d.readUint64(), maxRollbackTS: d.readUint64(), oldestGarbageTS: d.readUint64(),
+		versions: versionTotals{int64(d.readUint64()), int64(d.readUint64())}, isEstimate: d.readUint64() != 0,
+	}}
+	if header.state.UnmarshalVT(d.readBytes()) != nil || header.state.Range == nil {
+		d.reject()
+	}
+	return header
+}
+
+// encodeLockPages yields the locks of tree as lists of prewrite effects. A page is valid until the next one.
+func encodeLockPages(tree *lockTree) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var page Effects
+		var writer effectWriter
+		isStopped := false
+		tree.Scan(func(entry lockEntry) bool {
+			lock, header := entry.lock, &writer.header
+			if isFull := len(writer.data) >= lockPageSize; isFull || !writer.hasKeys || len(lock.BatchIDs) > 0 ||
+				lock.StartTS != header.startTS || lock.MinCommitTS != header.timestamp || lock.ttlMS != header.ttlMS ||
+				!bytes.Equal(lock.PrimaryKey, header.primaryKey) {
+				if writer.finish(&page); isFull {
+					isStopped, page.Data = !yield(page.Data), page.Data[:0]
+				}
+				writer = newEffectWriter(&page, operationPrewrite, lock.StartTS, lock.MinCommitTS)
+				header.ttlMS, header.primaryKey, header.batchIDs = lock.ttlMS, lock.PrimaryKey, lock.BatchIDs
+			}
+			writer.addLock(lock)
+			return !isStopped
+		})
+		if writer.finish(&page); !isStopped && len(page.Data) > 0 {
+			yield(page.Data)
+		}
+	}
+}
+
+// decodeLockPage appends the locks of a page from encodeLockPages.
+func decodeLockPage(locks []*Lock, page []byte) ([]*Lock, error) {
+	d, now := decoder{data: page}, time.Now()
+	for len(d.data) > 0 {
+		header := d.readEffectHeader()
+		if header.operation != operationPrewrite {
+			d.reject()
+		}
+		for key := d.readBytes(); len(key) > 0; key = d.readBytes() {
+			lock, _ := d.readLock(&header, key, now)
+			locks = append(locks, lock)
+		}
+	}
+	return locks, d.getError("lock page")
+}
+
+// WriteCheckpoint atomically writes state and the lock column. The next Flush makes them durable.
+func (r *Range) WriteCheckpoint(state *pb.RangeState) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.span == nil {
+		return r.newClosedError()
+	}
+	batch := r.engine.db.NewBatch()
+	r.addCheckpoint(batch, state)
+	return r.engine.commitBatch(batch)
+}
+
+// addCheckpoint needs the mutex, unless the range is not shared yet.
+func (r *Range) addCheckpoint(batch *pebble.Batch, state *pb.RangeState) {
+	header := checkpointHeader{state, r.statistics, r.engine.GetSafePoint()}
+	setKey(batch, getCheckpointKey(r.getRangeID(), 0), header.appendTo(nil))
+	if !r.locks.isModified {
+		return
+	}
+	pageCount := 0
+	for page := range encodeLockPages(r.locks.tree) {
+		pageCount++
+		setKey(batch, getCheckpointKey(r.getRangeID(), pageCount), page)
+	}
+	for ; r.lockPageCount > pageCount; r.lockPageCount-- {
+		deleteKey(batch, getCheckpointKey(r.getRangeID(), r.lockPageCount))
+	}
+	r.lockPageCount, r.locks.isModified = pageCount, false
+}
+
+// restoreLocks adds locks that the checkpoint holds, in pageCount more pages.
+func (r *Range) restoreLocks(locks []*Lock, pageCount int) {
+	for _, lock := range locks {
+		r.locks.setLock(lock)
+	}
+	r.locks.reportSize()
+	r.lockPageCount += pageCount
+	r.locks.isModified = false
+}
+
+func (e *Engine) loadRanges() (ranges []*Range, err error) {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{
+		LowerBound: []byte{columnCheckpoint}, UpperBound: []byte{columnCheckpoint + 1},
+	})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	defer closeIterator(iterator, &err)
+	var current *Range
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if current != nil && bytes.Equal(iterator.Key(), getCheckpointKey(current.getRangeID(), current.lockPageCount+1)) {
+			locks, err := decodeLockPage(nil, iterator.Value())
+			if err != nil {
+				return nil, err
+			}
+			current.restoreLocks(locks, 1)
+			continue
+		}
+		d := decoder{data: iterator.Value()}
+		header := d.readCheckpointHeader()
+		if d.isMalformed || !bytes.Equal(iterator.Key(), getCheckpointKey(header.state.Range.RangeId, 0)) {
+			return nil, fmt.Errorf("%w: malformed checkpoint at key %q", ErrCorrupt, iterator.Key())
+		}
+		raiseAtomic(&e.safePoint, header.safePoint)
+		current = e.newRange(header.state, header.statistics)
+		ranges = append(ranges, current)
+	}
+	return ranges, nil
+}
+
+// closeIterator closes iterator and adds its error to *err. An iterator that failed looks exhausted until then.
+func closeIterator(iterator *pebble.Iterator, err *error) {
+	if closeErr := iterator.Close(); closeErr != nil {
+		*err = errors.Join(classifyError(closeErr), *err)
+	}
+}

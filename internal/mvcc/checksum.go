@@ -1,0 +1,107 @@
+package mvcc
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// OpenChecksum captures the range. The returned function, which must be called once, hashes the locks and the records
+// that garbage collection at safePoint keeps. It fails if the engine's safe point was above safePoint.
+func (r *Range) OpenChecksum(safePoint kv.Timestamp) func(context.Context) (uint64, error) {
+	captured, captureErr := r.captureOpenRange()
+	locks, engineSafePoint := r.locks.cloneTree(), r.engine.GetSafePoint()
+	return func(ctx context.Context) (_ uint64, err error) {
+		if captureErr != nil {
+			return 0, captureErr
+		}
+		defer closeIterator(captured.iterator, &err)
+		if engineSafePoint > safePoint {
+			return 0, newTooOldError(engineSafePoint)
+		}
+		hasher := rangeHasher{digest: xxhash.New(), reader: r.engine.acquireReader(), safePoint: safePoint}
+		defer hasher.reader.release()
+		hasher.reader.iterator, err = captured.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}})
+		if err != nil {
+			return 0, classifyError(err)
+		}
+		if err := hasher.addLocks(locks); err != nil {
+			return 0, err
+		}
+		for _, column := range [...]byte{columnLockRecord, columnRollback, columnWrite} {
+			if err := captured.visitColumn(ctx, column, hasher.addRecord); err != nil {
+				return 0, err
+			}
+		}
+		return hasher.digest.Sum64(), nil
+	}
+}
+
+// captureOpenRange is capture for callers to which a closed range is an error.
+func (r *Range) captureOpenRange() (rangeCapture, error) {
+	captured, err := r.capture()
+	if err == nil && captured.iterator == nil {
+		err = r.newClosedError()
+	}
+	return captured, err
+}
+
+type rangeHasher struct {
+	digest    *xxhash.Digest
+	reader    *pointReader
+	safePoint kv.Timestamp
+	buffer    []byte
+	isHidden  bool // A newer version of the current key is at or below safePoint.
+}
+
+func (h *rangeHasher) addFields(first, second []byte) {
+	h.buffer = appendBytes(appendBytes(h.buffer[:0], first), second)
+	_, _ = h.digest.Write(h.buffer) // A hash accepts every write.
+}
+
+func (h *rangeHasher) addLongValue(key []byte, startTS kv.Timestamp) error {
+	// A missing value changes the checksum, which identifies the damaged replica.
+	found, err := h.reader.hasRecord(columnData, key, startTS)
+	if found {
+		h.addFields(key, h.reader.iterator.Value())
+	}
+	return err
+}
+
+func (h *rangeHasher) addLocks(locks *lockTree) (err error) {
+	for page := range encodeLockPages(locks) {
+		h.addFields(nil, page)
+	}
+	locks.Scan(func(entry lockEntry) bool {
+		if entry.lock.storedKind == kindLongPut {
+			err = h.addLongValue(entry.key, entry.lock.StartTS)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (h *rangeHasher) addRecord(recordKey, value []byte, isNewKey bool) error {
+	prefix, timestamp := splitRecordKey(recordKey)
+	if column := recordKey[0]; column != columnWrite {
+		if !isRecordObsolete(column, timestamp, h.safePoint) {
+			h.addFields(recordKey, value)
+		}
+		return nil
+	}
+	if h.isHidden && !isNewKey {
+		return nil
+	}
+	h.isHidden = timestamp <= h.safePoint
+	var record commitRecord
+	if err := record.decode(value, timestamp); err != nil || h.isHidden && record.kind == kindDelete {
+		return err
+	}
+	if h.addFields(recordKey, value); record.kind == kindLongPut {
+		return h.addLongValue(appendUserKey(nil, prefix), record.startTS)
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/percolator"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Effects is an encoded list of writes, which the leader replicates and every replica applies. Evaluate methods
+// append to Data, so the caller may put a header there first; on an error or a returned lock they append nothing.
+type Effects struct{ Data []byte }
+
+// An effect is a header, a list of keys, and an empty key. In a prewrite, a kind and a value follow each key.
+// Checkpoints and snapshots store the lock column as prewrite effects.
+const (
+	operationPrewrite = iota + 1
+	operationCommit
+	operationRollback
+	operationPush
+
+	// kindLongPutWithValue is a kindLongPut that carries the value, where a checkpoint has only its size.
+	kindLongPutWithValue = kindLock + 1
+)
+
+// effectHeader holds the fields that the keys of an effect share.
+type effectHeader struct {
+	operation byte
+	startTS   kv.Timestamp
+	timestamp kv.Timestamp // The commit timestamp or MinCommitTS. Equal to startTS in a rollback.
+
+	// Only in a prewrite.
+	ttlMS      uint32
+	primaryKey []byte
+	batchIDs   []kv.Timestamp
+}
+
+func (h *effectHeader) appendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(appendUint64s(append(buffer, h.operation), h.startTS), h.timestamp-h.startTS)
+	if h.operation == operationPrewrite {
+		buffer = binary.AppendUvarint(buffer, uint64(h.ttlMS))
+		buffer = appendTimestampList(appendBytes(buffer, h.primaryKey), h.batchIDs)
+	}
+	return buffer
+}
+
+// readEffectHeader returns a header that does not alias the decoder's data.
+func (d *decoder) readEffectHeader() effectHeader {
+	header := effectHeader{operation: d.readByte(), startTS: d.readUint64()}
+	header.timestamp = header.startTS + d.readUvarint()
+	if header.operation == operationPrewrite {
+		header.ttlMS = uint32(d.readUvarint())
+		header.primaryKey = bytes.Clone(d.readBytes())
+		header.batchIDs = decodeTimestampList(d.readTimestampList())
+	}
+	if header.operation < operationPrewrite || header.operation > operationPush ||
+		header.operation != operationRollback && header.timestamp <= header.startTS {
+		d.reject()
+	}
+	return header
+}
+
+// readLock decodes the rest of a prewrite's element. The lock owns its memory, so it pins no log entry; longValue
+// aliases the decoder's data.
+func (d *decoder) readLock(header *effectHeader, key []byte, now time.Time) (lock *Lock, longValue []byte) {
+	lock = &Lock{
+		Lock:       percolator.Lock{PrimaryKey: header.primaryKey, StartTS: header.startTS, MinCommitTS: header.timestamp},
+		storedKind: d.readByte(), ttlMS: header.ttlMS, keyHash: hashKey(key), appliedAt: now,
+	}
+	var shortValue []byte
+	switch lock.storedKind {
+	case kindShortPut:
+		shortValue = d.readBytes()
+	case kindLongPut:
+		lock.longValueSize = uint32(d.readUvarint())
+	case kindLongPutWithValue:
+		longValue = d.readBytes()
+		lock.storedKind, lock.longValueSize = kindLongPut, uint32(len(longValue))
+	case kindDelete:
+		lock.Kind = pb.MutationKind_MUTATION_KIND_DELETE
+	case kindLock:
+		lock.Kind = pb.MutationKind_MUTATION_KIND_LOCK
+	default:
+		d.reject()
+	}
+	memory := append(append(make([]byte, 0, len(key)+len(shortValue)), key...), shortValue...)
+	lock.Key, lock.shortValue = memory[:len(key):len(key)], memory[len(key):]
+	if len(header.batchIDs) > 0 && bytes.Equal(key, header.primaryKey) {
+		lock.BatchIDs = header.batchIDs
+	}
+	return lock, longValue
+}
+
+// effectWriter appends one effect. It leaves Effects unchanged unless finish follows at least one key.
+type effectWriter struct {
+	header  effectHeader
+	data    []byte
+	hasKeys bool
+}
+
+func newEffectWriter(effects *Effects, operation byte, startTS, timestamp kv.Timestamp) effectWriter {
+	return effectWriter{header: effectHeader{operation: operation, startTS: startTS, timestamp: timestamp},
+		data: effects.Data}
+}
+
+func (w *effectWriter) addKey(key []byte) {
+	if !w.hasKeys {
+		w.data, w.hasKeys = w.header.appendTo(w.data), true
+	}
+	w.data = appendBytes(w.data, key)
+}
+
+func (w *effectWriter) addMutation(mutation *pb.Mutation) {
+	w.addKey(mutation.Key)
+	switch {
+	case mutation.Kind == pb.MutationKind_MUTATION_KIND_DELETE:
+		w.data = append(w.data, kindDelete)
+	case mutation.Kind == pb.MutationKind_MUTATION_KIND_LOCK:
+		w.data = append(w.data, kindLock)
+	case len(mutation.Value) > maxShortValueSize:
+		w.data = appendBytes(append(w.data, kindLongPutWithValue), mutation.Value)
+	default:
+		w.data = appendBytes(append(w.data, kindShortPut), mutation.Value)
+	}
+}
+
+func (w *effectWriter) addLock(lock *Lock) {
+	w.addKey(lock.Key)
+	switch w.data = append(w.data, lock.storedKind); lock.storedKind {
+	case kindShortPut:
+		w.data = appendBytes(w.data, lock.shortValue)
+	case kindLongPut:
+		w.data = binary.AppendUvarint(w.data, uint64(lock.longValueSize))
+	}
+}
+
+func (w *effectWriter) finish(effects *Effects) {
+	if w.hasKeys {
+		effects.Data = append(w.data, 0)
+	}
+}
+
+// appendKeyEffect appends an effect on a single key.
+func appendKeyEffect(effects *Effects, operation byte, key []byte, startTS, timestamp kv.Timestamp) {
+	writer := newEffectWriter(effects, operation, startTS, timestamp)
+	writer.addKey(key)
+	writer.finish(effects)
+}

@@ -1,0 +1,263 @@
+// Package mvcc stores the lock, data and write columns of a node's ranges and evaluates requests against them.
+//
+// Versions live in Pebble, without its write-ahead log. Locks live in memory and reach Pebble only in a checkpoint.
+// Recovery loads each range's last flushed checkpoint, and the Raft log replays the effects after it. Pebble may be
+// ahead of the checkpoint; replay then rewrites the same records.
+//
+// Locks and versions share no engine snapshot, so order matters: a read checks locks and then reads versions, and
+// Apply publishes a version before it removes the lock.
+//
+// A *pb.Error is a deterministic answer to a request. Any other error is a failure of the local disk.
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+var (
+	// ErrCorrupt reports damaged files.
+	ErrCorrupt = errors.New("storage engine is corrupt")
+	// ErrDiskFull reports that an operation found no disk space. The engine stays usable, and the caller may retry.
+	ErrDiskFull = errors.New("storage engine has no disk space")
+)
+
+const (
+	formatVersion  = 1
+	minMemoryLimit = 8 << 20
+
+	identityKey  = string(rune(columnEngine)) + "identity\x00"
+	safePointKey = string(rune(columnEngine)) + "safe_point\x00"
+)
+
+// Config configures an Engine.
+type Config struct {
+	FS          vfs.FS
+	Directory   string
+	ClusterID   uint64
+	MemoryLimit int64 // Budget for memtables, block cache, version cache and recent-write tables; at least 8 MiB.
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.
+	// The engine never exits the process.
+	OnFailure func(error)
+}
+
+// Engine is the storage of one store. It is safe for concurrent use.
+type Engine struct {
+	config  Config
+	options *pebble.Options
+	db      *pebble.DB
+	health  *healthMonitor
+
+	cache                                              *versionCache
+	recentVersions, recentLockRecords, recentRollbacks recentTable
+	lockFilter                                         lockFilter
+	readerPool                                         sync.Pool // Of *pointReader.
+
+	safePoint          atomic.Uint64
+	safePointMutex     sync.Mutex
+	persistedSafePoint kv.Timestamp // Guarded by safePointMutex.
+
+	lastGeneration     atomic.Uint32
+	lastSnapshotNumber atomic.Uint64
+	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
+	lastFlush          atomic.Pointer[<-chan struct{}]
+	isMeasuring        atomic.Bool // A background goroutine measures a range.
+	collectedCount     atomic.Uint64
+
+	collectors []prometheus.Collector
+	background sync.WaitGroup
+	lifetime   context.Context
+	cancel     context.CancelFunc
+}
+
+// OpenEngine opens or creates the engine and returns its ranges, as of their checkpoints.
+func OpenEngine(config Config) (*Engine, []*Range, error) {
+	if config.MemoryLimit < minMemoryLimit {
+		return nil, nil, fmt.Errorf("storage memory limit is %d bytes: expected at least %d",
+			config.MemoryLimit, minMemoryLimit)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	slotCount := getPowerOfTwo(config.MemoryLimit>>11, 1<<12, 1<<19)
+	e := &Engine{
+		config:            config,
+		cache:             newVersionCache(config.MemoryLimit / 5 * 2),
+		recentVersions:    make(recentTable, slotCount),
+		recentLockRecords: make(recentTable, slotCount/4),
+		recentRollbacks:   make(recentTable, slotCount/4),
+	}
+	e.lockFilter.counts = make([]atomic.Int32, min(slotCount, 1<<16))
+	e.readerPool.New = func() any { return new(pointReader) }
+	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	e.health = newHealthMonitor(e.lifetime, config)
+	e.options = newPebbleOptions(config, e.health)
+
+	var err error
+	if e.db, err = pebble.Open(config.Directory, e.options); err != nil {
+		e.cancel()
+		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, classifyOpenError(err))
+	}
+	ranges, err := e.recoverState()
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
+	}
+	e.health.sampleMetrics(e.db)
+	e.background.Go(func() { e.health.runSampler(e.db) })
+	e.registerMetrics()
+	return e, ranges, nil
+}
+
+func (e *Engine) recoverState() ([]*Range, error) {
+	if err := e.checkIdentity(); err != nil {
+		return nil, err
+	}
+	if err := e.config.FS.RemoveAll(e.getStagingDirectory()); err != nil {
+		return nil, err
+	}
+	if err := e.config.FS.MkdirAll(e.getStagingDirectory(), 0o755); err != nil {
+		return nil, err
+	}
+	values, err := e.readUint64s(safePointKey, 1)
+	if err != nil {
+		return nil, err
+	}
+	if values != nil {
+		e.persistedSafePoint = values[0]
+		e.safePoint.Store(values[0])
+	}
+	return e.loadRanges()
+}
+
+// readUint64s returns the first count numbers of key's value, or nil if key is absent.
+func (e *Engine) readUint64s(key string, count int) ([]uint64, error) {
+	value, closer, err := e.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	defer closer.Close()
+	d := decoder{data: value}
+	return decodeTimestampList(d.readFixed(8 * uint64(count))), d.getError("engine record")
+}
+
+// checkIdentity verifies the format version and cluster id, or stores them in a new engine.
+func (e *Engine) checkIdentity() error {
+	identity, err := e.readUint64s(identityKey, 2)
+	if err != nil {
+		return err
+	}
+	if identity != nil {
+		return e.compareIdentity(identity[0], identity[1])
+	}
+	if err := e.db.Set([]byte(identityKey), e.appendIdentity(nil), pebble.NoSync); err != nil {
+		return err
+	}
+	return e.Flush()
+}
+
+func (e *Engine) appendIdentity(buffer []byte) []byte {
+	return appendUint64s(buffer, formatVersion, e.config.ClusterID)
+}
+
+func (e *Engine) compareIdentity(version, clusterID uint64) error {
+	if version != formatVersion {
+		return fmt.Errorf("storage format version is %d: this binary supports version %d", version, formatVersion)
+	}
+	if clusterID != e.config.ClusterID {
+		return kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "data belongs to cluster %016x: expected cluster %016x",
+			clusterID, e.config.ClusterID)
+	}
+	return nil
+}
+
+// Close closes the engine without flushing. No other call may be running.
+func (e *Engine) Close() error {
+	for _, collector := range e.collectors {
+		e.config.Metrics.Unregister(collector)
+	}
+	e.cancel()
+	e.background.Wait()
+	return classifyError(e.db.Close())
+}
+
+// Flush makes every earlier write durable. It returns ErrDiskFull instead of waiting for disk space.
+func (e *Engine) Flush() error {
+	// While an earlier flush is failing, another would only add a memtable to the queue, and stall writes.
+	if previous := e.lastFlush.Load(); previous != nil {
+		if err := e.health.waitForFlush(*previous); err != nil {
+			return err
+		}
+	}
+	e.hasUnflushedLayout.Store(false)
+	flushed, err := e.db.AsyncFlush()
+	if err != nil {
+		return classifyError(err)
+	}
+	e.lastFlush.Store(&flushed)
+	return e.health.waitForFlush(flushed)
+}
+
+// commitBatch applies and closes batch.
+func (e *Engine) commitBatch(batch *pebble.Batch) error {
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		return classifyError(err)
+	}
+	return e.health.getFailure()
+}
+
+// GetSafePoint returns the highest safe point at which data of this engine, received snapshots included, may have
+// been collected. It rises before the data is deleted, and survives a restart if a deletion does.
+func (e *Engine) GetSafePoint() kv.Timestamp { return e.safePoint.Load() }
+
+// raiseSafePoint writes safePoint ahead of the deletions that depend on it. Memtables flush in order.
+func (e *Engine) raiseSafePoint(safePoint kv.Timestamp) error {
+	e.safePointMutex.Lock()
+	defer e.safePointMutex.Unlock()
+	if safePoint <= e.persistedSafePoint {
+		return nil
+	}
+	raiseAtomic(&e.safePoint, safePoint)
+	if err := e.db.Set([]byte(safePointKey), appendUint64s(nil, safePoint), pebble.NoSync); err != nil {
+		return classifyError(err)
+	}
+	e.persistedSafePoint = safePoint
+	return nil
+}
+
+// GetLockSize returns the memory that the locks of all ranges use.
+func (e *Engine) GetLockSize() int64 { return e.lockFilter.memorySize.Load() }
+
+// GetDiskSize returns the size of the engine's files, as of the last flush, compaction or second.
+func (e *Engine) GetDiskSize() uint64 { return e.health.metrics.Load().DiskSpaceUsage() }
+
+// IsBacklogged reports whether flushes or compactions lag so much that new transactions should be refused.
+// It is cheap.
+func (e *Engine) IsBacklogged() bool { return e.health.isBacklogged() }
+
+// classifyError marks Pebble's reports of damaged files with ErrCorrupt, and of a full disk with ErrDiskFull.
+func classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case vfs.IsNoSpaceError(err):
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}

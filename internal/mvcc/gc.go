@@ -1,0 +1,229 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+const (
+	// A pass reads the whole write column, so it waits until 1/garbageRatio as many records were written below the
+	// safe point, or the range is small or idle, or the oldest garbage is maxGarbageAge below the safe point.
+	garbageRatio  = 8
+	maxGarbageAge = kv.Timestamp(time.Hour/time.Millisecond) << kv.LogicalBits
+
+	maxDueTimestampCount = 16
+	garbageBatchSize     = 64 << 10
+	// minCompactionSize is the size of deleted records from which a pass may compact the range.
+	minCompactionSize = 128 << 10
+)
+
+// errPassInterrupted ends a pass whose captured state is obsolete. The next call starts a new one.
+var errPassInterrupted = errors.New("garbage collection was interrupted")
+
+// garbageSchedule decides when a pass is worth its cost. The range's mutex guards it.
+type garbageSchedule struct {
+	writtenCount  int64          // Records written since the last element of dueTimestamps.
+	dueTimestamps []kv.Timestamp // Safe points at which a pass is due.
+
+	isRunning bool
+	// As in applier, for the writes since the running pass captured the range.
+	oldestVersionTS, oldestGarbageTS kv.Timestamp
+}
+
+func (g *garbageSchedule) recordWrites(a *applier, versionCount int64) {
+	g.oldestVersionTS = min(g.oldestVersionTS, a.oldestVersionTS)
+	g.oldestGarbageTS = min(g.oldestGarbageTS, a.oldestGarbageTS)
+	if g.writtenCount += a.recordCount; g.writtenCount >= max(versionCount, smallVersionCount)/garbageRatio {
+		g.writtenCount = 0
+		if len(g.dueTimestamps) == maxDueTimestampCount {
+			g.dueTimestamps = g.dueTimestamps[:maxDueTimestampCount-1]
+		}
+		g.dueTimestamps = append(g.dueTimestamps, max(a.maxCommitTS, a.maxRollbackTS))
+	}
+}
+
+func (g *garbageSchedule) isDue(s *rangeStatistics, safePoint kv.Timestamp) bool {
+	return !g.isRunning && s.oldestGarbageTS <= safePoint &&
+		(s.versions.count <= smallVersionCount || s.maxCommitTS <= safePoint ||
+			safePoint-s.oldestGarbageTS >= maxGarbageAge || len(g.dueTimestamps) > 0 && g.dueTimestamps[0] <= safePoint)
+}
+
+// isRecordObsolete reports whether no request at or above safePoint needs a lock record or a rollback record.
+func isRecordObsolete(column byte, timestamp, safePoint kv.Timestamp) bool {
+	return timestamp < safePoint || timestamp == safePoint && column == columnLockRecord
+}
+
+// CollectGarbage deletes the records that no read at or above safePoint needs. It is local to this replica, runs
+// beside every other method, and returns at once if the range cannot have garbage, or too little to pay for a pass.
+func (r *Range) CollectGarbage(ctx context.Context, safePoint kv.Timestamp) error {
+	pass, err := r.beginPass(safePoint)
+	if pass == nil {
+		return err
+	}
+	err = pass.deleteGarbage(ctx)
+	r.endPass(pass, err == nil)
+	if errors.Is(err, errPassInterrupted) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return pass.compactRange(ctx)
+}
+
+// garbagePass deletes the garbage in one captured state of a range.
+type garbagePass struct {
+	rangeCapture
+	r         *Range
+	safePoint kv.Timestamp
+
+	batch           *pebble.Batch
+	batchVersions   versionTotals
+	deletedSize     int64
+	oldestGarbageTS kv.Timestamp // Among the records that stay.
+
+	// The state of the current key in the write column.
+	newerTS       kv.Timestamp // Of the previous version, or maxTimestamp.
+	pendingMarker []byte       // The key of the newest version at or below safePoint, if that is a delete.
+	markerTotals  versionTotals
+}
+
+func (r *Range) beginPass(safePoint kv.Timestamp) (*garbagePass, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.garbage.isDue(&r.statistics, safePoint) {
+		return nil, nil
+	}
+	captured, err := r.captureLocked()
+	if captured.iterator == nil {
+		return nil, err
+	}
+	r.garbage.isRunning, r.garbage.oldestVersionTS, r.garbage.oldestGarbageTS = true, maxTimestamp, maxTimestamp
+	return &garbagePass{rangeCapture: captured, r: r, safePoint: safePoint, oldestGarbageTS: maxTimestamp}, nil
+}
+
+func (r *Range) endPass(pass *garbagePass, isComplete bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.garbage.isRunning = false
+	if isComplete {
+		r.statistics.oldestGarbageTS = min(pass.oldestGarbageTS, r.garbage.oldestGarbageTS)
+		r.garbage.dueTimestamps = slices.DeleteFunc(r.garbage.dueTimestamps,
+			func(dueTS kv.Timestamp) bool { return dueTS <= pass.safePoint })
+	}
+}
+
+func (p *garbagePass) deleteGarbage(ctx context.Context) (err error) {
+	defer closeIterator(p.iterator, &err)
+	if err := p.r.engine.raiseSafePoint(p.safePoint); err != nil {
+		return err
+	}
+	if err := p.visitColumn(ctx, columnWrite, p.visitVersion); err != nil {
+		return err
+	}
+	p.deletePendingMarker()
+	for _, column := range [...]byte{columnLockRecord, columnRollback} {
+		if err := p.visitColumn(ctx, column, p.visitRecord); err != nil {
+			return err
+		}
+	}
+	return p.commitBatch(0)
+}
+
+func (p *garbagePass) visitVersion(recordKey, value []byte, isNewKey bool) error {
+	if isNewKey {
+		p.deletePendingMarker()
+		p.newerTS = maxTimestamp
+	}
+	prefix, commitTS := splitRecordKey(recordKey)
+	var record commitRecord
+	if err := record.decode(value, commitTS); err != nil {
+		return err
+	}
+	switch {
+	case !isNewKey && p.newerTS <= p.safePoint:
+		p.deleteRecord(recordKey)
+		p.batchVersions.addVersion(recordKey, value, record.longValueSize)
+		p.deletedSize += int64(len(value)) + int64(record.longValueSize)
+		if record.kind == kindLongPut {
+			dataKey := appendSuffix(append([]byte{columnData}, prefix[1:]...), record.startTS)
+			deleteLongValue(p.batch, dataKey, record.longValueSize)
+		}
+	case record.kind == kindDelete && commitTS <= p.safePoint:
+		// The marker goes last: after a crash or an interruption, it still hides the versions that remain.
+		p.pendingMarker, p.markerTotals = append(p.pendingMarker, recordKey...), versionTotals{}
+		p.markerTotals.addVersion(recordKey, value, 0)
+	case record.kind == kindDelete:
+		p.oldestGarbageTS = min(p.oldestGarbageTS, commitTS)
+	default:
+		p.oldestGarbageTS = min(p.oldestGarbageTS, p.newerTS)
+	}
+	p.newerTS = commitTS
+	return p.commitBatch(garbageBatchSize)
+}
+
+func (p *garbagePass) deletePendingMarker() {
+	if len(p.pendingMarker) > 0 {
+		p.deleteRecord(p.pendingMarker)
+		p.batchVersions.addTotals(p.markerTotals)
+		p.pendingMarker = p.pendingMarker[:0]
+	}
+}
+
+func (p *garbagePass) visitRecord(recordKey, _ []byte, _ bool) error {
+	if _, timestamp := splitRecordKey(recordKey); isRecordObsolete(recordKey[0], timestamp, p.safePoint) {
+		p.deleteRecord(recordKey)
+	} else {
+		p.oldestGarbageTS = min(p.oldestGarbageTS, max(timestamp, p.safePoint+1))
+	}
+	return p.commitBatch(garbageBatchSize)
+}
+
+func (p *garbagePass) deleteRecord(recordKey []byte) {
+	if p.batch == nil {
+		p.batch = p.r.engine.db.NewBatch()
+	}
+	deleteKey(p.batch, recordKey)
+	p.deletedSize += int64(len(recordKey))
+}
+
+// commitBatch commits the batch if it has at least minSize bytes, and the captured state still justifies it.
+func (p *garbagePass) commitBatch(minSize int) error {
+	if p.batch == nil || p.batch.Len() < minSize {
+		return nil
+	}
+	r, batch, versions := p.r, p.batch, p.batchVersions
+	p.batch, p.batchVersions = nil, versionTotals{}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// Replay can rewrite a collected put that the pass has not seen. Deleting the marker above it would revive it.
+	if r.span != p.span || r.garbage.oldestVersionTS <= p.safePoint {
+		return errors.Join(errPassInterrupted, batch.Close())
+	}
+	r.statistics.versions.subtractTotals(versions)
+	r.engine.collectedCount.Add(uint64(batch.Count()))
+	return r.engine.commitBatch(batch)
+}
+
+// compactRange returns the space of a range that was mostly garbage. Without further writes, Pebble would not.
+func (p *garbagePass) compactRange(ctx context.Context) error {
+	if p.deletedSize < max(minCompactionSize, p.statistics.versions.size/2) {
+		return nil
+	}
+	e := p.r.engine
+	if err := e.Flush(); err != nil {
+		return err
+	}
+	for _, column := range []byte(recordColumns) {
+		lower, upper := getColumnBounds(column, p.span.StartKey, p.span.EndKey)
+		if err := e.db.Compact(ctx, lower, upper, false); err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
+			return classifyError(err)
+		}
+	}
+	return nil
+}

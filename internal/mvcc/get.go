@@ -1,0 +1,172 @@
+package mvcc
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// pageSize is the number of bytes at which a response ends.
+	pageSize = 1 << 20
+	// rowOverhead is added to the size of each row, so that a page of empty values is bounded too.
+	rowOverhead = 8
+	// keysPerIterator is the number of keys of a GetValues call that share an iterator.
+	keysPerIterator = 512
+)
+
+// ReadOptions select a snapshot.
+type ReadOptions struct {
+	ReadTS kv.Timestamp
+	// IgnoredStartTS holds the transactions that are known not to commit at or before ReadTS.
+	IgnoredStartTS map[kv.Timestamp]struct{}
+	BypassCache    bool // Do not fill the version cache.
+}
+
+// isBlockedBy reports whether lock, which may be nil, must be resolved before its key is read.
+func (o *ReadOptions) isBlockedBy(lock *Lock) bool {
+	if lock == nil || !lock.CanChangeSnapshot(o.ReadTS) {
+		return false
+	}
+	_, isIgnored := o.IgnoredStartTS[lock.StartTS]
+	return !isIgnored
+}
+
+// cacheMiss is a key that has to be read from Pebble.
+type cacheMiss struct {
+	index      int
+	keyHash    uint64
+	fillToken  uint32
+	shouldFill bool
+}
+
+// GetValues appends the values of keys to response, until its size reaches the page size. It stops at a key whose
+// lock may commit at or before options.ReadTS and returns that lock. It appends nothing if response is already full.
+func (r *Range) GetValues(keys [][]byte, options ReadOptions, response *pb.GetResponse) (*Lock, error) {
+	reader := r.engine.acquireReader()
+	defer reader.release()
+	page := getPage{response: response}
+	for _, value := range response.Values {
+		page.size += len(value) + rowOverhead
+	}
+	expectedCount := min(len(keys), pageSize/rowOverhead)
+	response.Values, response.Found = slices.Grow(response.Values, expectedCount), slices.Grow(response.Found, expectedCount)
+	for chunk := range slices.Chunk(keys, keysPerIterator) {
+		if lock, err := r.readChunk(reader, chunk, &options, &page); lock != nil || err != nil || page.size >= pageSize {
+			return lock, err
+		}
+		reader.resetIterator()
+	}
+	return nil, nil
+}
+
+type getPage struct {
+	response *pb.GetResponse
+	arena    byteArena
+	size     int
+}
+
+// readChunk checks the locks and the cache for all keys first, because the iterator must be newer than both checks.
+func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptions, page *getPage) (*Lock, error) {
+	response, offset := page.response, len(page.response.Values)
+	var blockingLock *Lock
+	reader.misses = reader.misses[:0]
+	for index, key := range keys {
+		keyHash := hashKey(key)
+		if lock := r.locks.getLock(key, keyHash); options.isBlockedBy(lock) {
+			blockingLock, keys = lock, keys[:index]
+			break
+		}
+		newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &page.arena)
+		if !isHit || newest.commitTS > options.ReadTS {
+			reader.misses = append(reader.misses, cacheMiss{index, keyHash, fillToken, !isHit && !options.BypassCache})
+		}
+		response.Values, response.Found = append(response.Values, newest.value), append(response.Found, newest.hasValue)
+	}
+	misses := reader.misses
+	for index, key := range keys {
+		if page.size >= pageSize {
+			response.Values, response.Found = response.Values[:offset+index], response.Found[:offset+index]
+			return nil, nil
+		}
+		if len(misses) > 0 && misses[0].index == index {
+			visible, err := r.readMissedVersion(reader, key, &misses[0], options.ReadTS, &page.arena)
+			if err != nil {
+				response.Values, response.Found = response.Values[:offset+index], response.Found[:offset+index]
+				return nil, err
+			}
+			response.Values[offset+index], response.Found[offset+index] = visible.value, visible.hasValue
+			misses = misses[1:]
+		}
+		page.size += len(response.Values[offset+index]) + rowOverhead
+	}
+	if page.size >= pageSize {
+		return nil, nil
+	}
+	return blockingLock, nil
+}
+
+func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMiss, readTS kv.Timestamp,
+	arena *byteArena,
+) (version, error) {
+	if miss.shouldFill {
+		if err := reader.findCommitRecord(columnWrite, key, maxTimestamp); err != nil {
+			return version{}, err
+		}
+		newest := &reader.record
+		if newest.kind != kindLongPut {
+			r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation},
+				&version{newest.shortValue, newest.commitTS, newest.hasValue()}, miss.fillToken)
+		}
+		if newest.commitTS <= readTS {
+			return reader.loadVersion(key, arena)
+		}
+	}
+	return reader.findVersion(key, readTS, arena)
+}
+
+// GetCachedValue reads key without touching Pebble. isHit is false if that is not possible, or a lock interferes.
+func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp) (value []byte, found, isHit bool) {
+	keyHash := hashKey(key)
+	if lock := r.locks.getLock(key, keyHash); lock != nil && lock.CanChangeSnapshot(readTS) {
+		return nil, false, false
+	}
+	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &byteArena{})
+	if !isHit || newest.commitTS > readTS {
+		return nil, false, false
+	}
+	return newest.value, newest.hasValue, true
+}
+
+// LatestValue is the newest committed value of a key.
+type LatestValue struct {
+	Value    []byte
+	Found    bool
+	CommitTS kv.Timestamp // Of the newest put or delete, or 0.
+	// ReadTS is at least CommitTS, and every later version of the key commits above it. It derives from applied
+	// commit timestamps alone, so this holds on a deposed leader too.
+	ReadTS kv.Timestamp
+}
+
+// GetLatestValue returns the newest committed value of key, or the lock on key if there is one.
+func (r *Range) GetLatestValue(key []byte) (LatestValue, *Lock, error) {
+	// A lock that is applied after this load belongs to a transaction that fetches a higher commit timestamp.
+	readTS := r.publishedCommitTS.Load()
+	keyHash := hashKey(key)
+	if lock := r.locks.getLock(key, keyHash); lock != nil {
+		return LatestValue{}, lock, nil
+	}
+	var arena byteArena
+	newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &arena)
+	if !isHit {
+		reader := r.engine.acquireReader()
+		defer reader.release()
+		var err error
+		miss := cacheMiss{keyHash: keyHash, fillToken: fillToken, shouldFill: true}
+		if newest, err = r.readMissedVersion(reader, key, &miss, maxTimestamp, &arena); err != nil {
+			return LatestValue{}, nil, err
+		}
+	}
+	return LatestValue{newest.value, newest.hasValue, newest.commitTS, max(readTS, newest.commitTS)}, nil, nil
+}

@@ -1,0 +1,231 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// retryDelay spaces Pebble's retries of a failed flush or compaction, which have no backoff of their own.
+	retryDelay = 500 * time.Millisecond
+	// diskFullDuration is how long the disk counts as full after a write found no space.
+	diskFullDuration = 3 * retryDelay
+)
+
+// healthMonitor turns Pebble's events into a failure or a backlog. It implements pebble.Logger.
+type healthMonitor struct {
+	lifetime  context.Context
+	logger    *slog.Logger
+	onFailure func(error)
+
+	failure atomic.Pointer[error]
+	failed  chan struct{} // Closed once failure is set.
+
+	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
+	flushMutex     sync.Mutex
+	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
+	isStalled      atomic.Bool
+	metrics        atomic.Pointer[pebble.Metrics]
+	metricsChanged chan struct{}
+}
+
+func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
+	return &healthMonitor{
+		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure,
+		failed: make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
+	}
+}
+
+func (h *healthMonitor) Infof(format string, arguments ...any) {
+	h.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (h *healthMonitor) Errorf(format string, arguments ...any) {
+	h.logger.Warn(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf returns, although Pebble does not expect that. From then on guardedFS keeps Pebble from changing its files.
+func (h *healthMonitor) Fatalf(format string, arguments ...any) {
+	h.reportFailure(fmt.Errorf(format, arguments...))
+}
+
+func (h *healthMonitor) reportFailure(cause error) {
+	err := fmt.Errorf("storage engine failed: %w", cause)
+	if !h.failure.CompareAndSwap(nil, &err) {
+		return
+	}
+	close(h.failed)
+	h.logger.Error("storage engine failed", "error", cause)
+	if h.onFailure != nil {
+		h.onFailure(err)
+	}
+}
+
+func (h *healthMonitor) getFailure() error {
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (h *healthMonitor) newEventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: h.handleBackgroundError,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+		},
+		FlushEnd:        h.handleFlushEnd,
+		CompactionEnd:   func(pebble.CompactionInfo) { h.requestSample() },
+		TableIngested:   func(pebble.TableIngestInfo) { h.requestSample() },
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { h.isStalled.Store(true) },
+		WriteStallEnd:   func() { h.isStalled.Store(false) },
+	}
+}
+
+func (h *healthMonitor) handleBackgroundError(err error) {
+	switch {
+	case errors.Is(err, pebble.ErrCancelledCompaction), h.lifetime.Err() != nil:
+	case vfs.IsNoSpaceError(err):
+		if h.lastDiskFull.Swap(new(time.Now())) == nil {
+			h.logger.Warn("flush or compaction found no disk space and will be retried", "error", err)
+		}
+	default:
+		h.reportFailure(classifyError(err))
+	}
+}
+
+func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
+	h.requestSample()
+	if info.Err != nil && vfs.IsNoSpaceError(info.Err) {
+		h.handleBackgroundError(info.Err)
+		h.flushMutex.Lock()
+		defer h.flushMutex.Unlock()
+		close(h.flushDiskFull)
+		h.flushDiskFull = make(chan struct{})
+	}
+}
+
+func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
+	h.flushMutex.Lock()
+	flushDiskFull := h.flushDiskFull
+	h.flushMutex.Unlock()
+	select {
+	case <-flushed:
+	case <-h.failed:
+	case <-flushDiskFull:
+		return ErrDiskFull
+	}
+	return h.getFailure()
+}
+
+func (h *healthMonitor) isBacklogged() bool {
+	return h.isStalled.Load() || h.lastDiskFull.Load() != nil ||
+		h.metrics.Load().Levels[0].Sublevels >= backlogSublevelCount
+}
+
+func (h *healthMonitor) requestSample() {
+	select {
+	case h.metricsChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (h *healthMonitor) sampleMetrics(db *pebble.DB) {
+	h.metrics.Store(db.Metrics())
+	if last := h.lastDiskFull.Load(); last != nil && time.Since(*last) > diskFullDuration {
+		h.lastDiskFull.CompareAndSwap(last, nil)
+	}
+}
+
+// runSampler keeps metrics current. Pebble holds its mutex during events, so they cannot read the metrics themselves.
+func (h *healthMonitor) runSampler(db *pebble.DB) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.lifetime.Done():
+			return
+		case <-ticker.C:
+		case <-h.metricsChanged:
+		}
+		h.sampleMetrics(db)
+	}
+}
+
+// delayRetry sleeps if the previous background write failed, and returns the engine's failure.
+func (h *healthMonitor) delayRetry() error {
+	if h.lastDiskFull.Load() != nil || h.getFailure() != nil {
+		select {
+		case <-time.After(retryDelay):
+		case <-h.lifetime.Done():
+		}
+	}
+	return h.getFailure()
+}
+
+// guardedFS delays Pebble's retries, and freezes its files after a failure. A manifest record whose sync failed may
+// be on disk or not, so neither a further record nor the deletion of a table that it names is safe.
+type guardedFS struct {
+	vfs.FS
+	health *healthMonitor
+}
+
+func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	isTable := strings.HasSuffix(name, ".sst")
+	if isTable || g.health.getFailure() != nil {
+		if err := g.health.delayRetry(); err != nil {
+			return nil, err
+		}
+	}
+	file, err := g.FS.Create(name, category)
+	if err != nil || isTable {
+		return file, err
+	}
+	return &guardedFile{file, g.health}, nil
+}
+
+func (g *guardedFS) Remove(name string) error {
+	if err := g.health.getFailure(); err != nil {
+		return err
+	}
+	return g.FS.Remove(name)
+}
+
+func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
+
+type guardedFile struct {
+	vfs.File
+	health *healthMonitor
+}
+
+func (g *guardedFile) Write(data []byte) (int, error) {
+	if g.health.getFailure() != nil {
+		return 0, g.health.delayRetry()
+	}
+	return g.File.Write(data)
+}
+
+func (g *guardedFile) Sync() error {
+	if err := g.health.getFailure(); err != nil {
+		return err
+	}
+	return g.File.Sync()
+}
+
+// classifyOpenError also counts a missing or truncated file as corruption, which Pebble does not mark as such.
+func classifyOpenError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return classifyError(err)
+}

@@ -1,0 +1,212 @@
+package mvcc
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/tidwall/btree"
+
+	"github.com/perkv/perkv/internal/percolator"
+)
+
+// Lock is an entry of the lock column. Its exported fields are immutable; a push replaces the Lock.
+type Lock struct {
+	percolator.Lock
+
+	shortValue    []byte
+	keyHash       uint64
+	longValueSize uint32
+	ttlMS         uint32 // As prewritten. Keep-alives are local to a replica.
+	storedKind    recordKind
+	isReleased    bool // Apply has queued the removal. Only Apply accesses it.
+
+	appliedAt    time.Time
+	keptAliveAt  atomic.Int64 // Nanoseconds after appliedAt.
+	keepAliveTTL atomic.Int64
+
+	removed chan struct{} // Created by WatchLock. Guarded by the mutex of the table that holds the lock.
+}
+
+// GetAge returns the time since this replica applied or loaded the lock.
+func (l *Lock) GetAge() time.Duration { return time.Since(l.appliedAt) }
+
+// GetRemainingTTL returns the time until the lock expires on this replica. It is negative after that.
+func (l *Lock) GetRemainingTTL() time.Duration {
+	ttl := max(time.Duration(l.ttlMS)*time.Millisecond, time.Duration(l.keepAliveTTL.Load()))
+	return time.Duration(l.keptAliveAt.Load()) + ttl - l.GetAge()
+}
+
+// KeepAlive restarts the TTL on this replica, and lengthens it to ttl if that is longer.
+func (l *Lock) KeepAlive(ttl time.Duration) {
+	l.keptAliveAt.Store(int64(l.GetAge()))
+	raiseAtomic(&l.keepAliveTTL, int64(ttl))
+}
+
+// clonePushed returns the lock that replaces l when its MinCommitTS rises.
+func (l *Lock) clonePushed(minCommitTS uint64) *Lock {
+	pushed := &Lock{Lock: l.Lock, shortValue: l.shortValue, keyHash: l.keyHash, longValueSize: l.longValueSize,
+		ttlMS: l.ttlMS, storedKind: l.storedKind, appliedAt: l.appliedAt}
+	pushed.MinCommitTS = minCommitTS
+	pushed.keptAliveAt.Store(l.keptAliveAt.Load())
+	pushed.keepAliveTTL.Store(l.keepAliveTTL.Load())
+	return pushed
+}
+
+func (l *Lock) getMemorySize() int64 {
+	return int64(int(unsafe.Sizeof(*l)+unsafe.Sizeof(lockEntry{})) + len(l.Key) + len(l.shortValue) + 8*len(l.BatchIDs))
+}
+
+func (l *Lock) notifyWatchers() {
+	if l.removed != nil {
+		close(l.removed)
+		l.removed = nil
+	}
+}
+
+// lockEntry repeats the key, so that a search dereferences no Lock and needs none as its pivot.
+type lockEntry struct {
+	key  []byte
+	lock *Lock
+}
+
+type lockTree = btree.BTreeG[lockEntry]
+
+func newLockTree() *lockTree {
+	return btree.NewBTreeGOptions(func(a, b lockEntry) bool { return bytes.Compare(a.key, b.key) < 0 },
+		btree.Options{Degree: 16, NoLocks: true})
+}
+
+// lockFilter counts a node's locks by key hash, so that a lookup of an unlocked key takes no mutex.
+type lockFilter struct {
+	counts     []atomic.Int32 // The length is a power of two.
+	memorySize atomic.Int64
+}
+
+func (f *lockFilter) getCounter(keyHash uint64) *atomic.Int32 {
+	return &f.counts[keyHash&uint64(len(f.counts)-1)]
+}
+
+// lockTable is the lock column of a range. It has one writer at a time, which reads tree without the mutex.
+type lockTable struct {
+	filter *lockFilter
+	mutex  sync.Mutex
+	tree   *lockTree
+
+	// Only the writer accesses these.
+	isModified     bool  // Since the last checkpoint.
+	unreportedSize int64 // Not yet added to filter.memorySize.
+}
+
+func (t *lockTable) getLock(key []byte, keyHash uint64) *Lock {
+	if t.filter.getCounter(keyHash).Load() == 0 {
+		return nil
+	}
+	t.mutex.Lock()
+	entry, _ := t.tree.Get(lockEntry{key: key})
+	t.mutex.Unlock()
+	return entry.lock
+}
+
+func (t *lockTable) getLockAsWriter(key []byte) *Lock {
+	entry, _ := t.tree.Get(lockEntry{key: key})
+	return entry.lock
+}
+
+// setLock inserts lock, or replaces the lock on its key. The caller calls reportSize afterwards.
+func (t *lockTable) setLock(lock *Lock) {
+	t.mutex.Lock()
+	if previous, isReplaced := t.tree.Set(lockEntry{lock.Key, lock}); isReplaced {
+		previous.lock.notifyWatchers()
+	} else {
+		t.filter.getCounter(lock.keyHash).Add(1)
+		t.unreportedSize += lock.getMemorySize()
+	}
+	t.mutex.Unlock()
+	t.isModified = true
+}
+
+// removeLock removes lock, which is in the table. The caller calls reportSize afterwards.
+func (t *lockTable) removeLock(lock *Lock) {
+	t.mutex.Lock()
+	t.tree.Delete(lockEntry{key: lock.Key})
+	removed := lock.removed
+	lock.removed = nil
+	t.filter.getCounter(lock.keyHash).Add(-1)
+	t.mutex.Unlock()
+	if removed != nil {
+		close(removed)
+	}
+	t.unreportedSize -= lock.getMemorySize()
+	t.isModified = true
+}
+
+func (t *lockTable) reportSize() {
+	if t.unreportedSize != 0 {
+		t.filter.memorySize.Add(t.unreportedSize)
+		t.unreportedSize = 0
+	}
+}
+
+// removeLocksFrom removes the locks at and above startKey, and returns them in key order.
+func (t *lockTable) removeLocksFrom(startKey []byte) []*Lock {
+	var locks []*Lock
+	t.tree.Ascend(lockEntry{key: startKey}, func(entry lockEntry) bool {
+		locks = append(locks, entry.lock)
+		return true
+	})
+	for _, lock := range locks {
+		t.removeLock(lock)
+	}
+	t.reportSize()
+	return locks
+}
+
+// cloneTree returns a copy-on-write snapshot, for an iteration that is too long to hold the mutex.
+func (t *lockTable) cloneTree() *lockTree {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.tree.Copy()
+}
+
+// GetLock returns the lock on key, or nil.
+func (r *Range) GetLock(key []byte) *Lock { return r.locks.getLock(key, hashKey(key)) }
+
+// GetLockCount returns the number of locks.
+func (r *Range) GetLockCount() int {
+	r.locks.mutex.Lock()
+	defer r.locks.mutex.Unlock()
+	return r.locks.tree.Len()
+}
+
+// ListLocks returns, in key order, up to limit locks for which isSelected returns true.
+func (r *Range) ListLocks(limit int, isSelected func(*Lock) bool) []*Lock {
+	if limit <= 0 || r.GetLockCount() == 0 {
+		return nil
+	}
+	var locks []*Lock
+	r.locks.cloneTree().Scan(func(entry lockEntry) bool {
+		if isSelected(entry.lock) {
+			locks = append(locks, entry.lock)
+		}
+		return len(locks) < limit
+	})
+	return locks
+}
+
+// WatchLock returns a channel that is closed once lock is removed, replaced, or moved by a split or Destroy.
+func (r *Range) WatchLock(lock *Lock) <-chan struct{} {
+	r.locks.mutex.Lock()
+	defer r.locks.mutex.Unlock()
+	if entry, _ := r.locks.tree.Get(lockEntry{key: lock.Key}); entry.lock != lock {
+		closed := make(chan struct{})
+		close(closed)
+		return closed
+	}
+	if lock.removed == nil {
+		lock.removed = make(chan struct{})
+	}
+	return lock.removed
+}

@@ -1,0 +1,68 @@
+package mvcc
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	maxMemTableCount = 6 // Writes stall at this many full memtables.
+
+	// New transactions are refused long before level 0 stalls the writes of the running ones.
+	backlogSublevelCount = 40
+	stallSublevelCount   = 400
+)
+
+func newPebbleOptions(config Config, health *healthMonitor) *pebble.Options {
+	memTableSize := min(max(config.MemoryLimit/24, 512<<10), 64<<20)
+	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
+	options := &pebble.Options{
+		FS:                          &guardedFS{config.FS, health},
+		Logger:                      health,
+		EventListener:               health.newEventListener(),
+		Comparer:                    newComparer(),
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		DisableWAL:                  true,
+		CacheSize:                   config.MemoryLimit / 20 * 11, // Pebble charges the memtables to it.
+		MemTableSize:                uint64(memTableSize),
+		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       stallSublevelCount,
+		LBaseMaxBytes:               4 * memTableSize,
+		MaxOpenFiles:                16384,
+		FlushDelayDeleteRange:       10 * time.Second, // Returns the space of a destroyed range without further writes.
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
+	}
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      4 << 10,
+			IndexBlockSize: 256 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+		}
+		// A table has one filter block, so larger tables would make a miss in the block cache expensive.
+		options.TargetFileSizes[level] = min(max(memTableSize/8, 2<<20)<<level, 32<<20)
+	}
+	options.Experimental.L0CompactionConcurrency = 4
+	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableSize)
+	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(config.MemoryLimit/minMemoryLimit))
+	// Without the write-ahead log, an ingestion that is queued as a memtable is not durable when it returns.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Row blocks are cheaper to write, but their writer takes channels from a process-wide pool, and a channel
+	// that one testing/synctest bubble created is a fatal error anywhere else. Pebble reads both formats.
+	isColumnar := hasSimulatedClock()
+	options.Experimental.EnableColumnarBlocks = func() bool { return isColumnar }
+	options.EnsureDefaults()
+	return options
+}
+
+// hasSimulatedClock reports whether the caller runs in a testing/synctest bubble, whose time has no monotonic reading.
+func hasSimulatedClock() bool {
+	now := time.Now()
+	return now == now.Round(0) //nolint:staticcheck // Time.Equal ignores the difference that is tested.
+}

@@ -1,0 +1,183 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Range holds the columns of one replica.
+//
+// Reads are safe for concurrent use. The Evaluate methods are too, if the caller holds the latches of the keys until
+// the effects are applied. The caller checks range bounds, leadership and the safe point, for a read also afterwards.
+// Apply, WriteCheckpoint, Split, OpenSnapshot, OpenChecksum and Destroy must not run concurrently with each other.
+type Range struct {
+	engine      *Engine
+	loadedState *pb.RangeState
+	generation  uint32 // Of its entries in the version cache.
+	// The records that the recent-write tables have not seen are at or below these timestamps.
+	commitFloor, rollbackFloor kv.Timestamp
+	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
+	publishedCommitTS atomic.Uint64
+
+	locks         lockTable
+	applier       applier
+	lockPageCount int // In the last checkpoint.
+
+	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
+	mutex      sync.Mutex
+	span       *pb.KeySpan // Replaced by a split, and nil once the range is destroyed or replaced.
+	statistics rangeStatistics
+	garbage    garbageSchedule
+}
+
+// rangeStatistics summarizes a range's records. Checkpoints and snapshots carry it.
+type rangeStatistics struct {
+	maxCommitTS, maxRollbackTS kv.Timestamp
+	oldestGarbageTS            kv.Timestamp // No lower safe point finds garbage.
+	versions                   versionTotals
+	isEstimate                 bool // versions is a share of the totals before a split.
+	measurementCount           int  // Detects concurrent measurements. It is not stored.
+}
+
+// versionTotals counts versions, and their uncompressed bytes with long values included.
+type versionTotals struct{ size, count int64 }
+
+func (t *versionTotals) addVersion(recordKey, encodedRecord []byte, longValueSize uint64) {
+	t.size += int64(len(recordKey)+len(encodedRecord)) + int64(longValueSize)
+	t.count++
+}
+
+func (t *versionTotals) addTotals(other versionTotals) {
+	t.size, t.count = t.size+other.size, t.count+other.count
+}
+
+func (t *versionTotals) subtractTotals(other versionTotals) {
+	t.size, t.count = t.size-other.size, t.count-other.count
+}
+
+func (e *Engine) newRange(state *pb.RangeState, statistics rangeStatistics) *Range {
+	r := &Range{
+		engine: e, loadedState: state, generation: e.lastGeneration.Add(1),
+		commitFloor: statistics.maxCommitTS, rollbackFloor: statistics.maxRollbackTS,
+		locks: lockTable{filter: &e.lockFilter, tree: newLockTree()},
+		span:  getSpan(state), statistics: statistics,
+	}
+	r.publishedCommitTS.Store(statistics.maxCommitTS)
+	return r
+}
+
+func getSpan(state *pb.RangeState) *pb.KeySpan {
+	return &pb.KeySpan{StartKey: state.GetRange().GetStartKey(), EndKey: state.GetRange().GetEndKey()}
+}
+
+// CreateRange checkpoints a new, empty range.
+func (e *Engine) CreateRange(state *pb.RangeState) (*Range, error) {
+	r := e.newRange(state, rangeStatistics{oldestGarbageTS: maxTimestamp})
+	if err := r.WriteCheckpoint(state); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// GetLoadedState returns the checkpoint with which the range was opened or created.
+func (r *Range) GetLoadedState() *pb.RangeState { return r.loadedState }
+
+func (r *Range) getRangeID() kv.RangeID { return r.loadedState.GetRange().GetRangeId() }
+
+func (r *Range) newClosedError() error {
+	return fmt.Errorf("range %d was destroyed or replaced", r.getRangeID())
+}
+
+// Split narrows the range to left, moves the other locks to one new range for each element of right, and checkpoints
+// all of them atomically. right is in key order.
+func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkPartition(append([]*pb.RangeState{left}, right...)); err != nil {
+		return nil, err
+	}
+	r.span = getSpan(left)
+	partCount := int64(len(right) + 1)
+	r.statistics.versions = versionTotals{r.statistics.versions.size / partCount, r.statistics.versions.count / partCount}
+	r.statistics.isEstimate = true
+
+	batch := r.engine.db.NewBatch()
+	ranges := make([]*Range, len(right))
+	for index, state := range slices.Backward(right) {
+		part := r.engine.newRange(state, r.statistics)
+		part.generation, part.commitFloor, part.rollbackFloor = r.generation, r.commitFloor, r.rollbackFloor
+		part.garbage.dueTimestamps = slices.Clone(r.garbage.dueTimestamps)
+		for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
+			part.locks.setLock(lock)
+		}
+		part.locks.reportSize()
+		part.addCheckpoint(batch, state)
+		ranges[index] = part
+	}
+	r.addCheckpoint(batch, left)
+	defer r.engine.hasUnflushedLayout.Store(true)
+	return ranges, r.engine.commitBatch(batch)
+}
+
+// checkPartition returns an error unless parts are not empty and cover the range's span in order.
+func (r *Range) checkPartition(parts []*pb.RangeState) error {
+	if r.span == nil {
+		return r.newClosedError()
+	}
+	startKey := r.span.StartKey
+	for index, part := range parts {
+		span, isLast := getSpan(part), index == len(parts)-1
+		if !bytes.Equal(span.StartKey, startKey) || !kv.IsBeforeEnd(startKey, span.EndKey) ||
+			isLast && !bytes.Equal(span.EndKey, r.span.EndKey) || !isLast && len(span.EndKey) == 0 {
+			return fmt.Errorf("split of range %d: part %d is [%q, %q): expected consecutive parts of [%q, %q)",
+				r.getRangeID(), index, span.StartKey, span.EndKey, r.span.StartKey, r.span.EndKey)
+		}
+		startKey = span.EndKey
+	}
+	return nil
+}
+
+// swapSpan sets the span and returns the previous one. Garbage collection writes nothing more for that one.
+func (r *Range) swapSpan(span *pb.KeySpan) *pb.KeySpan {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	span, r.span = r.span, span
+	return span
+}
+
+// Destroy atomically deletes the range's checkpoint, locks and versions. The next Flush makes that durable.
+func (r *Range) Destroy() error {
+	span := r.swapSpan(nil)
+	if span == nil {
+		return nil
+	}
+	batch := r.engine.db.NewBatch()
+	for page := range r.lockPageCount + 1 {
+		deleteKey(batch, getCheckpointKey(r.getRangeID(), page))
+	}
+	for _, column := range []byte(recordColumns) {
+		lower, upper := getColumnBounds(column, span.StartKey, span.EndKey)
+		_ = batch.DeleteRange(lower, upper, nil) // See setKey.
+	}
+	r.locks.removeLocksFrom(nil)
+	defer r.engine.hasUnflushedLayout.Store(true)
+	return r.engine.commitBatch(batch)
+}
+
+// setKey adds a write to batch. Only an indexed batch can refuse one.
+func setKey(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
+
+func deleteKey(batch *pebble.Batch, key []byte) { _ = batch.Delete(key, nil) }
+
+// deleteLongValue tells Pebble how much space a compaction of the tombstone returns.
+func deleteLongValue(batch *pebble.Batch, dataKey []byte, size uint64) {
+	_ = batch.DeleteSized(dataKey, uint32(size), nil)
+}

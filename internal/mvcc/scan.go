@@ -1,0 +1,249 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxSkippedKeyCount   = 16 << 10 // Keys without a visible value after which a page ends.
+	maxExaminedLockCount = 4 << 10  // Locks that one page examines, with the lock column's mutex held.
+	maxReturnedLockCount = 256
+	maxStepCount         = 4 // Steps over the versions of a key before a seek is cheaper.
+)
+
+// Scan fills response with one page of request, whose span lies inside the range. HasMore and ResumeKey refer to that
+// span. The work for a page is bounded. If locks that may commit at or before options.ReadTS cut the page short, Scan
+// returns the rows before the first of them, and some of those locks, in scan order.
+func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *pb.ScanResponse) ([]*Lock, error) {
+	response.Keys, response.Values, response.HasMore, response.ResumeKey = nil, nil, false, nil
+	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
+		return nil, nil
+	}
+	s := scanner{engine: r.engine, request: request, response: response, readTS: options.ReadTS}
+	startKey, endKey := request.StartKey, request.EndKey
+	stopKey, locks := r.findBlockingLocks(request, &options)
+	if stopKey != nil && request.IsReverse {
+		stopKey = kv.GetNextKey(stopKey)
+		startKey = stopKey
+	} else if stopKey != nil {
+		endKey = stopKey
+	}
+	if kv.IsBeforeEnd(startKey, endKey) {
+		if err := s.scanSpan(startKey, endKey); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case s.lastKey != nil && request.IsReverse:
+		response.HasMore, response.ResumeKey = !bytes.Equal(s.lastKey, request.StartKey), s.lastKey
+	case s.lastKey != nil:
+		response.ResumeKey = kv.GetNextKey(s.lastKey)
+		response.HasMore = kv.IsBeforeEnd(response.ResumeKey, request.EndKey)
+	case stopKey != nil:
+		response.HasMore, response.ResumeKey = true, stopKey
+		return locks, nil
+	}
+	if !response.HasMore {
+		response.ResumeKey = nil
+	}
+	return nil, nil
+}
+
+// findBlockingLocks returns the first key in scan order that the page must not reach, or nil: that of the first
+// blocking lock or, if there are too many locks to examine, of the first one that was not examined.
+func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions) (stopKey []byte, locks []*Lock) {
+	remainingCount := maxExaminedLockCount
+	if request.Limit != 0 {
+		remainingCount = int(min(64+uint64(request.Limit), maxExaminedLockCount))
+	}
+	visit := func(entry lockEntry) bool {
+		switch {
+		case !kv.IsBeforeEnd(entry.key, request.EndKey):
+			return request.IsReverse // The pivot of a reverse scan is its exclusive bound.
+		case request.IsReverse && bytes.Compare(entry.key, request.StartKey) < 0:
+			return false
+		case options.isBlockedBy(entry.lock):
+			locks = append(locks, entry.lock)
+		case remainingCount == 0:
+			stopKey = entry.key
+		}
+		remainingCount--
+		return remainingCount >= 0 && len(locks) < maxReturnedLockCount
+	}
+	r.locks.mutex.Lock()
+	switch {
+	case !request.IsReverse:
+		r.locks.tree.Ascend(lockEntry{key: request.StartKey}, visit)
+	case len(request.EndKey) == 0:
+		r.locks.tree.Reverse(visit)
+	default:
+		r.locks.tree.Descend(lockEntry{key: request.EndKey}, visit)
+	}
+	r.locks.mutex.Unlock()
+	if len(locks) > 0 {
+		stopKey = locks[0].Key
+	}
+	return stopKey, locks
+}
+
+// scanner reads the versions of one page.
+type scanner struct {
+	engine   *Engine
+	request  *pb.ScanRequest
+	response *pb.ScanResponse
+	readTS   kv.Timestamp
+
+	iterator           *pebble.Iterator
+	reader             *pointReader // Supplies the key buffer, and reads long values from a clone of iterator.
+	arena              byteArena
+	size, skippedCount int
+	lastKey            []byte // Set when the page is full.
+}
+
+func (s *scanner) scanSpan(startKey, endKey []byte) (err error) {
+	lower, upper := getColumnBounds(columnWrite, startKey, endKey)
+	if s.iterator, err = s.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
+		return classifyError(err)
+	}
+	defer closeIterator(s.iterator, &err)
+	s.reader = s.engine.acquireReader()
+	defer s.reader.release()
+	if s.request.IsReverse {
+		return s.scanBackward()
+	}
+	return s.scanForward()
+}
+
+func (s *scanner) scanForward() error {
+	var previous []byte // The prefix of the key whose versions are all above readTS so far.
+	stepCount := 0
+	for s.iterator.First(); s.iterator.Valid(); {
+		prefix, commitTS := splitRecordKey(s.iterator.Key())
+		if stepCount > 0 && !bytes.Equal(prefix, previous) {
+			if stepCount = 0; s.skipKey(previous) {
+				return nil
+			}
+		}
+		switch {
+		case commitTS <= s.readTS:
+			stepCount = 0
+			if err := s.addVersion(prefix, s.iterator.Value(), commitTS); err != nil || s.lastKey != nil {
+				return err
+			}
+			s.iterator.NextPrefix()
+		case stepCount < maxStepCount:
+			previous = append(previous[:0], prefix...)
+			stepCount++
+			s.iterator.Next()
+		default:
+			s.reader.key = appendSuffix(append(s.reader.key[:0], prefix...), s.readTS)
+			s.iterator.SeekGE(s.reader.key)
+		}
+	}
+	return nil
+}
+
+// scanBackward meets the versions of each key oldest first, so it copies a version before it looks for a newer one.
+func (s *scanner) scanBackward() error {
+	var prefix, encoded []byte
+	for s.iterator.Last(); s.iterator.Valid() && s.lastKey == nil; {
+		currentPrefix, _ := splitRecordKey(s.iterator.Key())
+		prefix = append(prefix[:0], currentPrefix...)
+		var visibleTS kv.Timestamp
+		for stepCount := 0; s.iterator.Valid() && bytes.HasPrefix(s.iterator.Key(), prefix); stepCount++ {
+			_, commitTS := splitRecordKey(s.iterator.Key())
+			if commitTS <= s.readTS && stepCount == maxStepCount {
+				if s.reader.key = appendSuffix(append(s.reader.key[:0], prefix...), s.readTS); !s.iterator.SeekGE(s.reader.key) {
+					return nil // The seek cannot miss, so closeIterator reports an error.
+				}
+				_, commitTS = splitRecordKey(s.iterator.Key())
+			}
+			if commitTS <= s.readTS {
+				visibleTS, encoded = commitTS, append(encoded[:0], s.iterator.Value()...)
+			}
+			if stepCount == maxStepCount {
+				s.iterator.SeekLT(prefix)
+			} else {
+				s.iterator.Prev()
+			}
+		}
+		if visibleTS == 0 {
+			s.skipKey(prefix)
+		} else if err := s.addVersion(prefix, encoded, visibleTS); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipKey accounts for a key without a visible value, and reports whether the page is full.
+func (s *scanner) skipKey(prefix []byte) bool {
+	if s.skippedCount++; s.skippedCount >= maxSkippedKeyCount {
+		s.lastKey = appendUserKey(nil, prefix)
+	}
+	return s.lastKey != nil
+}
+
+// addVersion handles the visible version of the key with prefix.
+func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) error {
+	var record commitRecord
+	if err := record.decode(encoded, commitTS); err != nil {
+		return err
+	}
+	if !record.hasValue() {
+		s.skipKey(prefix)
+		return nil
+	}
+	response := s.response
+	if response.Keys == nil {
+		s.allocateRows(len(prefix), len(record.shortValue))
+	}
+	key := appendUserKey(s.arena.reserve(len(prefix)-3), prefix)
+	response.Keys = append(response.Keys, key)
+	s.size += len(key) + rowOverhead
+	if !s.request.IsKeyOnly {
+		value, err := s.readValue(key, &record)
+		if err != nil {
+			return err
+		}
+		response.Values = append(response.Values, value)
+		s.size += len(value)
+	}
+	if s.size >= pageSize || len(response.Keys) == int(s.request.Limit) {
+		s.lastKey = key
+	}
+	return nil
+}
+
+// allocateRows sizes the response for a short page whose rows resemble the first.
+func (s *scanner) allocateRows(keySize, valueSize int) {
+	rowCount := 64
+	if s.request.Limit != 0 {
+		rowCount = int(min(s.request.Limit, 256))
+	}
+	s.response.Keys = make([][]byte, 0, rowCount)
+	if s.request.IsKeyOnly {
+		valueSize = 0
+	} else {
+		s.response.Values = make([][]byte, 0, rowCount)
+	}
+	s.arena.block = make([]byte, 0, min(rowCount*(keySize+valueSize), 16<<10))
+}
+
+func (s *scanner) readValue(key []byte, record *commitRecord) ([]byte, error) {
+	if record.kind == kindShortPut {
+		return s.arena.copyBytes(record.shortValue), nil
+	}
+	if s.reader.iterator == nil {
+		var err error
+		if s.reader.iterator, err = s.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}}); err != nil {
+			return nil, classifyError(err)
+		}
+	}
+	return s.reader.readLongValue(key, record, &s.arena)
+}

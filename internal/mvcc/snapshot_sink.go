@@ -1,0 +1,288 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// stagedTableSize is the size at which a staged table ends, at the next user key.
+const stagedTableSize = 32 << 20
+
+// SnapshotSink stages a received range in table files. Each table deletes the previous contents of its bounds.
+// An error of WriteChunk or Finish concerns the snapshot, not the engine: the caller closes the sink.
+type SnapshotSink struct {
+	engine *Engine
+	header checkpointHeader
+	span   *pb.KeySpan
+	digest *xxhash.Digest
+	number uint64
+
+	locks     []*Lock
+	lockPages [][]byte
+	paths     []string
+
+	columns                 string          // Those that have no table yet.
+	writer                  *sstable.Writer // Of the current table, or nil.
+	tableLower, columnUpper []byte
+	lastPrefix              []byte
+	isComplete, isFinished  bool
+}
+
+func (e *Engine) getStagingDirectory() string {
+	return e.config.FS.PathJoin(e.config.Directory, "staging")
+}
+
+// ReceiveSnapshot starts to stage the snapshot that has header.
+func (e *Engine) ReceiveSnapshot(header []byte) (*SnapshotSink, error) {
+	d := decoder{data: header}
+	if err := e.compareIdentity(d.readUint64(), d.readUint64()); err != nil {
+		return nil, fmt.Errorf("snapshot header: %w", err)
+	}
+	sink := &SnapshotSink{
+		engine: e, header: d.readCheckpointHeader(), digest: xxhash.New(), number: e.lastSnapshotNumber.Add(1),
+		columns: recordColumns,
+	}
+	if sink.span = getSpan(sink.header.state); d.isMalformed || !kv.IsBeforeEnd(sink.span.StartKey, sink.span.EndKey) {
+		return nil, errors.New("snapshot header is malformed")
+	}
+	_, _ = sink.digest.Write(header) // A hash accepts every write.
+	return sink, nil
+}
+
+// GetState returns the sender's state.
+func (s *SnapshotSink) GetState() *pb.RangeState { return s.header.state }
+
+func (s *SnapshotSink) newDamageError(cause string) error {
+	return fmt.Errorf("snapshot of range %d is damaged: %s", s.header.state.Range.RangeId, cause)
+}
+
+// WriteChunk stages the next chunk.
+func (s *SnapshotSink) WriteChunk(chunk []byte) error {
+	if len(chunk) < 9 || s.isComplete {
+		return s.newDamageError("a chunk is truncated or follows the end marker")
+	}
+	content, checksum := chunk[:len(chunk)-8], binary.LittleEndian.Uint64(chunk[len(chunk)-8:])
+	if _, _ = s.digest.Write(content); s.digest.Sum64() != checksum {
+		return s.newDamageError("checksum mismatch")
+	}
+	switch payload := content[1:]; content[0] {
+	case chunkLocks:
+		return s.addLockPage(payload)
+	case chunkRecords:
+		for d := (decoder{data: payload}); len(d.data) > 0; {
+			recordKey, value := d.readBytes(), d.readBytes()
+			if d.isMalformed || !isRecordKey(recordKey) {
+				return s.newDamageError("malformed record")
+			}
+			if err := s.addRecord(recordKey, value); err != nil {
+				return classifyError(err)
+			}
+		}
+		return nil
+	case chunkEnd:
+		s.isComplete = true
+		return nil
+	}
+	return s.newDamageError("unknown chunk type")
+}
+
+func (s *SnapshotSink) addLockPage(page []byte) error {
+	locks, err := decodeLockPage(nil, page)
+	isOutside := func(lock *Lock) bool { return !kv.ContainsKey(s.header.state.Range, lock.Key) }
+	if err != nil || slices.ContainsFunc(locks, isOutside) {
+		return s.newDamageError("a lock is malformed or outside the range")
+	}
+	s.locks, s.lockPages = append(s.locks, locks...), append(s.lockPages, bytes.Clone(page))
+	return nil
+}
+
+func (s *SnapshotSink) addRecord(recordKey, value []byte) error {
+	for bytes.Compare(recordKey, s.columnUpper) >= 0 && s.columns != "" {
+		if err := s.beginNextColumn(); err != nil {
+			return err
+		}
+	}
+	if bytes.Compare(recordKey, s.tableLower) < 0 || bytes.Compare(recordKey, s.columnUpper) >= 0 {
+		return s.newDamageError("a record is outside the range")
+	}
+	if prefix, _ := splitRecordKey(recordKey); !bytes.Equal(prefix, s.lastPrefix) {
+		if s.writer.Raw().EstimatedSize() >= stagedTableSize {
+			if err := s.endTable(prefix); err != nil {
+				return err
+			}
+			if err := s.beginTable(bytes.Clone(prefix)); err != nil {
+				return err
+			}
+		}
+		s.lastPrefix = append(s.lastPrefix[:0], prefix...)
+	}
+	return s.writer.Set(recordKey, value)
+}
+
+func (s *SnapshotSink) beginNextColumn() error {
+	if err := s.endTable(s.columnUpper); err != nil {
+		return err
+	}
+	var lower []byte
+	lower, s.columnUpper = getColumnBounds(s.columns[0], s.span.StartKey, s.span.EndKey)
+	s.columns = s.columns[1:]
+	return s.beginTable(lower)
+}
+
+func (s *SnapshotSink) beginTable(lower []byte) error {
+	e := s.engine
+	path := e.config.FS.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%d-%d.sst", s.number, len(s.paths)))
+	file, err := e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Syncing in steps keeps one large sync from delaying those of the Raft log.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	s.paths, s.tableLower = append(s.paths, path), lower
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+		e.options.MakeWriterOptions(len(e.options.Levels)-1, e.db.TableFormat()))
+	return nil
+}
+
+// endTable completes and syncs the current table, if there is one.
+func (s *SnapshotSink) endTable(upper []byte) error {
+	writer := s.writer
+	if s.writer = nil; writer == nil {
+		return nil
+	}
+	return errors.Join(writer.DeleteRange(s.tableLower, upper), writer.Close())
+}
+
+// stageTable stages a table that replaces [lower, upper) with values, at the keys that getKey returns.
+func (s *SnapshotSink) stageTable(lower, upper []byte, getKey func(index int) []byte, values [][]byte) error {
+	if err := s.beginTable(lower); err != nil {
+		return err
+	}
+	for index, value := range values {
+		if err := s.writer.Set(getKey(index), value); err != nil {
+			return err
+		}
+	}
+	return s.endTable(upper)
+}
+
+func (s *SnapshotSink) stageCheckpoint(rangeID kv.RangeID, pages [][]byte) error {
+	getKey := func(page int) []byte { return getCheckpointKey(rangeID, page) }
+	return s.stageTable(getKey(0), getKey(math.MaxInt32), getKey, pages)
+}
+
+// Finish syncs the staged files, and flushes the engine if an unflushed split or removal could otherwise be replayed
+// over the installed data after a crash. Install would wait for that flush, with every write of the engine behind it.
+func (s *SnapshotSink) Finish() error {
+	if !s.isComplete {
+		return s.newDamageError("the end marker is missing")
+	}
+	for s.columns != "" {
+		if err := s.beginNextColumn(); err != nil {
+			return classifyError(err)
+		}
+	}
+	if err := s.endTable(s.columnUpper); err != nil {
+		return classifyError(err)
+	}
+	pages := append([][]byte{s.header.appendTo(nil)}, s.lockPages...)
+	if err := s.stageCheckpoint(s.header.state.Range.RangeId, pages); err != nil {
+		return classifyError(err)
+	}
+	if s.isFinished = true; s.engine.hasUnflushedLayout.Load() {
+		return s.engine.Flush()
+	}
+	return nil
+}
+
+// Install atomically and durably replaces the snapshot's span, and the whole span of replaced if that is not nil.
+// replaced must not be used for writes afterwards, and its garbage collection stops first.
+func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
+	if !s.isFinished {
+		return nil, errors.New("snapshot is not finished, or is already installed")
+	}
+	s.isFinished = false
+	var replacedSpan *pb.KeySpan
+	if replaced != nil {
+		replacedSpan = replaced.swapSpan(nil)
+	}
+	if err := s.ingestTables(replaced, replacedSpan); err != nil {
+		if replacedSpan != nil {
+			replaced.swapSpan(replacedSpan.CloneVT())
+		}
+		return nil, classifyError(err)
+	}
+	if replaced != nil {
+		replaced.locks.removeLocksFrom(nil)
+	}
+	r := s.engine.newRange(s.header.state, s.header.statistics)
+	r.restoreLocks(s.locks, len(s.lockPages))
+	return r, nil
+}
+
+func (s *SnapshotSink) ingestTables(replaced *Range, replacedSpan *pb.KeySpan) error {
+	e := s.engine
+	if replacedSpan != nil {
+		if err := s.stageRemoval(replaced.getRangeID(), replacedSpan); err != nil {
+			return err
+		}
+	}
+	raiseAtomic(&e.safePoint, s.header.safePoint)
+	// Pebble first flushes the memtables that overlap the tables, so no earlier write to their bounds can be lost
+	// while the ingestion survives.
+	if err := e.db.Ingest(e.lifetime, s.paths); err != nil {
+		return err
+	}
+	s.paths = nil
+	return e.health.getFailure()
+}
+
+// stageRemoval stages the deletion of what a replaced range has outside the snapshot.
+func (s *SnapshotSink) stageRemoval(rangeID kv.RangeID, span *pb.KeySpan) error {
+	if rangeID != s.header.state.Range.RangeId {
+		if err := s.stageCheckpoint(rangeID, nil); err != nil {
+			return err
+		}
+	}
+	for _, column := range []byte(recordColumns) {
+		oldLower, oldUpper := getColumnBounds(column, span.StartKey, span.EndKey)
+		newLower, newUpper := getColumnBounds(column, s.span.StartKey, s.span.EndKey)
+		for _, bounds := range [...][2][]byte{
+			{oldLower, slices.MinFunc([][]byte{oldUpper, newLower}, bytes.Compare)},
+			{slices.MaxFunc([][]byte{oldLower, newUpper}, bytes.Compare), oldUpper},
+		} {
+			if bytes.Compare(bounds[0], bounds[1]) >= 0 {
+				continue
+			}
+			if err := s.stageTable(bounds[0], bounds[1], nil, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Close deletes the staged files. OpenEngine deletes any that remain.
+func (s *SnapshotSink) Close() {
+	if s.writer != nil {
+		_ = s.writer.Close() // The file is deleted anyway.
+	}
+	for _, path := range s.paths {
+		if err := s.engine.config.FS.Remove(path); err != nil {
+			s.engine.config.Logger.Warn("cannot delete a staged table", "path", path, "error", err)
+		}
+	}
+	s.writer, s.paths, s.isFinished = nil, nil, false
+}

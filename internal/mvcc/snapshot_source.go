@@ -1,0 +1,97 @@
+package mvcc
+
+import (
+	"io"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A snapshot's header is the format version, the cluster id and a checkpointHeader. Its chunks are the lock pages, the
+// records in key order, and an end marker. A chunk is a type byte, a payload, and the hash of the header and of all
+// types and payloads so far, which reveals a damaged, lost or reordered chunk.
+const (
+	chunkLocks = iota + 1
+	chunkRecords
+	chunkEnd
+
+	snapshotChunkSize = 256 << 10
+)
+
+// SnapshotSource streams a captured range. It implements multiraft.SnapshotSource.
+type SnapshotSource struct {
+	captured rangeCapture
+	header   []byte
+	digest   *xxhash.Digest
+	chunk    []byte
+
+	readLockPage  func() ([]byte, bool)
+	stopLockPages func()
+	columns       string // Those that the iterator has not reached.
+	isFinished    bool
+}
+
+// OpenSnapshot captures the range, whose applied state is state.
+func (r *Range) OpenSnapshot(state *pb.RangeState) (*SnapshotSource, error) {
+	captured, err := r.captureOpenRange()
+	if err != nil {
+		return nil, err
+	}
+	// The safe point is loaded after the capture, so it covers every deletion that the iterator sees.
+	header := checkpointHeader{state, captured.statistics, r.engine.GetSafePoint()}
+	source := &SnapshotSource{
+		captured: captured, header: header.appendTo(r.engine.appendIdentity(nil)), digest: xxhash.New(),
+		columns: recordColumns,
+	}
+	_, _ = source.digest.Write(source.header) // A hash accepts every write.
+	source.readLockPage, source.stopLockPages = iter.Pull(encodeLockPages(r.locks.cloneTree()))
+	return source, nil
+}
+
+// GetHeader returns the argument for Engine.ReceiveSnapshot.
+func (s *SnapshotSource) GetHeader() []byte { return s.header }
+
+// ReadChunk returns the next chunk, valid until the next call, or io.EOF.
+func (s *SnapshotSource) ReadChunk() ([]byte, error) {
+	if s.isFinished {
+		return nil, io.EOF
+	}
+	if page, hasPage := s.readLockPage(); hasPage {
+		s.chunk = append(append(s.chunk[:0], chunkLocks), page...)
+	} else if err := s.readRecords(); err != nil {
+		return nil, err
+	} else if len(s.chunk) == 1 {
+		s.chunk[0], s.isFinished = chunkEnd, true
+	}
+	_, _ = s.digest.Write(s.chunk)
+	s.chunk = appendUint64s(s.chunk, s.digest.Sum64())
+	return s.chunk, nil
+}
+
+func (s *SnapshotSource) readRecords() error {
+	s.chunk = append(s.chunk[:0], chunkRecords)
+	for iterator := s.captured.iterator; len(s.chunk) < snapshotChunkSize; {
+		if iterator.Valid() {
+			s.chunk = appendBytes(appendBytes(s.chunk, iterator.Key()), iterator.Value())
+			iterator.Next()
+			continue
+		}
+		if err := iterator.Error(); err != nil || s.columns == "" {
+			return classifyError(err)
+		}
+		s.captured.selectColumn(s.columns[0])
+		s.columns = s.columns[1:]
+	}
+	return nil
+}
+
+// Close releases the captured state. It may be called more than once.
+func (s *SnapshotSource) Close() {
+	if s.captured.iterator != nil {
+		s.stopLockPages()
+		_ = s.captured.iterator.Close() // ReadChunk has reported any error.
+		s.captured.iterator = nil
+	}
+}

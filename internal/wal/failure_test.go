@@ -113,6 +113,26 @@ func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
 	}
 }
 
+func TestOpenSyncsSegmentNameThatEarlierProcessLeftUnsynced(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	newFailingConfig := func(kind errorfs.OpKind, path string) Config {
+		return newTestConfig(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == kind && operation.Path == path {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+	}
+	config := newTestConfig(fs)
+	if _, err := Open(newFailingConfig(errorfs.OpFileSync, config.Directory)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("error=%v, expected the failure of the directory sync", err)
+	}
+	// No spare can be created, so the recycler never syncs the directory.
+	l := openLog(t, newFailingConfig(errorfs.OpCreate, config.getTemporaryPath()))
+	entries := appendSyncedEntries(t, l, 1, 10)
+	requireEntries(t, openLog(t, newTestConfig(cloneSynced(fs))).GetGroup(1), entries)
+}
+
 func TestST5LogContinuesInRecycledSegmentsOnFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFull atomic.Bool

@@ -17,7 +17,6 @@ const (
 	maxSpareCount = 8 // At this count, released files are deleted.
 	// temporaryName is the name of a file while it has no valid header.
 	temporaryName = "spare.tmp"
-	// fillChunkSize keeps the page cache from using huge folios, which make small overwrites expensive.
 	fillChunkSize = 32 << 10
 	// fillSyncSize bounds the disk queue that zero-filling puts in front of the writer's syncs.
 	fillSyncSize            = 2 << 20

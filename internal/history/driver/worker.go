@@ -1,0 +1,250 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/history"
+)
+
+// worker runs one operation at a time.
+type worker struct {
+	*Driver
+	id           uint64
+	random       *rand.Rand
+	valueCount   int
+	lastCommitTS client.Timestamp
+}
+
+func (w *worker) runOperations(ctx context.Context) error {
+	for ctx.Err() == nil {
+		var err error
+		unknown, isDue := w.takeUnknownOutcome(true)
+		switch choice := w.random.IntN(100); {
+		case isDue:
+			_ = w.callWithTimeout(func(ctx context.Context) error { return w.resolveOutcome(ctx, unknown) })
+		case choice < 30:
+			w.readSnapshot(w.openSnapshot)
+		case choice < 40:
+			w.readSnapshot(w.openPastSnapshot)
+		case w.random.Float64() < w.config.BatchRate:
+			w.runBatch()
+		default:
+			err = w.runTransaction()
+		}
+		if err != nil {
+			return err
+		}
+		time.Sleep(w.drawDuration(2 * w.config.MeanThinkTime))
+	}
+	return nil
+}
+
+func (w *worker) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func (w *worker) callWithTimeout(call func(context.Context) error) error {
+	timeout := w.config.CallTimeout
+	if w.random.Float64() < w.config.ShortTimeoutRate {
+		timeout = w.drawDuration(w.config.MaxShortTimeout)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func (w *worker) drawKeyIndex() int {
+	if w.random.IntN(2) == 0 {
+		return w.random.IntN(w.config.HotKeyCount) * w.config.KeyCount / w.config.HotKeyCount
+	}
+	return w.random.IntN(w.config.KeyCount)
+}
+
+// drawKeys returns 1 to maxCount distinct keys.
+func (w *worker) drawKeys(maxCount int) []history.Key {
+	var keys []history.Key
+	for range 1 + w.random.IntN(maxCount) {
+		if key := history.Key(w.GetKey(w.drawKeyIndex())); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// drawValue returns a value that no other write uses, or rarely an empty one.
+func (w *worker) drawValue() []byte {
+	if w.random.IntN(100) == 0 {
+		return []byte{}
+	}
+	w.valueCount++
+	value := fmt.Appendf(nil, "value-%d-%d-%d", w.config.Seed, w.id, w.valueCount)
+	if w.random.Float64() < w.config.LongValueRate {
+		for range w.random.IntN(w.config.MaxValueSize) - len(value) {
+			value = append(value, 'a'+byte(w.random.IntN(26)))
+		}
+	}
+	return value
+}
+
+// drawRead returns the description of a get, multi-get or scan.
+func (w *worker) drawRead() history.Record {
+	switch w.random.IntN(5) {
+	case 0, 1:
+		return history.Record{Keys: w.drawKeys(1)}
+	case 2, 3:
+		return history.Record{Keys: w.drawKeys(8)}
+	}
+	startIndex := w.drawKeyIndex()
+	endIndex := min(startIndex+1+w.random.IntN(64), w.config.KeyCount)
+	return history.Record{Scan: &history.Scan{
+		StartKey:  history.Key(w.GetKey(startIndex)),
+		EndKey:    history.Key(w.GetKey(endIndex)),
+		Limit:     max(w.random.IntN(24)-12, 0),
+		IsReverse: w.random.IntN(3) == 0,
+	}}
+}
+
+// openPastSnapshot reads at a commit of this worker, just below it, or at a recent wall clock time.
+func (w *worker) openPastSnapshot(ctx context.Context) (*client.Snapshot, error) {
+	ts := client.NewTimestamp(time.Now().Add(-w.drawDuration(w.config.MaxSnapshotAge)))
+	if w.lastCommitTS > 0 && w.random.IntN(2) == 0 {
+		ts = w.lastCommitTS - client.Timestamp(w.random.IntN(2))
+	}
+	return w.client.OpenSnapshotAt(ctx, ts)
+}
+
+func (w *worker) readSnapshot(openSnapshot func(context.Context) (*client.Snapshot, error)) {
+	var snapshot *client.Snapshot
+	if w.callWithTimeout(func(ctx context.Context) (err error) {
+		snapshot, err = openSnapshot(ctx)
+		return err
+	}) != nil {
+		return
+	}
+	defer snapshot.Close()
+	for range 1 + w.random.IntN(2) {
+		if w.callWithTimeout(func(ctx context.Context) error { return w.readKeys(ctx, snapshot, w.drawRead()) }) != nil {
+			return
+		}
+		w.sleepRarely()
+	}
+}
+
+// sleepRarely keeps a few snapshots and transactions open while others commit and garbage is collected.
+func (w *worker) sleepRarely() {
+	if w.random.IntN(200) == 0 {
+		time.Sleep(w.drawDuration(w.config.MaxSnapshotAge))
+	}
+}
+
+func (w *worker) runTransaction() error {
+	var transaction *client.Transaction
+	invokeTime := w.recorder.GetTime()
+	if w.callWithTimeout(func(ctx context.Context) (err error) {
+		transaction, err = w.client.BeginTransaction(ctx)
+		return err
+	}) != nil {
+		return nil
+	}
+	defer transaction.Rollback()
+	w.recordTimestamp(invokeTime, transaction)
+	isReadOK := func(read history.Record) bool {
+		return w.callWithTimeout(func(ctx context.Context) error { return w.readKeys(ctx, transaction, read) }) == nil
+	}
+
+	maxKeyCount := 4
+	if w.random.IntN(30) == 0 {
+		maxKeyCount = 40
+	}
+	keys := w.drawKeys(maxKeyCount)
+	if w.random.IntN(3) > 0 && !isReadOK(history.Record{Keys: keys}) {
+		return nil
+	}
+	w.sleepRarely()
+	operations := make([]history.Operation, len(keys))
+	for index, key := range keys {
+		var err error
+		if operations[index], err = w.bufferWrite(transaction, key); err != nil {
+			return fmt.Errorf("buffer %s of key=%q: %w", operations[index].Kind, key, err)
+		}
+	}
+	if read := w.drawRead(); w.random.IntN(4) == 0 {
+		if read.Operations = operations; !isReadOK(read) {
+			return nil
+		}
+	}
+	return w.commitTransaction(transaction, operations)
+}
+
+func (w *worker) bufferWrite(transaction *client.Transaction, key history.Key) (history.Operation, error) {
+	operation, value := history.Operation{Key: key}, w.drawValue()
+	switch choice := w.random.IntN(100); {
+	case choice < 70:
+		operation.Kind, operation.Value = history.OperationSet, history.NewValue(value)
+		return operation, transaction.SetValue([]byte(key), value)
+	case choice < 77:
+		operation.Kind, operation.Value = history.OperationInsert, history.NewValue(value)
+		return operation, transaction.InsertValue([]byte(key), value)
+	case choice < 92:
+		operation.Kind = history.OperationDelete
+		return operation, transaction.DeleteKey([]byte(key))
+	}
+	operation.Kind = history.OperationLock
+	return operation, transaction.LockKey([]byte(key))
+}
+
+func (w *worker) commitTransaction(transaction *client.Transaction, operations []history.Operation) error {
+	token, err := transaction.GetCommitToken()
+	if err != nil {
+		return fmt.Errorf("get the commit token after a write: %w", err)
+	}
+	id := w.recorder.AppendWrite(history.KindTransaction, uint64(transaction.GetTimestamp()), operations)
+	outcome := history.Record{ID: id, InvokeTime: w.recorder.GetTime()}
+	var commitTS client.Timestamp
+	err = w.callWithTimeout(func(ctx context.Context) (err error) {
+		commitTS, err = transaction.Commit(w.drawCrashPoint(ctx))
+		return err
+	})
+	if errors.Is(err, client.ErrKeyExists) {
+		outcome.Failure = &history.Failure{}
+	}
+	w.recordOutcome(outcome, commitTS, err)
+	if !errors.Is(err, client.ErrCommitUnknown) && w.random.IntN(20) == 0 {
+		w.queueResolution(id, token) // ResolveCommit must confirm a definite outcome too.
+	}
+	return nil
+}
+
+func (w *worker) drawCrashPoint(ctx context.Context) context.Context {
+	if w.random.Float64() >= w.config.CrashRate {
+		return ctx
+	}
+	point := 1 + w.random.IntN(int(coordinator.CrashAfterPrimaryCommit))
+	return coordinator.WithCrashPoint(ctx, coordinator.CrashPoint(point))
+}
+
+// recordOutcome completes and appends outcome from the results of Commit or ExecuteBatch.
+func (w *worker) recordOutcome(outcome history.Record, commitTS client.Timestamp, err error) {
+	outcome.Kind = history.KindOutcome
+	if unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err); isUnknown {
+		outcome.Status, outcome.Error = history.StatusUnknown, err.Error()
+		w.queueResolution(outcome.ID, unknown.Token)
+	} else if err != nil {
+		outcome.Status, outcome.Error = history.StatusAborted, err.Error()
+	} else {
+		outcome.Status, outcome.Timestamp, w.lastCommitTS = history.StatusCommitted, uint64(commitTS), commitTS
+	}
+	w.recorder.Append(outcome)
+}
+
+// queueResolution delays ResolveCommit, so that readers, writers and the sweep meet the orphaned locks first.
+func (w *worker) queueResolution(id string, token client.CommitToken) {
+	w.addUnknownOutcome(unknownOutcome{id, token, time.Now().Add(w.drawDuration(w.config.MaxResolutionWait))})
+}

@@ -1,0 +1,155 @@
+package testcluster
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const diskCapacity = 100 << 30
+
+// mount is the view that one process has of its node's disk. It injects the disk faults. After a crash the node
+// continues with a clone, and whatever the dead process still writes to its mount is lost.
+type mount struct {
+	vfs.FS
+	memory *vfs.MemFS
+	faults *diskFaults
+	// cloneMutex excludes CrashClone from the two MemFS methods that take its read lock recursively.
+	cloneMutex sync.Mutex
+	detached   chan struct{} // Closed when the process is dead or must exit: faults no longer apply.
+	detachOnce sync.Once
+
+	syncsUntilFailure atomic.Int64
+	writesUntilCrash  atomic.Int64
+	onCrash           atomic.Pointer[func()]
+}
+
+// diskFaults are the conditions of a disk that outlast a process.
+type diskFaults struct {
+	syncDelay    atomic.Int64
+	isFull       atomic.Bool
+	syncsResumed atomic.Pointer[chan struct{}] // Not nil while syncs hang.
+}
+
+func newMount(memory *vfs.MemFS, faults *diskFaults) *mount {
+	m := &mount{memory: memory, faults: faults, detached: make(chan struct{})}
+	m.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(m.injectFault))
+	return m
+}
+
+func (m *mount) detach() { m.detachOnce.Do(func() { close(m.detached) }) }
+
+func (m *mount) injectFault(operation errorfs.Op) error {
+	select {
+	case <-m.detached:
+		return nil
+	default:
+	}
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.writesUntilCrash.Add(-1) == 0 {
+		(*m.onCrash.Load())()
+		return nil
+	}
+	// Only log segments and tables are slow. Other syncs may run under a mutex, which would stop virtual time.
+	if operation.Kind == errorfs.OpFileSyncData && !strings.Contains(operation.Path, "MANIFEST") {
+		m.delaySync()
+	}
+	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+	if isSync && m.syncsUntilFailure.Add(-1) == 0 {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (m *mount) delaySync() {
+	if delay := m.faults.syncDelay.Load(); delay > 0 {
+		select {
+		case <-time.After(time.Duration(delay/2 + rand.Int64N(delay))):
+		case <-m.detached:
+		}
+	}
+	if resumed := m.faults.syncsResumed.Load(); resumed != nil {
+		select {
+		case <-*resumed:
+		case <-m.detached:
+		}
+	}
+}
+
+// Link implements vfs.FS.
+func (m *mount) Link(oldName, newName string) error {
+	if err := m.injectFault(errorfs.Op{Kind: errorfs.OpLink, Path: oldName}); err != nil {
+		return err
+	}
+	m.cloneMutex.Lock()
+	defer m.cloneMutex.Unlock()
+	return m.memory.Link(oldName, newName)
+}
+
+// ReuseForWrite implements vfs.FS.
+func (m *mount) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := m.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return m.OpenReadWrite(newName, category)
+}
+
+// GetDiskUsage implements vfs.FS.
+func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usedBytes := uint64(1 << 30)
+	if m.faults.isFull.Load() {
+		usedBytes = diskCapacity - 1<<20
+	}
+	return vfs.DiskUsage{AvailBytes: diskCapacity - usedBytes, TotalBytes: diskCapacity, UsedBytes: usedBytes}, nil
+}
+
+// cloneDisk returns the synced content of the disk, and each unsynced block or file with keptPercent probability.
+func (m *mount) cloneDisk(keptPercent int, seed uint64) *vfs.MemFS {
+	m.cloneMutex.Lock()
+	defer m.cloneMutex.Unlock()
+	return m.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
+}
+
+// listFiles returns the paths of the non-empty files below directory.
+func listFiles(fs vfs.FS, directory string) ([]string, error) {
+	names, err := fs.List(directory)
+	var paths []string
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		info, err := fs.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if info.IsDir() {
+			nestedPaths, err := listFiles(fs, path)
+			if err != nil {
+				return nil, err
+			}
+			paths = append(paths, nestedPaths...)
+		} else if info.Size() > 0 {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
+}
+
+// flipBit durably inverts a random bit of the file at path. It skips trailing zeros, which are preallocated space.
+func flipBit(memory *vfs.MemFS, path string, random *rand.Rand) (offset int, err error) {
+	data, err := memory.UnsafeGetFileDataBuffer(path)
+	if err != nil {
+		return 0, err
+	}
+	offset = random.IntN(max(len(strings.TrimRight(string(data), "\x00")), 1))
+	file, err := memory.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	_, err = file.WriteAt([]byte{data[offset] ^ 1<<random.IntN(8)}, int64(offset))
+	return offset, errors.Join(err, file.Sync(), file.Close())
+}

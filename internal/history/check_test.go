@@ -11,7 +11,7 @@ import (
 var testOptions = Options{MaxReadLatency: time.Hour}
 
 func TestCorrectHistoriesPass(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		result := Check(generateHistory(t, seed, 3000, noBug), testOptions)
 		if err := result.GetError(); err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)

@@ -133,7 +133,7 @@ func (m *model) readAt(ts uint64) {
 	if m.isTriggered(bugReaderWaitsForTTL) {
 		read.ReturnTime = read.InvokeTime + int64(2*time.Hour)
 	}
-	hasOutage := m.random.IntN(20) == 0
+	hasOutage := m.random.IntN(20) == 0 && m.bug != bugReaderWaitsForTTL
 	if hasOutage && m.bug != bugServesDuringOutage {
 		read.Rows, read.Error = nil, "unavailable"
 	}

@@ -109,7 +109,7 @@ func (c *checker) checkValue(read *Record, key Key, actual Value) {
 			return
 		}
 		expected = version.value
-		for _, w := range history.listUnresolvedWrites(version.commitTS, read.Timestamp) {
+		for _, w := range history.listUnresolvedWrites(version, read.Timestamp) {
 			if w.operation.Value == actual {
 				expected = actual
 			}

@@ -43,10 +43,13 @@ func (h *keyHistory) getVersion(ts uint64) version {
 	return newest
 }
 
-// listUnresolvedWrites returns the unresolved transactions that started between lowTS and highTS, both exclusive.
-// One that started before a committed version cannot follow that version.
-func (h *keyHistory) listUnresolvedWrites(lowTS, highTS uint64) []keyWrite {
-	writes := h.unresolvedWrites
+// listUnresolvedWrites returns the unresolved transactions that may have committed after previous and up to highTS.
+// One that started before the commit of previous cannot follow it.
+func (h *keyHistory) listUnresolvedWrites(previous version, highTS uint64) []keyWrite {
+	writes, lowTS := h.unresolvedWrites, previous.commitTS
+	if previous.writer != nil && previous.writer.isInferred {
+		lowTS = previous.writer.Timestamp
+	}
 	writes = writes[sort.Search(len(writes), func(index int) bool { return writes[index].Timestamp > lowTS }):]
 	return writes[:sort.Search(len(writes), func(index int) bool { return writes[index].Timestamp >= highTS })]
 }
@@ -54,7 +57,7 @@ func (h *keyHistory) listUnresolvedWrites(lowTS, highTS uint64) []keyWrite {
 // getState returns the state at ts, which is unknown if an unresolved transaction may have changed it.
 func (h *keyHistory) getState(ts uint64) keyState {
 	newest := h.getVersion(ts)
-	if len(h.listUnresolvedWrites(newest.commitTS, ts)) > 0 {
+	if len(h.listUnresolvedWrites(newest, ts)) > 0 {
 		return unknownState
 	}
 	return newest.keyState
@@ -71,7 +74,7 @@ func (h *keyHistory) hasStateBetween(lowTS, highTS uint64, isMatch func(keyState
 			return true
 		}
 	}
-	for _, w := range h.listUnresolvedWrites(versions[0].commitTS, highTS) {
+	for _, w := range h.listUnresolvedWrites(versions[0], highTS) {
 		if isMatch(keyState{value: w.operation.Value}) {
 			return true
 		}

@@ -23,12 +23,18 @@ type mount struct {
 	faults *diskFaults
 	// cloneMutex excludes CrashClone from the two MemFS methods that take its read lock recursively.
 	cloneMutex sync.Mutex
-	detached   chan struct{} // Closed when the process is dead or must exit: faults no longer apply.
+	detached   chan struct{} // Closed when the process has crashed: faults no longer apply.
 	detachOnce sync.Once
 
 	syncsUntilFailure atomic.Int64
-	writesUntilCrash  atomic.Int64
-	onCrash           atomic.Pointer[func()]
+	hasSyncFailed     atomic.Bool
+	crashTrigger      atomic.Pointer[crashTrigger]
+}
+
+type crashTrigger struct {
+	pathPart         string
+	writesUntilCrash atomic.Int64
+	crash            func()
 }
 
 // diskFaults are the conditions of a disk that outlast a process.
@@ -46,14 +52,21 @@ func newMount(memory *vfs.MemFS, faults *diskFaults) *mount {
 
 func (m *mount) detach() { m.detachOnce.Do(func() { close(m.detached) }) }
 
-func (m *mount) injectFault(operation errorfs.Op) error {
+func (m *mount) isDetached() bool {
 	select {
 	case <-m.detached:
-		return nil
+		return true
 	default:
+		return false
 	}
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.writesUntilCrash.Add(-1) == 0 {
-		(*m.onCrash.Load())()
+}
+
+func (m *mount) injectFault(operation errorfs.Op) error {
+	if trigger := m.crashTrigger.Load(); trigger != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
+		strings.Contains(operation.Path, trigger.pathPart) && trigger.writesUntilCrash.Add(-1) == 0 {
+		trigger.crash()
+	}
+	if m.isDetached() {
 		return nil
 	}
 	// Only log segments and tables are slow. Other syncs may run under a mutex, which would stop virtual time.
@@ -62,6 +75,7 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 	}
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 	if isSync && m.syncsUntilFailure.Add(-1) == 0 {
+		m.hasSyncFailed.Store(true)
 		return syscall.EIO
 	}
 	return nil

@@ -1,0 +1,104 @@
+package testcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/simnet"
+)
+
+// SetClockOffset sets the node's wall clock to the true time plus offset.
+func (n *Node) SetClockOffset(offset time.Duration) {
+	n.logFault("set the clock", "offset", offset)
+	n.clockOffset.Store(int64(offset))
+}
+
+// SetSyncDelay sets the mean duration of a sync of a log segment or table.
+func (n *Node) SetSyncDelay(delay time.Duration) { n.faults.syncDelay.Store(int64(delay)) }
+
+// HangSyncs blocks the syncs of log segments and tables until ResumeSyncs.
+func (n *Node) HangSyncs() {
+	n.logFault("hang syncs")
+	resumed := make(chan struct{})
+	n.faults.syncsResumed.CompareAndSwap(nil, &resumed)
+}
+
+// ResumeSyncs reverts HangSyncs.
+func (n *Node) ResumeSyncs() {
+	if resumed := n.faults.syncsResumed.Swap(nil); resumed != nil {
+		n.logFault("resume syncs")
+		close(*resumed)
+	}
+}
+
+// SetDiskFull makes the disk report that 1 MiB is left, or reverts that. Writes still succeed.
+func (n *Node) SetDiskFull(isFull bool) {
+	n.logFault("set the disk usage", "is_full", isFull)
+	n.faults.isFull.Store(isFull)
+}
+
+// FailSync makes the syncCount-th next sync of the live process fail with EIO. Later syncs succeed. When that process
+// exits, its unsynced writes are dropped.
+func (n *Node) FailSync(syncCount int) {
+	if p := n.getProcess(); p != nil {
+		n.logFault("fail a sync", "sync_count", syncCount)
+		p.mount.syncsUntilFailure.Store(int64(syncCount))
+	}
+}
+
+// CutPowerAtWrite calls CutPower just before the writeCount-th next write, sync or directory change of the live
+// process. If pathPart is not empty, only operations on paths that contain it count.
+func (n *Node) CutPowerAtWrite(writeCount int, pathPart string, keptPercent int) {
+	if p := n.getProcess(); p != nil {
+		trigger := &crashTrigger{pathPart: pathPart, crash: func() { n.crashProcess(p, simnet.CrashSilently, keptPercent) }}
+		trigger.writesUntilCrash.Store(int64(writeCount))
+		p.mount.crashTrigger.Store(trigger)
+	}
+}
+
+// CopyDisk returns an image of the disk, as a volume snapshot would: only what is synced. The node may be running.
+func (n *Node) CopyDisk() *vfs.MemFS {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process != nil {
+		return n.process.mount.cloneDisk(0, 0)
+	}
+	return n.disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// RestoreDisk kills the node and replaces its disk with a copy of image, a result of CopyDisk.
+func (n *Node) RestoreDisk(image *vfs.MemFS) {
+	n.Kill()
+	n.logFault("replace the disk")
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.disk = image.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// WipeDisk kills the node and empties its disk.
+func (n *Node) WipeDisk() { n.RestoreDisk(vfs.NewCrashableMem()) }
+
+// FlipBit kills the node and inverts one bit of a random file whose path contains pathPart. It returns that path.
+func (n *Node) FlipBit(pathPart string, random *rand.Rand) (string, error) {
+	n.Kill()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	paths, err := listFiles(n.disk, dataDirectory)
+	if err != nil {
+		return "", err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.Contains(path, pathPart) })
+	if len(paths) == 0 {
+		return "", fmt.Errorf("%s has no file whose path contains %q", n.Name, pathPart)
+	}
+	slices.Sort(paths)
+	path := paths[random.IntN(len(paths))]
+	offset, err := flipBit(n.disk, path, random)
+	n.logFault("flip a bit", "path", path, "offset", offset)
+	return path, err
+}

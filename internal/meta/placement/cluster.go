@@ -1,0 +1,155 @@
+// Package placement decides which stores hold each range's replicas and its leader.
+//
+// UpdateLayout and Plan are pure functions; an Executor carries out the planned actions.
+//
+// Invariants:
+//  1. A range has at most one action in flight, and Plan counts that action as finished.
+//  2. Each balancing action lowers the sum of the squared store scores, so balancing ends on a steady cluster.
+//  3. A range's voters end up in one group of the layout, which bounds the peers of each store. Only a repair that has
+//     no target in any group leaves the layout.
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// MaxReplicaCount bounds the replica_count setting.
+const MaxReplicaCount = 7
+
+// Store is the planner's view of one store. An unlisted store is down and leaving.
+type Store struct {
+	NodeID          kv.NodeID
+	Zone            string
+	IsUp            bool
+	IsLeaving       bool // Draining, replaced, or down for longer than the repair delay.
+	AcceptsReplicas bool
+	AcceptsLeaders  bool
+}
+
+// Cluster is the input of Plan, which does not modify it.
+type Cluster struct {
+	Now          time.Time
+	ReplicaCount int
+	Stores       []Store
+	Layout       *pb.PlacementLayout
+	Ranges       []*directory.Range // In key order.
+	InFlight     map[kv.RangeID]Action
+	Deferred     map[kv.RangeID]bool // Ranges whose last action failed a moment ago.
+	// ScatterSpans suspends cluster-wide balancing. The ranges of each span are balanced among themselves instead.
+	ScatterSpans []*pb.KeySpan
+}
+
+// Reason is the purpose of an action. Lower values are planned first.
+type Reason uint8
+
+// The reasons.
+const (
+	ReasonRepair  Reason = iota // The range lacks a voter, or has one on a lost store.
+	ReasonDrain                 // A voter is on a draining store.
+	ReasonConform               // Surplus voters, leftover learners, or voters that violate the zones or the layout.
+	ReasonBalance
+	ReasonLeader // Only the leader moves.
+	reasonNone
+)
+
+func (r Reason) String() string {
+	return [...]string{"repair", "drain", "conform", "balance", "leader", "none"}[r]
+}
+
+// Action takes Range to the given voters and leader.
+type Action struct {
+	Range  *directory.Range
+	Reason Reason
+	Voters []kv.NodeID // Ascending.
+	Leader kv.NodeID
+	Steps  []Step
+}
+
+// Step is one membership change. Either id may be 0.
+type Step struct{ AddNodeID, RemoveNodeID kv.NodeID }
+
+// subtractNodes returns the elements of a that are not in b.
+func subtractNodes(a, b []kv.NodeID) []kv.NodeID {
+	return slices.DeleteFunc(slices.Clone(a), func(nodeID kv.NodeID) bool { return slices.Contains(b, nodeID) })
+}
+
+// topology describes the stores that are not leaving.
+type topology struct {
+	replicaCount int
+	nodeIDs      []kv.NodeID
+	zones        []int // The zone index of each node id; -1 for a store that is leaving or unlisted.
+	zoneCount    int
+	zoneLimit    int // The most voters of one range in one zone: the lowest value that the stores can satisfy.
+}
+
+func newTopology(stores []Store, replicaCount int) *topology {
+	t := &topology{replicaCount: replicaCount, zoneLimit: 1}
+	zoneIndexes := map[string]int{}
+	for _, store := range stores {
+		for len(t.zones) <= int(store.NodeID) {
+			t.zones = append(t.zones, -1)
+		}
+		if store.IsLeaving {
+			continue
+		}
+		if _, found := zoneIndexes[store.Zone]; !found {
+			zoneIndexes[store.Zone] = len(zoneIndexes)
+		}
+		t.zones[store.NodeID] = zoneIndexes[store.Zone]
+		t.nodeIDs = append(t.nodeIDs, store.NodeID)
+	}
+	t.zoneCount = len(zoneIndexes)
+	for t.zoneLimit < replicaCount && t.countVoterSlots(t.nodeIDs, 1) < replicaCount {
+		t.zoneLimit++
+	}
+	return t
+}
+
+func (t *topology) getZone(nodeID kv.NodeID) int {
+	if int(nodeID) >= len(t.zones) {
+		return -1
+	}
+	return t.zones[nodeID]
+}
+
+// countInZone returns how many of nodeIDs are in the zone of nodeID.
+func (t *topology) countInZone(nodeIDs []kv.NodeID, nodeID kv.NodeID) int {
+	zone, count := t.getZone(nodeID), 0
+	for _, other := range nodeIDs {
+		if t.getZone(other) == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// countVoterSlots returns how many of nodeIDs can be voters of setCount disjoint voter sets under the zone limit.
+func (t *topology) countVoterSlots(nodeIDs []kv.NodeID, setCount int) int {
+	usedCounts, slotCount := make([]int, t.zoneCount), 0
+	for _, nodeID := range nodeIDs {
+		if zone := t.getZone(nodeID); zone >= 0 && usedCounts[zone] < setCount*t.zoneLimit {
+			usedCounts[zone]++
+			slotCount++
+		}
+	}
+	return slotCount
+}
+
+// SelectFirstVoters returns replicaCount of stores in as many zones as possible, or nil if there are too few.
+func SelectFirstVoters(stores []Store, replicaCount int) []kv.NodeID {
+	t := newTopology(slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.AcceptsReplicas }), replicaCount)
+	var voters []kv.NodeID
+	for _, nodeID := range t.nodeIDs {
+		if t.countInZone(voters, nodeID) < t.zoneLimit {
+			if voters = append(voters, nodeID); len(voters) == replicaCount {
+				return voters
+			}
+		}
+	}
+	return nil
+}

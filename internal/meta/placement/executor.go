@@ -1,0 +1,223 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	transferTimeout = 3 * time.Second
+	// A step times out after stepTimeout plus the time to copy the range at minCopyBytesPerSecond.
+	stepTimeout           = 15 * time.Second
+	minCopyBytesPerSecond = 1 << 20
+	// reportTimeout bounds the wait for the directory to show the result of an action.
+	reportTimeout    = 2 * time.Second
+	pollInterval     = 10 * time.Millisecond
+	maxRedirectCount = 20
+	// A range whose action failed is deferred for minRetryDelay, doubled after each further failure.
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 16 * time.Second
+)
+
+// ExecutorConfig configures an Executor.
+type ExecutorConfig struct {
+	Directory *directory.Directory
+	// CallStore sends request to the store nodeID. The method's response is Empty.
+	CallStore func(ctx context.Context, nodeID kv.NodeID, method transport.Method, request transport.Message) error
+	// OnResult is called after each action.
+	OnResult func(reason Reason, err error)
+	Logger   *slog.Logger
+}
+
+// Executor plans and runs the actions of one meta leader. It is safe for concurrent use, but one goroutine runs rounds.
+type Executor struct {
+	config     ExecutorConfig
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex
+	inFlight map[kv.RangeID]runningAction
+	failures map[kv.RangeID]*failure
+	scatters []*scatter
+}
+
+type runningAction struct {
+	Action
+	cancel context.CancelFunc
+}
+
+type failure struct {
+	descriptor *pb.RangeDescriptor
+	count      int
+	retryTime  time.Time
+}
+
+// NewExecutor returns an Executor without actions.
+func NewExecutor(config ExecutorConfig) *Executor {
+	return &Executor{config: config, inFlight: map[kv.RangeID]runningAction{}, failures: map[kv.RangeID]*failure{}}
+}
+
+// RunRound plans and starts actions, which run until ctx ends at the latest. It reports whether there is work, in
+// which case the next round should follow soon.
+func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.PlacementLayout, replicaCount int) bool {
+	cluster := &Cluster{
+		Now: time.Now(), ReplicaCount: replicaCount, Stores: stores, Layout: layout,
+		InFlight: map[kv.RangeID]Action{}, Deferred: map[kv.RangeID]bool{},
+	}
+	isUp := map[kv.NodeID]bool{0: true}
+	for _, store := range stores {
+		isUp[store.NodeID] = store.IsUp
+	}
+	e.mutex.Lock()
+	for rangeID, running := range e.inFlight {
+		cluster.InFlight[rangeID] = running.Action
+		if slices.ContainsFunc(running.Steps, func(step Step) bool { return !isUp[step.AddNodeID] }) {
+			running.cancel()
+		}
+	}
+	maps.DeleteFunc(e.failures, func(_ kv.RangeID, f *failure) bool { return cluster.Now.Sub(f.retryTime) > time.Minute })
+	for rangeID, failure := range e.failures {
+		cluster.Deferred[rangeID] = cluster.Now.Before(failure.retryTime)
+	}
+	scatters := e.listActiveScatters(cluster.Now)
+	e.mutex.Unlock()
+	for _, scatter := range scatters {
+		cluster.ScatterSpans = append(cluster.ScatterSpans, scatter.span)
+	}
+	// An action that is not in InFlight has been reported, because the ranges are read afterwards.
+	cluster.Ranges = e.config.Directory.ListAllRanges()
+	actions := Plan(cluster)
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, action := range actions {
+		cluster.InFlight[action.Range.Descriptor.RangeId] = action
+		e.startAction(ctx, action)
+	}
+	for _, scatter := range scatters {
+		e.updateScatter(scatter, cluster)
+	}
+	return len(cluster.InFlight) > 0 || len(scatters) > 0
+}
+
+// Wait waits for the actions of all rounds.
+func (e *Executor) Wait() { e.goroutines.Wait() }
+
+// IsCopyingTo reports whether an action in flight adds a replica on nodeID.
+func (e *Executor) IsCopyingTo(nodeID kv.NodeID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, running := range e.inFlight {
+		if slices.ContainsFunc(running.Steps, func(step Step) bool { return step.AddNodeID == nodeID }) {
+			return true
+		}
+	}
+	return false
+}
+
+// startAction runs action on a new goroutine. The caller holds mutex.
+func (e *Executor) startAction(roundContext context.Context, action Action) {
+	descriptor := action.Range.Descriptor
+	ctx, cancel := context.WithCancel(roundContext)
+	e.inFlight[descriptor.RangeId] = runningAction{action, cancel}
+	e.goroutines.Go(func() {
+		defer cancel()
+		err := e.runAction(ctx, action)
+		if roundContext.Err() != nil {
+			return
+		}
+		e.config.OnResult(action.Reason, err)
+		e.config.Logger.Debug("placement action ended", "range_id", descriptor.RangeId, "reason", action.Reason,
+			"from_voters", action.Range.Voters, "to_voters", action.Voters, "leader", action.Leader, "error", err)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		delete(e.inFlight, descriptor.RangeId)
+		if err == nil {
+			delete(e.failures, descriptor.RangeId)
+			return
+		}
+		failureCount := 1
+		if previous := e.failures[descriptor.RangeId]; previous != nil {
+			failureCount += previous.count
+		}
+		delay := min(minRetryDelay<<min(failureCount-1, 16), maxRetryDelay)
+		e.failures[descriptor.RangeId] = &failure{descriptor, failureCount, time.Now().Add(delay)}
+	})
+}
+
+func (e *Executor) runAction(ctx context.Context, action Action) error {
+	key, leader := action.Range.Descriptor.StartKey, action.Range.Leader
+	copyTimeout := stepTimeout + time.Duration(action.Range.SizeBytes/minCopyBytesPerSecond)*time.Second
+	for _, step := range action.Steps {
+		request := &pb.ChangeReplicasRequest{Key: key, AddNodeId: step.AddNodeID, RemoveNodeId: step.RemoveNodeID}
+		if err := e.callLeader(ctx, key, &leader, transport.MethodChangeReplicas, request, copyTimeout); err != nil {
+			return err
+		}
+	}
+	if action.Leader != 0 && action.Leader != action.Range.Leader && action.Leader != leader {
+		request := &pb.TransferLeaderRequest{Key: key, NodeId: action.Leader}
+		if err := e.callLeader(ctx, key, &leader, transport.MethodTransferLeader, request, transferTimeout); err != nil {
+			return err
+		}
+		leader = action.Leader
+	}
+	for deadline := time.Now().Add(reportTimeout); time.Now().Before(deadline); {
+		entry := e.config.Directory.FindRange(key)
+		if entry.Leader == leader && slices.Equal(entry.Voters, action.Voters) &&
+			len(entry.Descriptor.Membership.Learners)+len(entry.Descriptor.Membership.OutgoingVoters) == 0 {
+			return nil
+		}
+		if action.Reason == ReasonLeader && entry.Term > action.Range.Term {
+			return nil
+		}
+		if err := Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "no report showed the result within %s", reportTimeout)
+}
+
+// callLeader sends request to *leader, and updates *leader when the store redirects.
+func (e *Executor) callLeader(
+	ctx context.Context, key []byte, leader *kv.NodeID, method transport.Method, request transport.Message,
+	timeout time.Duration,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for redirectCount := 0; ; redirectCount++ {
+		err := e.config.CallStore(ctx, *leader, method, request)
+		isRedirect := kv.HasCode(err, pb.Code_CODE_NOT_LEADER) || kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH)
+		if !isRedirect || redirectCount == maxRedirectCount {
+			return err
+		}
+		if err := Sleep(ctx, time.Duration(redirectCount)*pollInterval); err != nil {
+			return err
+		}
+		entry := e.config.Directory.FindRange(key)
+		term := entry.Term
+		*leader = entry.Leader
+		for _, route := range kv.ConvertError(err).Routes {
+			if route.LeaderNodeId != 0 && route.Term >= term && route.Range != nil && kv.ContainsKey(route.Range, key) {
+				*leader, term = route.LeaderNodeId, route.Term
+			}
+		}
+	}
+}
+
+// Sleep waits for duration and returns nil, or returns ctx.Err() when ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,289 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// A store sends or receives snapshots worth at most copyBudget at a time, or twice that for repairs.
+	copyBudget     = 32
+	smallCopyCost  = 1
+	largeCopyCost  = 16
+	smallRangeSize = 1 << 20
+	// transferBudget bounds the leader transfers from and to one store.
+	transferBudget = 64
+	// maxActionCount bounds the replica actions in the cluster, and separately the leader transfers.
+	maxActionCount = 1024
+	// minMeanRangeSize keeps the sizes of nearly empty ranges from outweighing their number.
+	minMeanRangeSize = 16 << 20
+	// Scores that differ by less than these fractions of the mean are balanced.
+	replicaTolerance = 0.02
+	scatterTolerance = 0.005
+)
+
+type storeState struct {
+	Store
+	groups        []int // Indexes into planner.groups.
+	replicaScore  float64
+	leaderScore   float64
+	copyCost      int
+	transferCount int
+}
+
+// rangeState is a range as it will be once its action has finished.
+type rangeState struct {
+	*directory.Range
+	voters        []kv.NodeID
+	leader        kv.NodeID
+	replicaWeight float64
+	leaderWeight  float64
+	isBusy        bool // No action may start.
+}
+
+// copyset holds the ranges that have the same voters and are not busy.
+type copyset struct {
+	voters []kv.NodeID
+	ranges []*rangeState
+	score  float64
+}
+
+type planner struct {
+	*topology
+	cluster                   *Cluster
+	stores                    []storeState // By node id. Index 0 stands for every unlisted store.
+	groups                    [][]kv.NodeID
+	groupScores               []float64 // The lowest sum of replica scores of a voter set in each group.
+	meanReplicaScore          float64
+	leaderTolerance           float64
+	isScattering              bool
+	copyCount, transferCount  int
+	actions                   []Action
+	candidates, selectedNodes []kv.NodeID // Buffers of selectVoters.
+}
+
+// Plan returns the actions to start now, most urgent first, within the limits of each store and of the cluster.
+func Plan(cluster *Cluster) []Action {
+	p := newPlanner(cluster)
+	ranges := p.newRangeStates()
+	p.computeScores(ranges)
+	copysets := listCopysets(ranges)
+	p.repairRanges(copysets)
+	p.evictLeaders(ranges)
+	if len(cluster.ScatterSpans) == 0 {
+		p.balanceReplicas(copysets, replicaTolerance)
+		p.balanceLeaders(ranges)
+	}
+	for _, span := range cluster.ScatterSpans {
+		p.isScattering = true
+		scattered := selectSpan(ranges, span)
+		p.computeScores(scattered)
+		p.balanceReplicas(listCopysets(scattered), scatterTolerance)
+		p.balanceLeaders(scattered)
+	}
+	return p.actions
+}
+
+func newPlanner(cluster *Cluster) *planner {
+	p := &planner{topology: newTopology(cluster.Stores, cluster.ReplicaCount), cluster: cluster}
+	p.stores = make([]storeState, max(len(p.zones), 1))
+	for index := range p.stores {
+		p.stores[index].IsLeaving = true
+	}
+	for _, store := range cluster.Stores {
+		p.stores[store.NodeID].Store = store
+	}
+	for _, layer := range cluster.Layout.GetLayers() {
+		for _, group := range layer.Groups {
+			for _, nodeID := range group.NodeIds {
+				store := p.getStore(nodeID)
+				store.groups = append(store.groups, len(p.groups))
+			}
+			p.groups = append(p.groups, group.NodeIds)
+		}
+	}
+	p.groupScores = make([]float64, len(p.groups))
+	for _, action := range cluster.InFlight {
+		p.chargeBudgets(action)
+	}
+	return p
+}
+
+func (p *planner) getStore(nodeID kv.NodeID) *storeState {
+	if int(nodeID) >= len(p.stores) {
+		return &p.stores[0]
+	}
+	return &p.stores[nodeID]
+}
+
+func (p *planner) newRangeStates() []rangeState {
+	ranges := make([]rangeState, len(p.cluster.Ranges))
+	for index, entry := range p.cluster.Ranges {
+		state := &ranges[index]
+		state.Range, state.voters, state.leader = entry, entry.Voters, entry.Leader
+		action, isInFlight := p.cluster.InFlight[entry.Descriptor.RangeId]
+		if isInFlight {
+			state.voters, state.leader = action.Voters, action.Leader
+		}
+		state.isBusy = isInFlight || !entry.IsConfirmed() || !p.getStore(entry.Leader).IsUp ||
+			len(entry.Descriptor.Membership.OutgoingVoters) > 0 || p.cluster.Deferred[entry.Descriptor.RangeId]
+	}
+	return ranges
+}
+
+// computeScores weights ranges and sets each store's scores to the sum of the weights of its replicas and leaders.
+func (p *planner) computeScores(ranges []rangeState) {
+	var totalSize, totalLoad float64
+	for index := range ranges {
+		totalSize += float64(ranges[index].SizeBytes)
+		totalLoad += ranges[index].GetLoad(p.cluster.Now)
+	}
+	rangeCount, storeCount := float64(max(len(ranges), 1)), float64(max(len(p.nodeIDs), 1))
+	sizeWeight := 1 / max(totalSize/rangeCount, minMeanRangeSize)
+	loadWeight := leaderLoadWeight * rangeCount / max(totalLoad, minStoreLoad*storeCount)
+	if p.isScattering {
+		sizeWeight, loadWeight = 0, 0
+	}
+	for index := range p.stores {
+		p.stores[index].replicaScore, p.stores[index].leaderScore = 0, 0
+	}
+	for index := range ranges {
+		state := &ranges[index]
+		state.replicaWeight = 1 + sizeWeight*float64(state.SizeBytes)
+		state.leaderWeight = 1 + loadWeight*state.GetLoad(p.cluster.Now)
+		p.addScores(state, 1)
+	}
+	p.meanReplicaScore = (rangeCount + sizeWeight*totalSize) * float64(p.replicaCount) / storeCount
+	p.leaderTolerance = (leaderCountTolerance*rangeCount + leaderLoadTolerance*loadWeight*totalLoad) / storeCount
+	for index := range p.groups {
+		p.updateGroupScore(index)
+	}
+}
+
+func (p *planner) addScores(state *rangeState, sign float64) {
+	for _, nodeID := range state.voters {
+		p.getStore(nodeID).replicaScore += sign * state.replicaWeight
+	}
+	p.getStore(state.leader).leaderScore += sign * state.leaderWeight
+}
+
+func listCopysets(ranges []rangeState) []*copyset {
+	var copysets []*copyset
+	byVoters := map[[MaxReplicaCount + 1]kv.NodeID]*copyset{}
+	for index := range ranges {
+		state := &ranges[index]
+		if state.isBusy {
+			continue
+		}
+		var key [MaxReplicaCount + 1]kv.NodeID
+		copy(key[:], state.voters)
+		set := byVoters[key]
+		if set == nil || len(state.voters) > MaxReplicaCount {
+			set = &copyset{voters: state.voters}
+			byVoters[key], copysets = set, append(copysets, set)
+		}
+		set.ranges = append(set.ranges, state)
+	}
+	return copysets
+}
+
+// selectSpan returns the ranges that overlap span.
+func selectSpan(ranges []rangeState, span *pb.KeySpan) []rangeState {
+	ranges = ranges[sort.Search(len(ranges), func(index int) bool {
+		return kv.IsBeforeEnd(span.StartKey, ranges[index].Descriptor.EndKey)
+	}):]
+	return ranges[:sort.Search(len(ranges), func(index int) bool {
+		return len(span.EndKey) > 0 && bytes.Compare(ranges[index].Descriptor.StartKey, span.EndKey) >= 0
+	})]
+}
+
+func getCopyCost(entry *directory.Range) int {
+	if entry.SizeBytes < smallRangeSize {
+		return smallCopyCost
+	}
+	return largeCopyCost
+}
+
+// hasCopyBudget reports whether nodeID may send or receive one more snapshot for reason.
+func (p *planner) hasCopyBudget(nodeID kv.NodeID, reason Reason) bool {
+	if reason == ReasonRepair {
+		return p.getStore(nodeID).copyCost < 2*copyBudget
+	}
+	return p.getStore(nodeID).copyCost < copyBudget
+}
+
+func (p *planner) chargeBudgets(action Action) {
+	if action.Reason == ReasonLeader {
+		p.transferCount++
+		p.getStore(action.Range.Leader).transferCount++
+		p.getStore(action.Leader).transferCount++
+		return
+	}
+	p.copyCount++
+	p.getStore(action.Range.Leader).copyCost += getCopyCost(action.Range)
+	for _, step := range action.Steps {
+		if step.AddNodeID != 0 {
+			p.getStore(step.AddNodeID).copyCost += getCopyCost(action.Range)
+		}
+	}
+}
+
+// addAction plans the move of state to voters and leader.
+func (p *planner) addAction(state *rangeState, reason Reason, voters []kv.NodeID, leader kv.NodeID) {
+	action := Action{Range: state.Range, Reason: reason, Voters: voters, Leader: leader}
+	if reason != ReasonLeader {
+		action.Steps = p.listSteps(state, voters)
+	}
+	p.chargeBudgets(action)
+	p.actions = append(p.actions, action)
+	p.addScores(state, -1)
+	state.voters, state.leader, state.isBusy = voters, leader, true
+	p.addScores(state, 1)
+	if reason != ReasonLeader {
+		for _, nodeID := range slices.Concat(state.Voters, voters) {
+			for _, groupIndex := range p.getStore(nodeID).groups {
+				p.updateGroupScore(groupIndex)
+			}
+		}
+	}
+}
+
+// listSteps returns the membership changes from state to voters. Unused learners leave first, then voters that are
+// down, and the leader last. A swap stays within one zone if it can, so that each step keeps the zones distinct.
+func (p *planner) listSteps(state *rangeState, voters []kv.NodeID) []Step {
+	var steps []Step
+	for _, nodeID := range subtractNodes(directory.ListNodes(state.Descriptor.Membership.Learners), voters) {
+		steps = append(steps, Step{RemoveNodeID: nodeID})
+	}
+	added, removed := subtractNodes(voters, state.voters), subtractNodes(state.voters, voters)
+	getRank := func(nodeID kv.NodeID) int {
+		switch {
+		case !p.getStore(nodeID).IsUp:
+			return 0
+		case nodeID != state.leader:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(removed, func(a, b kv.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
+	for _, nodeID := range removed {
+		step := Step{RemoveNodeID: nodeID}
+		if len(added) > 0 {
+			zone := p.getStore(nodeID).Zone
+			index := max(0, slices.IndexFunc(added, func(other kv.NodeID) bool { return p.getStore(other).Zone == zone }))
+			step.AddNodeID = added[index]
+			added = slices.Delete(added, index, index+1)
+		}
+		steps = append(steps, step)
+	}
+	for _, nodeID := range added {
+		steps = append(steps, Step{AddNodeID: nodeID})
+	}
+	return steps
+}

@@ -1,0 +1,254 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+)
+
+const (
+	// learnerTimeout is the age at which a learner that no action has added counts as left over. A younger one may
+	// belong to an administrator's move.
+	learnerTimeout = 30 * time.Second
+	// repairCopyPenalty is the score difference, as a fraction of the mean, that justifies one more copy in a repair.
+	repairCopyPenalty = 0.2
+	// maxSkippedCount bounds the ranges of one copyset that a plan examines without result.
+	maxSkippedCount = 16
+	// minGain excludes moves whose gain is a rounding error.
+	minGain = 1e-6
+)
+
+// voterQuery describes the voter set that selectVoters looks for.
+type voterQuery struct {
+	current   []kv.NodeID // Stores that need no copy. Their scores are lowered by discount.
+	discount  float64
+	zoneLimit int
+	// skipsBusyStores excludes the stores that cannot receive a snapshot now.
+	skipsBusyStores bool
+}
+
+// selectVoters returns the voter set in nodeIDs with the lowest sum of scores, and that sum, or nil and infinity.
+// The result is valid until the next call.
+func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.NodeID, float64) {
+	p.candidates, p.selectedNodes = p.candidates[:0], p.selectedNodes[:0]
+	for _, nodeID := range nodeIDs {
+		store := p.getStore(nodeID)
+		isAvailable := store.AcceptsReplicas && (!query.skipsBusyStores || p.hasCopyBudget(nodeID, ReasonBalance))
+		if !store.IsLeaving && (isAvailable || slices.Contains(query.current, nodeID)) {
+			p.candidates = append(p.candidates, nodeID)
+		}
+	}
+	getScore := func(nodeID kv.NodeID) float64 {
+		if slices.Contains(query.current, nodeID) {
+			return p.stores[nodeID].replicaScore - query.discount
+		}
+		return p.stores[nodeID].replicaScore
+	}
+	slices.SortFunc(p.candidates, func(a, b kv.NodeID) int { return cmp.Compare(getScore(a), getScore(b)) })
+	score := 0.0
+	for _, nodeID := range p.candidates {
+		if p.countInZone(p.selectedNodes, nodeID) < query.zoneLimit {
+			p.selectedNodes, score = append(p.selectedNodes, nodeID), score+getScore(nodeID)
+			if len(p.selectedNodes) == p.replicaCount {
+				return p.selectedNodes, score
+			}
+		}
+	}
+	return nil, math.Inf(1)
+}
+
+func (p *planner) updateGroupScore(groupIndex int) {
+	_, p.groupScores[groupIndex] = p.selectVoters(p.groups[groupIndex],
+		voterQuery{zoneLimit: p.zoneLimit, skipsBusyStores: true})
+}
+
+// selectGroupVoters applies selectVoters to the groups of query.current and to the group with the lowest score, and
+// returns the sorted set with the lowest score. Across groups, the discount counts for at most maxDiscount.
+func (p *planner) selectGroupVoters(query voterQuery, maxDiscount float64) (best []kv.NodeID, bestScore float64) {
+	bestScore = math.Inf(1)
+	considerGroup := func(groupIndex int) {
+		voters, score := p.selectVoters(p.groups[groupIndex], query)
+		for _, nodeID := range voters {
+			if slices.Contains(query.current, nodeID) {
+				score += max(0, query.discount-maxDiscount)
+			}
+		}
+		if score < bestScore {
+			best, bestScore = append(best[:0], voters...), score
+		}
+	}
+	for _, nodeID := range query.current {
+		for _, groupIndex := range p.getStore(nodeID).groups {
+			considerGroup(groupIndex)
+		}
+	}
+	if len(p.groups) > 0 {
+		lowestIndex := 0
+		for index, score := range p.groupScores {
+			if score < p.groupScores[lowestIndex] {
+				lowestIndex = index
+			}
+		}
+		considerGroup(lowestIndex)
+	}
+	slices.Sort(best)
+	return best, bestScore
+}
+
+// diagnoseVoters returns the most urgent reason to change voters, and how many of them are up.
+func (p *planner) diagnoseVoters(voters []kv.NodeID) (reason Reason, upCount int) {
+	reason = reasonNone
+	if len(voters) < p.replicaCount {
+		reason = ReasonRepair
+	}
+	for _, nodeID := range voters {
+		store := p.getStore(nodeID)
+		if store.IsUp {
+			upCount++
+		}
+		switch {
+		case store.IsLeaving && !store.IsUp:
+			reason = ReasonRepair
+		case store.IsLeaving:
+			reason = min(reason, ReasonDrain)
+		case p.countInZone(voters, nodeID) > p.zoneLimit:
+			reason = min(reason, ReasonConform)
+		}
+	}
+	isInGroup := slices.ContainsFunc(p.getStore(voters[0]).groups, func(groupIndex int) bool {
+		return !slices.ContainsFunc(voters, func(id kv.NodeID) bool { return !slices.Contains(p.getStore(id).groups, groupIndex) })
+	})
+	if len(voters) > p.replicaCount || !isInGroup {
+		reason = min(reason, ReasonConform)
+	}
+	return reason, upCount
+}
+
+// repairRanges plans the changes that ranges need whatever the balance, for the fewest live voters first.
+func (p *planner) repairRanges(copysets []*copyset) {
+	type diagnosis struct {
+		*copyset
+		reason  Reason
+		upCount int
+	}
+	var diagnoses []diagnosis
+	for _, set := range copysets {
+		if reason, upCount := p.diagnoseVoters(set.voters); upCount > len(set.voters)/2 {
+			diagnoses = append(diagnoses, diagnosis{set, reason, upCount})
+		}
+	}
+	slices.SortStableFunc(diagnoses, func(a, b diagnosis) int {
+		return cmp.Or(cmp.Compare(a.reason, b.reason), cmp.Compare(a.upCount, b.upCount))
+	})
+	for _, set := range diagnoses {
+		// While a voter is briefly down, only a repair or a drain is worth the risk of a membership change.
+		if set.reason == ReasonConform && set.upCount < min(len(set.voters), p.replicaCount) {
+			set.reason = reasonNone
+		}
+		skippedCount := 0
+		for _, state := range set.ranges {
+			hasLearner := len(state.Descriptor.Membership.Learners) > 0
+			switch {
+			case p.copyCount >= maxActionCount:
+				return
+			case set.reason > ReasonRepair && hasLearner && !p.hasLeftoverLearner(state):
+			case set.reason == reasonNone:
+				if hasLearner && p.hasCopyBudget(state.leader, ReasonConform) {
+					p.addAction(state, ReasonConform, state.voters, state.leader)
+				}
+			case skippedCount < maxSkippedCount && p.hasCopyBudget(state.leader, set.reason):
+				if !p.repairRange(state, set.reason) {
+					skippedCount++
+				}
+			}
+		}
+	}
+}
+
+func (p *planner) hasLeftoverLearner(state *rangeState) bool {
+	return p.cluster.Now.Sub(state.MembershipChangeTime) >= learnerTimeout ||
+		slices.ContainsFunc(directory.ListNodes(state.Descriptor.Membership.Learners), func(nodeID kv.NodeID) bool {
+			return p.getStore(nodeID).IsLeaving
+		})
+}
+
+func (p *planner) repairRange(state *rangeState, reason Reason) bool {
+	// The discount exceeds every score, so a group keeps as many of the current voters as it can.
+	query := voterQuery{current: state.voters, discount: p.meanReplicaScore * float64(len(p.stores)), zoneLimit: p.zoneLimit}
+	if len(state.voters) > p.replicaCount {
+		query.current = slices.DeleteFunc(slices.Clone(state.voters), func(id kv.NodeID) bool { return !p.getStore(id).IsUp })
+	}
+	voters, _ := p.selectGroupVoters(query, state.replicaWeight+repairCopyPenalty*p.meanReplicaScore)
+	// Redundancy matters more than the layout and then the zones.
+	for ; voters == nil && reason == ReasonRepair && query.zoneLimit <= p.replicaCount; query.zoneLimit++ {
+		voters, _ = p.selectVoters(p.nodeIDs, query)
+		voters = slices.Sorted(slices.Values(voters))
+	}
+	lacksBudget := func(nodeID kv.NodeID) bool { return !p.hasCopyBudget(nodeID, reason) }
+	if voters == nil || slices.ContainsFunc(subtractNodes(voters, state.voters), lacksBudget) {
+		return false
+	}
+	p.addAction(state, reason, voters, p.selectLeader(state, voters))
+	return true
+}
+
+// balanceReplicas moves ranges from the copysets with the highest scores, one range of each copyset in turn. A move
+// must lower the score of each swapped replica by more than the range's weight plus tolerance, on average.
+func (p *planner) balanceReplicas(copysets []*copyset, tolerance float64) {
+	copysets = slices.DeleteFunc(copysets, func(set *copyset) bool {
+		reason, upCount := p.diagnoseVoters(set.voters)
+		return reason != reasonNone || upCount < len(set.voters)
+	})
+	for len(copysets) > 0 && p.copyCount < maxActionCount {
+		for _, set := range copysets {
+			set.score = p.sumReplicaScores(set.voters)
+		}
+		slices.SortStableFunc(copysets, func(a, b *copyset) int { return cmp.Compare(b.score, a.score) })
+		copysets = slices.DeleteFunc(copysets, func(set *copyset) bool { return !p.moveRange(set, tolerance) })
+	}
+}
+
+func (p *planner) sumReplicaScores(nodeIDs []kv.NodeID) (score float64) {
+	for _, nodeID := range nodeIDs {
+		score += p.getStore(nodeID).replicaScore
+	}
+	return score
+}
+
+// moveRange plans the move of one range of set, and reports whether it did.
+func (p *planner) moveRange(set *copyset, tolerance float64) bool {
+	state := p.takeMovableRange(set)
+	if state == nil || p.copyCount >= maxActionCount {
+		return false
+	}
+	discount := state.replicaWeight + tolerance*p.meanReplicaScore
+	voters, score := p.selectGroupVoters(
+		voterQuery{current: set.voters, discount: discount, zoneLimit: p.zoneLimit, skipsBusyStores: true}, discount)
+	if score+minGain >= p.sumReplicaScores(set.voters)-discount*float64(len(set.voters)) {
+		return false
+	}
+	p.addAction(state, ReasonBalance, voters, p.selectLeader(state, voters))
+	return true
+}
+
+// takeMovableRange removes a range from set and returns it. The choice is pseudo-random, which separates neighbours.
+func (p *planner) takeMovableRange(set *copyset) *rangeState {
+	for range min(len(set.ranges), maxSkippedCount) {
+		lastIndex := len(set.ranges) - 1
+		index := int(hashRange(set.ranges[lastIndex], lastIndex) % uint64(len(set.ranges)))
+		state := set.ranges[index]
+		set.ranges[index], set.ranges = set.ranges[lastIndex], set.ranges[:lastIndex]
+		if p.isBalanceable(state) && p.hasCopyBudget(state.leader, ReasonBalance) {
+			return state
+		}
+	}
+	return nil
+}
+
+func hashRange(state *rangeState, seed int) uint64 {
+	return (state.Descriptor.RangeId<<20 + state.Descriptor.RangeId + uint64(seed)) * 0x9E3779B97F4A7C15 >> 32
+}

@@ -1,20 +1,131 @@
+// Package meta runs one member of the meta group: timestamp oracle, range directory, placement and safe points.
+//
+// A Server lives as long as the process, a member as long as one node id, and a leader as long as one term. Nothing
+// that a leader caches survives its term.
+//
+// Invariants:
+//  1. A cluster is created only by Init, and only among members that have never belonged to one.
+//  2. A member takes part in Raft only after comparing its log with what peers and stores remember. If the log is
+//     behind, the member joins again under a new id.
+//  3. A timestamp request shares no lock with directory, placement or status work.
 package meta
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
 
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // Server is one meta node.
-type Server struct{}
+type Server struct {
+	config    node.Config
+	logger    *slog.Logger
+	metrics   *metrics
+	directory *datadir.Directory
+	listener  *transport.Server
+	pool      *transport.Pool
+
+	member       atomic.Pointer[member] // Nil while the node has no id.
+	idleReason   atomic.Pointer[string] // Why member is nil.
+	wasInCluster atomic.Bool            // The node has had an id, so it never founds a cluster.
+	// genesisRequests passes a new cluster to waitForCluster, which alone assigns the node's id.
+	genesisRequests chan genesisRequest
+	// formerPeerAddresses extends the join list after the node has retired an id. Only Run's goroutine uses it.
+	formerPeerAddresses []string
+}
 
 // NewServer locks the data directory and listens, or fails at once.
-func NewServer(config node.Config) (*Server, error) { panic("unimplemented") }
+func NewServer(config node.Config) (*Server, error) {
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
+	if config.GetWallTime == nil {
+		config.GetWallTime = time.Now
+	}
+	s := &Server{
+		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		genesisRequests: make(chan genesisRequest),
+	}
+	s.setIdleReason("the meta member is starting")
+	var err error
+	if s.directory, err = datadir.Open(config.FS, config.DataDirectory, "meta"); err != nil {
+		return nil, err
+	}
+	identity := s.directory.GetIdentity()
+	s.wasInCluster.Store(identity.ClusterID != 0)
+	s.listener, err = transport.NewServer(transport.ServerConfig{
+		Network: config.Network, Address: config.ListenAddress, TLS: config.ServerTLS, Logger: s.logger,
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.directory.Close())
+	}
+	s.pool = transport.NewPool(transport.PoolConfig{Network: config.Network, TLS: config.ClientTLS, Logger: s.logger})
+	s.setClusterID(identity.ClusterID)
+	s.metrics = newMetrics(s)
+	s.registerHandlers()
+	return s, nil
+}
 
 // Run serves until ctx ends, then hands over leadership, releases everything and returns nil.
 // It returns an error if the node cannot continue.
-func (s *Server) Run(ctx context.Context) error { panic("unimplemented") }
+func (s *Server) Run(ctx context.Context) error {
+	err := s.runMember(ctx)
+	for errors.Is(err, multiraft.ErrStaleDisk) && ctx.Err() == nil {
+		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
+		if err = s.directory.RetireNodeID(); err == nil {
+			err = s.runMember(ctx)
+		}
+	}
+	s.setIdleReason("the meta member has stopped")
+	s.listener.Close()
+	s.pool.Close()
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, s.directory.Close())
+}
 
 // CheckHealth returns nil if the node is serving, and otherwise the reason why it is not.
-func (s *Server) CheckHealth() error { panic("unimplemented") }
+func (s *Server) CheckHealth() error {
+	m := s.member.Load()
+	switch {
+	case m == nil:
+		return errors.New(*s.idleReason.Load())
+	case !m.isStarted.Load():
+		return errors.New("the meta member is comparing its disk with what its peers and the stores remember")
+	case m.machine.getState().AppliedIndex == 0:
+		return fmt.Errorf("meta member node_id=%d waits for its first snapshot from the leader", m.nodeID)
+	case m.leaderNodeID.Load() == 0:
+		return errors.New("the meta group has no leader: a majority of its members must be running and reachable")
+	}
+	return nil
+}
+
+// setIdleReason logs reason if it is new, and makes it the result of CheckHealth while the node has no id.
+func (s *Server) setIdleReason(reason string) {
+	if previous := s.idleReason.Swap(&reason); previous != nil && *previous != reason {
+		s.logger.Info(reason)
+	}
+}
+
+func (s *Server) setClusterID(clusterID uint64) {
+	s.listener.SetClusterID(clusterID)
+	s.pool.SetClusterID(clusterID)
+}
+
+// newRecord describes this node.
+func (s *Server) newRecord() *pb.NodeRecord {
+	identity := s.directory.GetIdentity()
+	return &pb.NodeRecord{
+		NodeId: identity.NodeID, Address: s.config.AdvertiseAddress, HttpAddress: s.config.HTTPAddress,
+		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken, IsMeta: true,
+	}
+}

@@ -29,6 +29,7 @@ type Store struct {
 	IsLeaving       bool // Draining, replaced, or down for longer than the repair delay.
 	AcceptsReplicas bool
 	AcceptsLeaders  bool
+	EvictsLeaders   bool // The store must hand over the ranges that it leads.
 }
 
 // Cluster is the input of Plan, which does not modify it.

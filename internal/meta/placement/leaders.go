@@ -54,7 +54,7 @@ func (p *planner) transferLeader(state *rangeState, target kv.NodeID) {
 // evictLeaders moves leaders off the stores that must not lead.
 func (p *planner) evictLeaders(ranges []rangeState) {
 	for index := range ranges {
-		if state := &ranges[index]; !state.isBusy && !p.getStore(state.leader).AcceptsLeaders {
+		if state := &ranges[index]; !state.isBusy && p.getStore(state.leader).EvictsLeaders {
 			p.transferLeader(state, p.findLeaderTarget(state.voters, state.leader))
 		}
 	}

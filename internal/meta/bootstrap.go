@@ -1,0 +1,274 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/placement"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A cluster is created in three steps. The receiver of Init checks that every listed member is empty, and derives a
+// Genesis from their addresses and registration tokens. The founder with the lowest address stores it, at most once,
+// which decides any race. The other founders find their own token in it when they next probe their peers.
+
+const (
+	defaultReplicaCount       = 3
+	defaultRangeSizeBytes     = 256 << 20
+	defaultGCRetentionMs      = 10 * 60 * 1000
+	defaultStoreRepairDelayMs = 60 * 1000
+	// maxDurationMs keeps sums of durations from overflowing. It is about 35 years.
+	maxDurationMs = 1 << 40
+
+	probeTimeout  = time.Second
+	probeInterval = 100 * time.Millisecond
+	// founderTimeout is how long Init waits for a listed member to answer, and electionTimeout for a leader.
+	founderTimeout  = 5 * time.Second
+	electionTimeout = 30 * time.Second
+)
+
+type genesisRequest struct {
+	genesis *pb.Genesis
+	result  chan error
+}
+
+// probe is the answer of one meta member.
+type probe struct {
+	address string
+	*pb.ProbeMemberResponse
+	err error
+}
+
+// probeMembers asks each distinct address, other than this node's, in parallel.
+func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
+	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))),
+		func(address string) bool { return address == s.config.AdvertiseAddress })
+	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID}
+	probes := make([]probe, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			response := &pb.ProbeMemberResponse{}
+			err := s.callMember(ctx, address, methodProbeMember, request, response, probeTimeout)
+			if err != nil {
+				response = nil
+			}
+			probes[index] = probe{address, response, err}
+		})
+	}
+	calls.Wait()
+	return probes
+}
+
+func (s *Server) callMember(
+	ctx context.Context, address string, method transport.Method, request, response transport.Message,
+	timeout time.Duration,
+) error {
+	return s.pool.GetPeer(address, transport.LaneRequest).Call(ctx, method, request, response, timeout)
+}
+
+func (s *Server) answerProbe(_ context.Context, request *pb.ProbeMemberRequest, response *pb.ProbeMemberResponse) error {
+	response.Member = s.newRecord()
+	if s.wasInCluster.Load() {
+		response.ClusterId = s.directory.GetIdentity().ClusterID
+	}
+	if m := s.member.Load(); m != nil {
+		current := m.machine.getState()
+		response.Genesis, response.IsLeader = current.Genesis, m.leader.Load() != nil
+		response.Cluster = &pb.GetClusterResponse{}
+		m.describeCluster(response.Cluster)
+		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
+	}
+	return nil
+}
+
+func resolveSettings(settings *pb.ClusterSettings) (*pb.ClusterSettings, error) {
+	resolved := &pb.ClusterSettings{
+		ReplicaCount:       cmp.Or(settings.GetReplicaCount(), defaultReplicaCount),
+		RangeSizeBytes:     cmp.Or(settings.GetRangeSizeBytes(), defaultRangeSizeBytes),
+		GcRetentionMs:      cmp.Or(settings.GetGcRetentionMs(), defaultGCRetentionMs),
+		StoreRepairDelayMs: cmp.Or(settings.GetStoreRepairDelayMs(), defaultStoreRepairDelayMs),
+	}
+	if resolved.ReplicaCount > placement.MaxReplicaCount {
+		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "replica_count=%d: expected 1 to %d",
+			resolved.ReplicaCount, placement.MaxReplicaCount)
+	}
+	if max(resolved.GcRetentionMs, resolved.StoreRepairDelayMs) > maxDurationMs {
+		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "gc_retention_ms=%d, store_repair_delay_ms=%d: "+
+			"expected at most %d each", resolved.GcRetentionMs, resolved.StoreRepairDelayMs, maxDurationMs)
+	}
+	return resolved, nil
+}
+
+func newInitializedError(address string) error {
+	return kv.NewError(pb.Code_CODE_KEY_EXISTS,
+		"the cluster is already initialized (meta member %s belongs to it): `perkv status` shows its state", address)
+}
+
+func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, response *pb.GetClusterResponse) error {
+	settings, err := resolveSettings(request.Settings)
+	if err != nil {
+		return err
+	}
+	founders, err := s.listFounders(ctx)
+	for deadline := time.Now().Add(founderTimeout); kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) &&
+		time.Now().Before(deadline) && placement.Sleep(ctx, probeInterval) == nil; {
+		founders, err = s.listFounders(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// The cluster id is a durable random number of the first founder, so a crash while storing it changes nothing.
+	genesis := &pb.Genesis{ClusterId: founders[0].RegistrationToken, Settings: settings, Founders: founders}
+	if founders[0].Address == s.config.AdvertiseAddress {
+		err = s.createCluster(ctx, genesis, nil)
+	} else {
+		err = s.callMember(ctx, founders[0].Address, methodCreateCluster, genesis, &pb.Empty{}, electionTimeout)
+	}
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(electionTimeout); time.Now().Before(deadline); {
+		if m := s.member.Load(); m != nil && s.CheckHealth() == nil && (m.leader.Load() != nil ||
+			slices.ContainsFunc(s.probeMembers(ctx, m.listPeerAddresses()), probe.GetIsLeader)) {
+			m.describeCluster(response)
+			return nil
+		}
+		if err := placement.Sleep(ctx, probeInterval/5); err != nil {
+			return s.convertError(err)
+		}
+	}
+	return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the cluster was created, but elected no leader within %s: %v",
+		electionTimeout, s.CheckHealth())
+}
+
+// listFounders returns this node and the members of its join list, by address, if all of them are empty.
+func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, error) {
+	if s.wasInCluster.Load() {
+		return nil, newInitializedError(s.config.AdvertiseAddress)
+	}
+	founders := []*pb.NodeRecord{s.newRecord()}
+	var unavailable error
+	for _, answer := range s.probeMembers(ctx, s.config.JoinAddresses) {
+		switch {
+		case answer.GetClusterId() != 0:
+			return nil, newInitializedError(answer.address)
+		case answer.GetMember() == nil:
+			unavailable = kv.NewError(pb.Code_CODE_UNAVAILABLE,
+				"meta member %s does not answer (%v): start every member of --join before `perkv init`",
+				answer.address, answer.err)
+		default:
+			founders = append(founders, answer.Member)
+		}
+	}
+	slices.SortFunc(founders, func(a, b *pb.NodeRecord) int { return strings.Compare(a.Address, b.Address) })
+	founders = slices.CompactFunc(founders, func(a, b *pb.NodeRecord) bool {
+		return a.Address == b.Address && a.RegistrationToken == b.RegistrationToken
+	})
+	for index, founder := range founders {
+		founder.NodeId = kv.NodeID(index + 1)
+		for _, other := range founders[:index] {
+			if other.Address == founder.Address || other.RegistrationToken == founder.RegistrationToken {
+				return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta members %s and %s have the same --advertise "+
+					"address or copies of one data directory: give each its own", other.Address, founder.Address)
+			}
+		}
+	}
+	return founders, unavailable
+}
+
+// createCluster stores genesis on its first founder.
+func (s *Server) createCluster(ctx context.Context, genesis *pb.Genesis, _ *pb.Empty) error {
+	if len(genesis.Founders) == 0 || genesis.Settings == nil ||
+		genesis.Founders[0].RegistrationToken != s.directory.GetIdentity().RegistrationToken {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE,
+			"meta member %s is not the first founder of the new cluster: retry `perkv init`", s.config.AdvertiseAddress)
+	}
+	request := genesisRequest{genesis, make(chan error, 1)}
+	for !s.wasInCluster.Load() {
+		select {
+		case s.genesisRequests <- request:
+			return <-request.result
+		case <-ctx.Done():
+			return s.convertError(ctx.Err())
+		case <-time.After(probeInterval):
+		}
+	}
+	return newInitializedError(s.config.AdvertiseAddress)
+}
+
+// waitForCluster returns the node's first state, once it has founded or joined a cluster and stored its id.
+func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
+	// An id without a state file was never used: the process ended while storing it.
+	s.wasInCluster.Store(len(s.directory.GetIdentity().FormerNodeIDs) > 0)
+	for {
+		if nodeID, initial := s.findCluster(ctx); nodeID != 0 {
+			return initial, s.assignNodeID(nodeID, initial)
+		}
+		select {
+		case request := <-s.genesisRequests:
+			initial := state.NewInitialState(request.genesis, multiraft.InitialIndex, multiraft.InitialTerm)
+			err := s.assignNodeID(request.genesis.Founders[0].NodeId, initial)
+			request.result <- err
+			return initial, err
+		case <-ctx.Done():
+			return state.State{}, ctx.Err()
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// findCluster returns the id and the first state that the node's peers give it, or 0.
+func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State) {
+	registration := &pb.NodeRegistration{Node: s.newRecord()}
+	registration.Node.NodeId = 0
+	reason := "the cluster is not initialized: run `perkv init`"
+	if formerIDs := s.directory.GetIdentity().FormerNodeIDs; len(formerIDs) > 0 {
+		registration.ReplacedNodeId = formerIDs[len(formerIDs)-1]
+		reason = fmt.Sprintf("the disk of meta member node_id=%d is old or corrupt, and no other member answers: start a "+
+			"majority of the members, or restore this member's newest data directory", registration.ReplacedNodeId)
+	}
+	for _, answer := range s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses)) {
+		if answer.GetGenesis() == nil {
+			continue
+		}
+		initial := state.NewInitialState(answer.Genesis, multiraft.InitialIndex, multiraft.InitialTerm)
+		if founder := initial.FindNode(registration.Node.RegistrationToken); founder != nil {
+			return founder.NodeId, initial
+		}
+		err := errors.New("the meta group has no leader")
+		if address := answer.Cluster.GetLeaderAddress(); address != "" {
+			response := &pb.JoinClusterResponse{}
+			if err = s.callMember(ctx, address, methodJoinCluster, registration, response, founderTimeout); err == nil {
+				return response.NodeId, state.State{MetaState: &pb.MetaState{Genesis: response.Genesis}}
+			}
+		}
+		reason = fmt.Sprintf("waiting to join the cluster of %s: %v", answer.address, err)
+	}
+	s.setIdleReason(reason)
+	return 0, state.State{}
+}
+
+func (s *Server) assignNodeID(nodeID kv.NodeID, initial state.State) error {
+	if err := s.directory.SetNodeID(initial.Genesis.ClusterId, nodeID); err != nil {
+		return err
+	}
+	if err := writeStateFile(s.directory, initial); err != nil {
+		return err
+	}
+	s.setClusterID(initial.Genesis.ClusterId)
+	s.wasInCluster.Store(true)
+	s.setIdleReason("the meta member is starting")
+	s.logger.Info("joined the cluster", "cluster_id", initial.Genesis.ClusterId, "node_id", nodeID)
+	return nil
+}

@@ -1,0 +1,147 @@
+package meta
+
+import (
+	"context"
+	"errors"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Methods between meta members.
+const (
+	methodProbeMember   = transport.FirstMetaPeerMethod + iota // ProbeMemberRequest, ProbeMemberResponse.
+	methodCreateCluster                                        // Genesis, Empty.
+	methodJoinCluster                                          // NodeRegistration, JoinClusterResponse.
+)
+
+func (s *Server) registerHandlers() {
+	handle(s, transport.MethodGetCluster, s.getCluster)
+	handle(s, transport.MethodInit, s.initCluster)
+	handle(s, methodProbeMember, s.answerProbe)
+	handle(s, methodCreateCluster, s.createCluster)
+	transport.Handle(s.listener, transport.MethodGetTimestamps,
+		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{
+			Serve: requireLeader(s, (*leader).getTimestamps), ServeInline: s.serveTimestamps,
+		})
+	handle(s, methodJoinCluster, requireLeader(s, (*leader).joinCluster))
+	handle(s, transport.MethodAdvanceOracle, requireLeader(s, (*leader).advanceOracle))
+	handle(s, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
+	handle(s, transport.MethodGetNodes, requireLeader(s, (*leader).getNodes))
+	handle(s, transport.MethodRegisterStore, checkPositions(s, requireLeader(s, (*leader).registerStore)))
+	handle(s, transport.MethodStoreHeartbeat, checkPositions(s, requireLeader(s, (*leader).receiveHeartbeat)))
+	handle(s, transport.MethodAllocateRangeIDs, requireLeader(s, (*leader).allocateRangeIDs))
+	handle(s, transport.MethodSetHold, requireLeader(s, (*leader).setHold))
+	handle(s, transport.MethodDeleteHold, requireLeader(s, (*leader).deleteHold))
+	handle(s, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
+	handle(s, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
+	handle(s, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
+	handle(s, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
+}
+
+type serveFunc[Request, Response any] = func(context.Context, *Request, *Response) error
+
+func handle[
+	Request, Response any, RequestPointer transport.MessagePointer[Request],
+	ResponsePointer transport.MessagePointer[Response],
+](s *Server, method transport.Method, serve serveFunc[Request, Response]) {
+	transport.Handle[Request, Response, RequestPointer, ResponsePointer](s.listener, method,
+		transport.Handler[Request, Response]{Serve: serve})
+}
+
+// requireLeader runs serve on the leader and answers CODE_NOT_LEADER elsewhere.
+func requireLeader[Request, Response any](
+	s *Server, serve func(*leader, context.Context, *Request, *Response) error,
+) serveFunc[Request, Response] {
+	return func(ctx context.Context, request *Request, response *Response) error {
+		l := s.getLeader()
+		if l == nil {
+			return s.convertError(multiraft.ErrNotLeader)
+		}
+		return s.convertError(serve(l, ctx, request, response))
+	}
+}
+
+// checkPositions compares the local log with the meta positions of a store's request before it runs serve. Every
+// member does so, because a member with an old disk has to find out before it is elected.
+func checkPositions[Request, Response any, RequestPointer interface {
+	*Request
+	GetMetaPositions() []*pb.LogPosition
+}](s *Server, serve serveFunc[Request, Response],
+) serveFunc[Request, Response] {
+	return func(ctx context.Context, request *Request, response *Response) error {
+		if m := s.member.Load(); m != nil {
+			if err := m.receiveStorePositions(RequestPointer(request).GetMetaPositions()); err != nil {
+				return s.convertError(multiraft.ErrNotLeader)
+			}
+		}
+		return serve(ctx, request, response)
+	}
+}
+
+// getLeader returns the leader of the current term if this node is serving as one.
+func (s *Server) getLeader() *leader {
+	if m := s.member.Load(); m != nil {
+		return m.leader.Load()
+	}
+	return nil
+}
+
+// convertError gives the errors of package multiraft their codes.
+func (s *Server) convertError(err error) error {
+	switch {
+	case errors.Is(err, multiraft.ErrNotLeader):
+		notLeader := kv.NewError(pb.Code_CODE_NOT_LEADER, "meta member %s is not the leader", s.config.AdvertiseAddress)
+		if m := s.member.Load(); m != nil {
+			notLeader.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
+		}
+		return notLeader
+	case errors.Is(err, multiraft.ErrOutcomeUnknown), errors.Is(err, context.Canceled):
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "meta member %s: %v", s.config.AdvertiseAddress, err)
+	case errors.Is(err, multiraft.ErrOverloaded):
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "meta member %s: %v", s.config.AdvertiseAddress, err)
+	}
+	return err
+}
+
+// serveTimestamps answers without a goroutine of its own: the reply is sent by the leadership confirmation.
+func (s *Server) serveTimestamps(request *pb.GetTimestampsRequest, responder transport.Responder) bool {
+	l := s.getLeader()
+	if l == nil {
+		responder.Reply(nil, s.convertError(multiraft.ErrNotLeader))
+		return true
+	}
+	s.metrics.timestampRequests.Inc()
+	s.metrics.timestamps.Add(float64(request.Count))
+	l.oracle.GetTimestamps(request.Count, func(lastTS kv.Timestamp, err error) {
+		if err != nil {
+			responder.Reply(nil, s.convertError(err))
+			return
+		}
+		responder.Reply(&pb.GetTimestampsResponse{LastTs: lastTS}, nil)
+	})
+	return true
+}
+
+func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClusterResponse) error {
+	if m := s.member.Load(); m != nil && m.machine.getState().AppliedIndex > 0 {
+		m.describeCluster(response)
+	} else if s.wasInCluster.Load() {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "meta member %s: %v", s.config.AdvertiseAddress, s.CheckHealth())
+	}
+	return nil
+}
+
+func (m *member) describeCluster(response *pb.GetClusterResponse) {
+	current := m.machine.getState()
+	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
+	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
+	for record := range current.ListMembers() {
+		if !state.IsRetired(record) {
+			response.Members = append(response.Members, &pb.NodeAddress{NodeId: record.NodeId, Address: record.Address})
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/meta/oracle"
+	"github.com/perkv/perkv/internal/meta/placement"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	tickInterval = 200 * time.Millisecond
+	// maxUptimeStep bounds what a pause of the leader's process adds to the uptime.
+	maxUptimeStep = time.Second
+)
+
+// leader holds everything that belongs to one term in which this member leads.
+type leader struct {
+	*member
+	term      uint64
+	group     *multiraft.Group
+	stop      context.CancelFunc
+	startTime time.Time
+
+	oracle      *oracle.Oracle
+	clock       uptimeClock
+	directory   directory.Directory
+	stores      storeTable
+	gcRound     gcRound
+	executor    *placement.Executor
+	nextRangeID atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
+	// hasRangeReport is set once the leader of any range has reported.
+	hasRangeReport atomic.Bool
+}
+
+// startLeader starts the background work of term. Every entry of earlier terms is applied.
+func startLeader(m *member, term uint64) *leader {
+	current := m.machine.getState()
+	l := &leader{member: m, term: term, group: m.machine.group.Load(), startTime: time.Now()}
+	l.oracle = oracle.New(l, current.OracleBound, m.server.config.GetWallTime)
+	l.clock.uptime, l.clock.readTime = time.Duration(current.UptimeMs)*time.Millisecond, l.startTime
+	l.stores.restore(current)
+	l.nextRangeID.Store(current.NextRangeId)
+	l.executor = placement.NewExecutor(placement.ExecutorConfig{
+		Directory: &l.directory, CallStore: l.callStore, OnResult: m.server.metrics.countAction, Logger: m.server.logger,
+	})
+	var ctx context.Context
+	ctx, l.stop = context.WithCancel(m.ctx)
+	for _, run := range []func(context.Context){l.runTicks, l.runPlacement, l.runMembership} {
+		m.goroutines.Go(func() { run(ctx) })
+	}
+	return l
+}
+
+func (l *leader) getState() state.State { return l.machine.getState() }
+
+// RaiseBound implements oracle.Group.
+func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
+	l.startProposal(&pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{RaiseOracleBound: bound}}, func(err error) {
+		if errors.Is(err, multiraft.ErrOutcomeUnknown) {
+			err = multiraft.ErrNotLeader // The waiting requests had no effect, whatever becomes of the bound.
+		}
+		done(err)
+	})
+}
+
+// ConfirmLeadership implements oracle.Group.
+func (l *leader) ConfirmLeadership(done func(error)) { l.group.ConfirmLeadership(l.term, done) }
+
+func (l *leader) startProposal(command *pb.MetaCommand, done func(error)) {
+	data, err := command.MarshalVT()
+	if err != nil {
+		done(err)
+		return
+	}
+	l.group.Propose(l.term, data, done)
+}
+
+// proposeCommand returns the result of command once it is applied locally.
+func (l *leader) proposeCommand(ctx context.Context, command *pb.MetaCommand) error {
+	return waitForCallback(ctx, func(done func(error)) { l.startProposal(command, done) })
+}
+
+// waitForCallback returns the error that start passes to done, or ctx.Err().
+func waitForCallback(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	start(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// runTicks keeps the oracle's bound ahead, and replicates the uptime, the log positions and the GC progress.
+func (l *leader) runTicks(ctx context.Context) {
+	l.server.logger.Info("leading the meta group", "term", l.term)
+	for {
+		current := l.getState()
+		tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}}
+		tick.Sample.UptimeMs = l.clock.readUptimeMs()
+		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
+		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
+		tick.IsFirstRangeReported = l.hasRangeReport.Load()
+		if l.gcRound.findGap(current.ReadSafePoint) == nil {
+			tick.SettledTs = current.ReadSafePoint
+		}
+		// The next tick repeats whatever a failed one held.
+		_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}})
+		if placement.Sleep(ctx, tickInterval) != nil {
+			return
+		}
+	}
+}
+
+// uptimeClock continues the replicated uptime. It must be read more often than every maxUptimeStep.
+type uptimeClock struct {
+	mutex    sync.Mutex
+	uptime   time.Duration
+	readTime time.Time
+}
+
+func (c *uptimeClock) readUptimeMs() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.uptime, c.readTime = c.uptime+min(now.Sub(c.readTime), maxUptimeStep), now
+	return uint64(c.uptime.Milliseconds())
+}
+
+// gcRound collects the spans whose locks are settled below one read safe point.
+type gcRound struct {
+	mutex         sync.Mutex
+	readSafePoint kv.Timestamp
+	settled       *directory.Coverage
+}
+
+func (r *gcRound) addSpans(readSafePoint kv.Timestamp, spans []*pb.KeySpan) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if readSafePoint > r.readSafePoint {
+		r.readSafePoint, r.settled = readSafePoint, &directory.Coverage{}
+	}
+	if readSafePoint == r.readSafePoint && r.settled != nil {
+		for _, span := range spans {
+			r.settled.AddSpan(span.StartKey, span.EndKey)
+		}
+	}
+}
+
+// findGap returns the first span that may still hold a lock below readSafePoint, or nil.
+func (r *gcRound) findGap(readSafePoint kv.Timestamp) *pb.KeySpan {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if readSafePoint != r.readSafePoint || r.settled == nil {
+		return &pb.KeySpan{}
+	}
+	return r.settled.FindGap()
+}

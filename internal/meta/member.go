@@ -1,0 +1,294 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/placement"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	logDirectoryName  = "log"
+	minLogSegmentSize = 256 << 10
+	maxLogSegmentSize = 4 << 20
+	logSegmentCount   = 4
+	// Without a leader to ask, a restarted member waits up to storeContactTimeout for a request from a store, and
+	// storeContactPeriod longer for the other stores.
+	storeContactTimeout = 1500 * time.Millisecond
+	storeContactPeriod  = 300 * time.Millisecond
+	watchInterval       = time.Second
+	resignTimeout       = 2 * time.Second
+)
+
+// member is the node under one id.
+type member struct {
+	server     *Server
+	nodeID     kv.NodeID
+	machine    *machine
+	host       *multiraft.Host
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	isStarted       atomic.Bool
+	hasStoreContact atomic.Bool
+	leaderNodeID    atomic.Uint32
+	leader          atomic.Pointer[leader]
+
+	positionMutex  sync.Mutex
+	storePositions map[kv.NodeID]*pb.LogPosition // The highest position of each meta member that a store has sent.
+}
+
+// runMember obtains an id if the node has none, and serves under it until ctx ends or the member fails.
+func (s *Server) runMember(ctx context.Context) error {
+	stored, err := s.loadState()
+	isNew := err == nil && stored.MetaState == nil
+	if isNew {
+		stored, err = s.waitForCluster(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	m := &member{server: s, nodeID: s.directory.GetIdentity().NodeID, storePositions: map[kv.NodeID]*pb.LogPosition{}}
+	// The member outlives ctx while it hands over leadership.
+	m.ctx, m.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	defer m.stop(nil)
+	m.machine = newMachine(s.directory, stored, m.setLeadership)
+	if err := m.openHost(); err != nil {
+		return err
+	}
+	s.member.Store(m)
+	runContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.ctx, cancel)()
+	err = m.serve(runContext, isNew)
+	if cause := context.Cause(m.ctx); cause != nil {
+		err = cause
+	} else if ctx.Err() != nil && m.isStarted.Load() {
+		resignContext, cancel := context.WithTimeout(m.ctx, resignTimeout)
+		m.host.ResignLeadership(resignContext)
+		cancel()
+	}
+	s.member.Store(nil)
+	s.formerPeerAddresses = m.listPeerAddresses()
+	m.stop(nil)
+	closeError := m.host.Close()
+	m.goroutines.Wait()
+	return errors.Join(err, closeError)
+}
+
+// loadState returns the content of the state file, or no state if the node has never run under its current id.
+func (s *Server) loadState() (state.State, error) {
+	if s.directory.GetIdentity().NodeID == 0 {
+		return state.State{}, nil
+	}
+	stored, err := readStateFile(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := s.config.FS.Stat(s.directory.GetNodePath(logDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+			return state.State{}, nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datadir.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", multiraft.ErrStaleDisk, err)
+	}
+	return stored, err
+}
+
+func (m *member) openHost() (err error) {
+	s, stored := m.server, m.machine.getState()
+	segmentSize := min(max(s.config.MemoryLimit/512, minLogSegmentSize), maxLogSegmentSize) &^ (minLogSegmentSize - 1)
+	m.host, err = multiraft.OpenHost(multiraft.Config{
+		NodeID: m.nodeID, ClusterID: stored.Genesis.ClusterId, Address: s.config.AdvertiseAddress,
+		FS: s.config.FS, Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
+		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
+		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
+		Logger: s.logger, Metrics: s.metrics.newHostRegisterer(), OnFailure: m.stop,
+	})
+	if err != nil || stored.AppliedIndex == 0 {
+		return err
+	}
+	checkpoint := multiraft.Checkpoint{Index: stored.AppliedIndex, Term: stored.AppliedTerm, Membership: stored.Membership}
+	isFirstFounder := m.nodeID == 1 && m.host.GetPosition().GetIncarnation() == 0
+	group, err := m.host.AddGroup(groupID, checkpoint, m.machine, isFirstFounder)
+	if errors.Is(err, multiraft.ErrReplicaRemoved) {
+		err = m.machine.Destroy()
+	}
+	if err != nil {
+		return errors.Join(err, m.host.Close())
+	}
+	m.machine.group.Store(group)
+	return nil
+}
+
+// serve checks the disk, starts Raft, and then watches the member's record at its peers until ctx ends.
+func (m *member) serve(ctx context.Context, isNew bool) error {
+	for deadline := time.Now().Add(storeContactTimeout); ; {
+		hasLeader, err := m.consultPeers(ctx)
+		if err != nil {
+			return err
+		}
+		if m.hasStoreContact.Load() && time.Until(deadline) > storeContactPeriod {
+			deadline = time.Now().Add(storeContactPeriod)
+		}
+		if isNew || hasLeader || !time.Now().Before(deadline) {
+			break
+		}
+		if err := placement.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+	}
+	if err := m.host.Start(ctx); err != nil {
+		return err
+	}
+	m.isStarted.Store(true)
+	for placement.Sleep(ctx, watchInterval) == nil {
+		if m.leader.Load() == nil {
+			if _, err := m.consultPeers(ctx); err != nil {
+				return err
+			}
+		}
+		if err := m.deleteFormerData(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// consultPeers returns an error if a peer knows that this member must not serve.
+func (m *member) consultPeers(ctx context.Context) (hasLeader bool, err error) {
+	current := m.machine.getState()
+	err = m.checkRecord(current.GetNode(m.nodeID))
+	for _, answer := range m.server.probeMembers(ctx, m.listPeerAddresses()) {
+		if err == nil && answer.GetClusterId() == current.Genesis.ClusterId {
+			hasLeader = hasLeader || answer.IsLeader
+			if err = m.checkRecord(answer.Caller); err == nil {
+				err = m.checkPositions(answer.CallerPositions)
+			}
+		}
+	}
+	return hasLeader, err
+}
+
+func (m *member) checkRecord(record *pb.NodeRecord) error {
+	switch {
+	case record == nil:
+		return nil
+	case record.Phase == pb.NodePhase_NODE_PHASE_REMOVED:
+		return kv.NewError(pb.Code_CODE_NODE_REMOVED, "meta member node_id=%d was removed from the cluster: "+
+			"start it with an empty data directory to add it again", m.nodeID)
+	case record.Address != m.server.config.AdvertiseAddress:
+		return fmt.Errorf("meta member node_id=%d is registered at %s, not at %s: restore that --advertise address, or "+
+			"start with an empty data directory to add a new member", m.nodeID, record.Address, m.server.config.AdvertiseAddress)
+	case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
+		return fmt.Errorf("%w: meta member node_id=%d was replaced", multiraft.ErrStaleDisk, m.nodeID)
+	}
+	return nil
+}
+
+// checkPositions stops the member if one of positions proves that its disk was rolled back.
+func (m *member) checkPositions(positions []*pb.LogPosition) error {
+	for _, position := range positions {
+		if position.NodeId != m.nodeID {
+			continue
+		}
+		if err := m.host.CheckPosition(position); err != nil {
+			m.stop(err)
+			m.leader.Store(nil)
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *member) receiveStorePositions(positions []*pb.LogPosition) error {
+	if err := m.checkPositions(positions); err != nil {
+		return err
+	}
+	m.hasStoreContact.Store(true)
+	current := m.machine.getState()
+	m.positionMutex.Lock()
+	defer m.positionMutex.Unlock()
+	for _, position := range positions {
+		if current.GetNode(position.NodeId).GetIsMeta() && state.IsPositionAhead(position, m.storePositions[position.NodeId]) {
+			m.storePositions[position.NodeId] = position
+		}
+	}
+	return nil
+}
+
+// listKnownPositions returns what the replicated state, the stores and the host remember of the meta member nodeID.
+func (m *member) listKnownPositions(nodeID kv.NodeID) []*pb.LogPosition {
+	positions := append(m.host.ListPeerPositions(), m.machine.getState().GetPosition(nodeID))
+	m.positionMutex.Lock()
+	defer m.positionMutex.Unlock()
+	return slices.DeleteFunc(append(positions, m.storePositions[nodeID]),
+		func(position *pb.LogPosition) bool { return position == nil || position.NodeId != nodeID })
+}
+
+// listMemberPositions returns the newest known position of each meta member that is not retired.
+func (m *member) listMemberPositions() []*pb.LogPosition {
+	current := m.machine.getState()
+	return slices.DeleteFunc(append(m.host.ListPeerPositions(), m.host.GetPosition()),
+		func(position *pb.LogPosition) bool { return state.IsRetired(current.GetNode(position.NodeId)) })
+}
+
+// deleteFormerData deletes the data of retired ids once the group has a quorum without them.
+func (m *member) deleteFormerData() error {
+	membership := m.machine.getState().Membership
+	for _, formerID := range m.server.directory.GetIdentity().FormerNodeIDs {
+		if isVoter(membership, m.nodeID) && kv.FindReplica(membership, formerID) == 0 {
+			if err := m.server.directory.DeleteFormerNode(formerID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isVoter(membership *pb.Membership, nodeID kv.NodeID) bool {
+	return slices.Contains(membership.GetVoters(), kv.FindReplica(membership, nodeID))
+}
+
+func (m *member) listPeerAddresses() []string {
+	addresses := slices.Clone(m.server.config.JoinAddresses)
+	for record := range m.machine.getState().ListMembers() {
+		addresses = append(addresses, record.Address)
+	}
+	return addresses
+}
+
+// resolveAddress returns "" for a replaced member, whose address now belongs to its successor.
+func (m *member) resolveAddress(nodeID kv.NodeID) string {
+	record := m.machine.getState().GetNode(nodeID)
+	if record.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED {
+		return ""
+	}
+	return record.GetAddress()
+}
+
+// setLeadership ends the previous term's leader and starts that of a new term. It runs on the event loop.
+func (m *member) setLeadership(leadership multiraft.Leadership) {
+	m.leaderNodeID.Store(leadership.LeaderNodeID)
+	previous := m.leader.Load()
+	if previous != nil && leadership.IsServing && previous.term == leadership.Term {
+		return
+	}
+	if previous != nil {
+		m.leader.Store(nil)
+		previous.stop()
+	}
+	if leadership.IsServing && m.ctx.Err() == nil {
+		m.leader.Store(startLeader(m, leadership.Term))
+	}
+}

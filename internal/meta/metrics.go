@@ -1,0 +1,85 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/placement"
+)
+
+type metrics struct {
+	registerer        prometheus.Registerer // Nil discards.
+	timestampRequests prometheus.Counter
+	timestamps        prometheus.Counter
+	actions           *prometheus.CounterVec
+}
+
+func newMetrics(s *Server) *metrics {
+	factory := promauto.With(s.config.Metrics)
+	addLeaderGauge := func(name, help string, getValue func(*leader) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "perkv_meta_" + name, Help: help}, func() float64 {
+			if l := s.getLeader(); l != nil {
+				return getValue(l)
+			}
+			return 0
+		})
+	}
+	addLeaderGauge("is_leader", "1 on the meta leader. The other perkv_meta gauges are 0 on the other members.",
+		func(*leader) float64 { return 1 })
+	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
+	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up.",
+		func(l *leader) float64 { return float64(l.getSummary().UnderReplicatedCount) })
+	addLeaderGauge("unavailable_ranges", "Ranges without a majority of voters on stores that are up.",
+		func(l *leader) float64 { return float64(l.getSummary().UnavailableCount) })
+	addLeaderGauge("down_stores", "Stores that send no heartbeats.",
+		func(l *leader) float64 { return float64(len(l.getState().DownStores)) })
+	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point.", func(l *leader) float64 {
+		return kv.GetTime(l.getState().GcSafePoint).Sub(time.Unix(0, 0)).Seconds()
+	})
+	return &metrics{
+		registerer: s.config.Metrics,
+		timestampRequests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "perkv_meta_timestamp_requests_total", Help: "Timestamp requests that reached the leader.",
+		}),
+		timestamps: factory.NewCounter(prometheus.CounterOpts{
+			Name: "perkv_meta_timestamps_total", Help: "Timestamps requested from the leader.",
+		}),
+		actions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "perkv_meta_placement_actions_total", Help: "Finished replica moves and leader transfers.",
+		}, []string{"reason", "result"}),
+	}
+}
+
+func (m *metrics) countAction(reason placement.Reason, err error) {
+	result := "success"
+	if err != nil {
+		result = "failure"
+	}
+	m.actions.WithLabelValues(reason.String(), result).Inc()
+}
+
+// newHostRegisterer returns the registerer for a Raft host. A node that joins again opens a second host, whose
+// collectors replace those of the first.
+func (m *metrics) newHostRegisterer() prometheus.Registerer {
+	if m.registerer == nil {
+		return nil
+	}
+	return replacingRegisterer{m.registerer}
+}
+
+type replacingRegisterer struct{ prometheus.Registerer }
+
+func (r replacingRegisterer) Register(collector prometheus.Collector) error {
+	r.Unregister(collector)
+	return r.Registerer.Register(collector)
+}
+
+func (r replacingRegisterer) MustRegister(collectors ...prometheus.Collector) {
+	for _, collector := range collectors {
+		r.Unregister(collector)
+	}
+	r.Registerer.MustRegister(collectors...)
+}

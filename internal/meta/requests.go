@@ -1,0 +1,127 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxRangeIDCount = 1 << 20
+	// A response holds at most maxPageRangeCount ranges, and none beyond maxPageSize bytes.
+	maxPageRangeCount = 16384
+	maxPageSize       = transport.MaxMessageSize / 2
+)
+
+func (l *leader) getTimestamps(ctx context.Context, request *pb.GetTimestampsRequest, response *pb.GetTimestampsResponse) error {
+	var grantedTS kv.Timestamp
+	err := waitForCallback(ctx, func(done func(error)) {
+		l.oracle.GetTimestamps(request.Count, func(lastTS kv.Timestamp, err error) {
+			grantedTS = lastTS
+			done(err)
+		})
+	})
+	if err == nil {
+		response.LastTs = grantedTS
+	}
+	return err
+}
+
+func (l *leader) advanceOracle(ctx context.Context, request *pb.AdvanceOracleRequest, _ *pb.Empty) error {
+	return waitForCallback(ctx, func(done func(error)) {
+		l.oracle.Advance(request.MinimumTs, func(_ kv.Timestamp, err error) { done(err) })
+	})
+}
+
+func (l *leader) locateRanges(_ context.Context, request *pb.LocateRangesRequest, response *pb.LocateRangesResponse) error {
+	ranges := l.directory.LocateRanges(request.Key, min(max(int(request.Limit), 1), maxPageRangeCount), request.IsReverse)
+	current := l.getState()
+	switch {
+	case len(ranges) > 0:
+		response.Routes = newRoutes(current, ranges)
+		return nil
+	case current.FirstRange == nil:
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "%s", describeMissingStores(current, l.listStores(current)))
+	}
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "no store has reported the range of key=%.64q yet", request.Key)
+}
+
+// newRoutes returns the routes of the longest prefix of ranges that fits in a response.
+func newRoutes(current state.State, ranges []*directory.Range) []*pb.RangeRoute {
+	routes := make([]*pb.RangeRoute, 0, len(ranges))
+	for size := 0; len(routes) < len(ranges) && size < maxPageSize; {
+		entry := ranges[len(routes)]
+		route := &pb.RangeRoute{Range: entry.Descriptor, LeaderNodeId: entry.Leader, Term: entry.Term}
+		for _, replicaID := range kv.ListReplicas(entry.Descriptor.Membership) {
+			if record := current.GetNode(kv.GetNodeID(replicaID)); record != nil {
+				route.Nodes = append(route.Nodes, &pb.NodeAddress{NodeId: record.NodeId, Address: record.Address})
+			}
+		}
+		routes, size = append(routes, route), size+route.SizeVT()
+	}
+	return routes
+}
+
+func (l *leader) getNodes(_ context.Context, request *pb.GetNodesRequest, response *pb.GetNodesResponse) error {
+	current, isListed := l.getState(), map[kv.NodeID]bool{}
+	for _, nodeID := range request.NodeIds {
+		if record := current.GetNode(nodeID); record != nil && !isListed[nodeID] {
+			isListed[nodeID] = true
+			response.Nodes = append(response.Nodes, &pb.NodeAddress{NodeId: nodeID, Address: record.Address})
+		}
+	}
+	return nil
+}
+
+func (l *leader) allocateRangeIDs(
+	ctx context.Context, request *pb.AllocateRangeIdsRequest, response *pb.AllocateRangeIdsResponse,
+) error {
+	if request.Count == 0 || request.Count > maxRangeIDCount {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "range id count=%d: expected 1 to %d", request.Count, maxRangeIDCount)
+	}
+	nextRangeID := l.nextRangeID.Add(uint64(request.Count))
+	response.FirstRangeId = nextRangeID - uint64(request.Count)
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RaiseNextRangeId{RaiseNextRangeId: nextRangeID}})
+}
+
+func (l *leader) setHold(ctx context.Context, request *pb.Hold, _ *pb.Empty) error {
+	if err := validateHoldName(request.Name); err != nil {
+		return err
+	}
+	if request.TtlMs == 0 {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold %q has ttl_ms=0: expected a positive TTL", request.Name)
+	}
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_SetHold{SetHold: &pb.HoldRecord{
+		Name: request.Name, Timestamp: request.Timestamp,
+		ExpiryUptimeMs: l.clock.readUptimeMs() + min(request.TtlMs, maxDurationMs),
+	}}})
+}
+
+func (l *leader) deleteHold(ctx context.Context, request *pb.DeleteHoldRequest, _ *pb.Empty) error {
+	if err := validateHoldName(request.Name); err != nil {
+		return err
+	}
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DeleteHold{DeleteHold: request.Name}})
+}
+
+func validateHoldName(name string) error {
+	if name == "" || len(name) > maxNameSize {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold name has %d bytes: expected 1 to %d", len(name), maxNameSize)
+	}
+	return nil
+}
+
+func (l *leader) scatterRanges(_ context.Context, request *pb.ScatterRangesRequest, response *pb.ScatterRangesResponse) error {
+	span := &pb.KeySpan{StartKey: request.Span.GetStartKey(), EndKey: request.Span.GetEndKey()}
+	if !kv.IsBeforeEnd(span.StartKey, span.EndKey) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "span [%.64q, %.64q) is empty: expected start_key < end_key",
+			span.StartKey, span.EndKey)
+	}
+	pendingCount, err := l.executor.Scatter(span)
+	response.PendingCount = uint32(pendingCount)
+	return err
+}

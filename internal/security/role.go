@@ -6,6 +6,7 @@ package security
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"slices"
@@ -33,8 +34,12 @@ func GetRole(state tls.ConnectionState) Role {
 	if len(state.PeerCertificates) == 0 {
 		return RoleNone
 	}
+	return getCertificateRole(state.PeerCertificates[0])
+}
+
+func getCertificateRole(certificate *x509.Certificate) Role {
 	for role := RoleReadOnly; role <= RoleNode; role++ {
-		if slices.Equal(state.PeerCertificates[0].Subject.OrganizationalUnit, []string{role.String()}) {
+		if slices.Equal(certificate.Subject.OrganizationalUnit, []string{role.String()}) {
 			return role
 		}
 	}

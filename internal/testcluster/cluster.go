@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -40,6 +41,7 @@ type Config struct {
 	Seed                  uint64
 	SyncDelay             time.Duration // Mean duration of a log sync.
 	LogLevel              slog.Level
+	LogOutput             io.Writer // If not nil, receives the log instead of the buffer that GetLogs returns.
 	// Network selects a simulated network, which requires a synctest bubble. Nil selects loopback TCP, except that
 	// RunSimulated creates a network with a round trip of about 1 ms.
 	Network *simnet.Network
@@ -99,6 +101,7 @@ func startForTest(t testing.TB, config Config) *Cluster {
 // Start starts the nodes, initializes the cluster and waits until it is healthy. The caller must call Close.
 func Start(config Config) (*Cluster, error) {
 	c := &Cluster{Network: config.Network, config: config}
+	c.logs.output = config.LogOutput
 	c.Logger = slog.New(slog.NewTextHandler(&c.logs, &slog.HandlerOptions{Level: config.LogLevel}))
 	if err := c.startNodes(); err != nil {
 		err = fmt.Errorf("start the test cluster: %w\n%s", err, c.GetLogs(printedLogSize))

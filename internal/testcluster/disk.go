@@ -26,15 +26,27 @@ type mount struct {
 	detached   chan struct{} // Closed when the process has crashed: faults no longer apply.
 	detachOnce sync.Once
 
-	syncsUntilFailure atomic.Int64
-	hasSyncFailed     atomic.Bool
-	crashTrigger      atomic.Pointer[crashTrigger]
+	syncFailure   atomic.Pointer[trigger]
+	hasSyncFailed atomic.Bool
+	crash         atomic.Pointer[trigger]
+	cutPower      func(keptPercent int)
 }
 
-type crashTrigger struct {
-	pathPart         string
-	writesUntilCrash atomic.Int64
-	crash            func()
+// trigger selects the n-th next operation on a path that contains pathPart.
+type trigger struct {
+	pathPart       string
+	remainingCount atomic.Int64
+	keptPercent    int // For a crash.
+}
+
+func newTrigger(operationCount int, pathPart string, keptPercent int) *trigger {
+	t := &trigger{pathPart: pathPart, keptPercent: keptPercent}
+	t.remainingCount.Store(int64(operationCount))
+	return t
+}
+
+func (t *trigger) countOperation(path string) (isDue bool) {
+	return t != nil && strings.Contains(path, t.pathPart) && t.remainingCount.Add(-1) == 0
 }
 
 // diskFaults are the conditions of a disk that outlast a process.
@@ -62,9 +74,8 @@ func (m *mount) isDetached() bool {
 }
 
 func (m *mount) injectFault(operation errorfs.Op) error {
-	if trigger := m.crashTrigger.Load(); trigger != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
-		strings.Contains(operation.Path, trigger.pathPart) && trigger.writesUntilCrash.Add(-1) == 0 {
-		trigger.crash()
+	if crash := m.crash.Load(); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && crash.countOperation(operation.Path) {
+		m.cutPower(crash.keptPercent)
 	}
 	if m.isDetached() {
 		return nil
@@ -74,7 +85,7 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 		m.delaySync()
 	}
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
-	if isSync && m.syncsUntilFailure.Add(-1) == 0 {
+	if isSync && m.syncFailure.Load().countOperation(operation.Path) {
 		m.hasSyncFailed.Store(true)
 		return syscall.EIO
 	}

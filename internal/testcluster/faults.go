@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/perkv/perkv/internal/simnet"
 )
 
 // SetClockOffset sets the node's wall clock to the true time plus offset.
@@ -42,12 +40,12 @@ func (n *Node) SetDiskFull(isFull bool) {
 	n.faults.isFull.Store(isFull)
 }
 
-// FailSync makes the syncCount-th next sync of the live process fail with EIO. Later syncs succeed. When that process
-// exits, its unsynced writes are dropped.
-func (n *Node) FailSync(syncCount int) {
+// FailSync makes the live process's syncCount-th next sync of a path that contains pathPart fail with EIO. Later syncs
+// succeed. When that process exits, its unsynced writes are dropped.
+func (n *Node) FailSync(syncCount int, pathPart string) {
 	if p := n.getProcess(); p != nil {
-		n.logFault("fail a sync", "sync_count", syncCount)
-		p.mount.syncsUntilFailure.Store(int64(syncCount))
+		n.logFault("fail a sync", "sync_count", syncCount, "path_part", pathPart)
+		p.mount.syncFailure.Store(newTrigger(syncCount, pathPart, 0))
 	}
 }
 
@@ -55,9 +53,15 @@ func (n *Node) FailSync(syncCount int) {
 // process. If pathPart is not empty, only operations on paths that contain it count.
 func (n *Node) CutPowerAtWrite(writeCount int, pathPart string, keptPercent int) {
 	if p := n.getProcess(); p != nil {
-		trigger := &crashTrigger{pathPart: pathPart, crash: func() { n.crashProcess(p, simnet.CrashSilently, keptPercent) }}
-		trigger.writesUntilCrash.Store(int64(writeCount))
-		p.mount.crashTrigger.Store(trigger)
+		p.mount.crash.Store(newTrigger(writeCount, pathPart, keptPercent))
+	}
+}
+
+// CancelScheduledFaults reverts a FailSync or CutPowerAtWrite that has not taken effect.
+func (n *Node) CancelScheduledFaults() {
+	if p := n.getProcess(); p != nil {
+		p.mount.syncFailure.Store(nil)
+		p.mount.crash.Store(nil)
 	}
 }
 

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"bytes"
+	"io"
 	"sync"
 )
 
@@ -9,14 +10,18 @@ const maxLogSize = 16 << 20
 
 // logBuffer holds the most recent log lines of all nodes, in order.
 type logBuffer struct {
-	mutex sync.Mutex
-	data  []byte
+	mutex  sync.Mutex
+	data   []byte
+	output io.Writer // If not nil, replaces data.
 }
 
 // Write implements io.Writer.
 func (b *logBuffer) Write(line []byte) (int, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.output != nil {
+		return b.output.Write(line)
+	}
 	if b.data = append(b.data, line...); len(b.data) > maxLogSize {
 		b.data = append(b.data[:0], b.data[maxLogSize/2:]...)
 	}

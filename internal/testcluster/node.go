@@ -107,6 +107,7 @@ func (n *Node) attachProcess(p *process) (config node.Config, isAttached bool) {
 	}
 	c := n.cluster
 	n.process, n.exitErr, p.mount = p, nil, newMount(n.disk, &n.faults)
+	p.mount.cutPower = func(keptPercent int) { n.crashProcess(p, simnet.CrashSilently, keptPercent) }
 	config = node.Config{
 		FS:               p.mount,
 		GetWallTime:      func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
@@ -204,6 +205,14 @@ func (n *Node) GetExitError() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.exitErr
+}
+
+// TakeExitError is GetExitError, and also clears the error.
+func (n *Node) TakeExitError() (err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	err, n.exitErr = n.exitErr, nil
+	return err
 }
 
 // CheckHealth returns nil if the node serves, the exit error if it failed, and ErrNotRunning if a test ended it.

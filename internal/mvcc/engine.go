@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -256,7 +257,7 @@ func classifyError(err error) error {
 		return nil
 	case pebble.IsCorruptionError(err):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case vfs.IsNoSpaceError(err):
+	case fsutil.IsOutOfSpace(err):
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
 	return err

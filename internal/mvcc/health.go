@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
 )
 
 const (
@@ -95,7 +97,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 func (h *healthMonitor) handleBackgroundError(err error) {
 	switch {
 	case errors.Is(err, pebble.ErrCancelledCompaction), h.lifetime.Err() != nil:
-	case vfs.IsNoSpaceError(err):
+	case fsutil.IsOutOfSpace(err):
 		if h.lastDiskFull.Swap(new(time.Now())) == nil {
 			h.logger.Warn("flush or compaction found no disk space and will be retried", "error", err)
 		}
@@ -106,7 +108,7 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 
 func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 	h.requestSample()
-	if info.Err != nil && vfs.IsNoSpaceError(info.Err) {
+	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
 		h.flushMutex.Lock()
 		defer h.flushMutex.Unlock()

@@ -1,0 +1,163 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const benchmarkWalletCount = 1_000_000
+
+// walletBenchmark is an engine on disk that holds balances, and two ledger entries for each wallet.
+type walletBenchmark struct {
+	*fixture
+	balanceKeys [][]byte
+	now         kv.Timestamp
+}
+
+func (w *walletBenchmark) newMutations(wallet int) (balance, entry *pb.Mutation) {
+	w.now++
+	value := make([]byte, 0, 104)
+	for range 13 {
+		value = binary.LittleEndian.AppendUint64(value, rand.Uint64())
+	}
+	return &pb.Mutation{Key: w.balanceKeys[wallet], Value: value[:8]},
+		&pb.Mutation{Key: fmt.Appendf(nil, "%sl/%016x", w.balanceKeys[wallet][:13], ^w.now), Value: value[:100]}
+}
+
+func newWalletBenchmark(b *testing.B) *walletBenchmark {
+	config := Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30}
+	w := &walletBenchmark{fixture: newFixtureWithConfig(b, config)}
+	for wallet := range benchmarkWalletCount {
+		w.balanceKeys = append(w.balanceKeys, fmt.Appendf(nil, "w/%010d/b", wallet))
+	}
+	for _, order := range [][]int{nil, rand.Perm(benchmarkWalletCount)} {
+		var mutations []*pb.Mutation
+		for wallet := range benchmarkWalletCount {
+			if order != nil {
+				wallet = order[wallet]
+			}
+			balance, entry := w.newMutations(wallet)
+			if mutations = append(mutations, balance, entry); len(mutations) == 1000 {
+				w.write(w.now, mutations...)
+				mutations = nil
+			}
+		}
+	}
+	return w
+}
+
+func (w *walletBenchmark) drawKey() []byte { return w.balanceKeys[rand.IntN(benchmarkWalletCount)] }
+
+func (w *walletBenchmark) readKeys(b *testing.B, keys [][]byte, bypassCache bool) {
+	var response pb.GetResponse
+	_, err := w.GetValues(keys, ReadOptions{ReadTS: w.now, BypassCache: bypassCache}, &response)
+	if err != nil || len(response.Values) != len(keys) {
+		b.Fatalf("read %d of %d keys: %v", len(response.Values), len(keys), err)
+	}
+}
+
+func (w *walletBenchmark) scanPage(b *testing.B, request *pb.ScanRequest) *pb.ScanResponse {
+	var response pb.ScanResponse
+	if _, err := w.Scan(request, ReadOptions{ReadTS: w.now}, &response); err != nil || len(response.Keys) == 0 {
+		b.Fatalf("scan returned %d rows: %v", len(response.Keys), err)
+	}
+	return &response
+}
+
+func (w *walletBenchmark) measureFullScan(b *testing.B, isReverse bool) {
+	request := &pb.ScanRequest{IsReverse: isReverse}
+	for rowCount := 0; rowCount < b.N; {
+		response := w.scanPage(b, request)
+		if rowCount += len(response.Keys); isReverse {
+			request.EndKey = response.ResumeKey
+		} else {
+			request.StartKey = response.ResumeKey
+		}
+	}
+}
+
+func (w *walletBenchmark) measureReport(b *testing.B) {
+	for offset := 0; offset < b.N; offset += 1000 {
+		w.readKeys(b, w.balanceKeys[offset%benchmarkWalletCount:][:1000], true)
+	}
+}
+
+// measureTransfers evaluates and applies the prewrites and commits of 16 transfers at a time, as a leader does.
+func (w *walletBenchmark) measureTransfers(b *testing.B) {
+	b.StopTimer()
+	requests := make([]*pb.PrewriteRequest, b.N)
+	wallets := rand.Perm(benchmarkWalletCount)
+	for index := range requests {
+		payer, payerEntry := w.newMutations(wallets[2*index%benchmarkWalletCount])
+		payee, payeeEntry := w.newMutations(wallets[(2*index+1)%benchmarkWalletCount])
+		requests[index] = newPrewrite(w.now, payer, payerEntry, payee, payeeEntry)
+	}
+	b.StartTimer()
+	for ; len(requests) > 0; requests = requests[min(16, len(requests)):] {
+		var prewrites, commits Effects
+		group := requests[:min(16, len(requests))]
+		for _, request := range group {
+			if _, lock, err := w.EvaluatePrewrite(&prewrites, request, 0); lock != nil || err != nil {
+				b.Fatalf("prewrite: lock=%v err=%v", lock, err)
+			}
+		}
+		w.applyEffects(&prewrites)
+		for _, request := range group {
+			if _, err := w.EvaluateCommit(&commits, listKeys(request.Mutations), request.StartTs, request.StartTs+1); err != nil {
+				b.Fatal(err)
+			}
+		}
+		w.applyEffects(&commits)
+	}
+	w.now++
+}
+
+// BenchmarkWallets reports the time for one key, row, scan or transfer. The cases share the engine and run in order.
+func BenchmarkWallets(b *testing.B) {
+	w := newWalletBenchmark(b)
+	runLoop := func(name string, operation func(b *testing.B)) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				operation(b)
+			}
+		})
+	}
+	runLoop("GetUncached", func(b *testing.B) { w.readKeys(b, [][]byte{w.drawKey()}, true) })
+	runLoop("GetAbsent", func(b *testing.B) { w.readKeys(b, [][]byte{append(w.drawKey()[:13:13], "l/0"...)}, true) })
+	runLoop("Scan11Rows", func(b *testing.B) { w.scanPage(b, &pb.ScanRequest{StartKey: w.drawKey(), Limit: 11}) })
+	b.Run("ScanForwardRow", func(b *testing.B) { w.measureFullScan(b, false) })
+	b.Run("ScanReverseRow", func(b *testing.B) { w.measureFullScan(b, true) })
+	b.Run("ReportUncachedKey", w.measureReport)
+	for offset := 0; offset < benchmarkWalletCount; offset += 1000 {
+		w.readKeys(b, w.balanceKeys[offset:][:1000], false)
+	}
+	b.Run("ReportCachedKey", w.measureReport)
+	runLoop("GetCached", func(*testing.B) { w.GetCachedValue(w.drawKey(), w.now) })
+	b.Run("Transfer", w.measureTransfers)
+	b.Run("TransferWithReaders", func(b *testing.B) {
+		var isDone atomic.Bool
+		stopped := make(chan struct{})
+		const readerCount = 4
+		for range readerCount {
+			go func() {
+				for !isDone.Load() {
+					w.GetCachedValue(w.drawKey(), maxTimestamp)
+				}
+				stopped <- struct{}{}
+			}()
+		}
+		w.measureTransfers(b)
+		isDone.Store(true)
+		for range readerCount {
+			<-stopped
+		}
+	})
+}

@@ -56,7 +56,8 @@ func CreateCertificates(directory string, hosts ...string) error {
 		}
 		if role == RoleNode {
 			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-			addHosts(template, slices.Concat(hosts, listNodeHosts(directory), []string{"localhost", "127.0.0.1", "::1"}))
+			loopbackHosts := []string{"localhost", "127.0.0.1", "::1"}
+			addHosts(template, slices.Concat(hosts, listNodeHosts(directory), loopbackHosts))
 		}
 		if err := issueCertificate(directory, role.String(), template, &authority); err != nil {
 			return err

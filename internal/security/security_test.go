@@ -74,7 +74,8 @@ func getStatusCode(url string, config *tls.Config) (int, error) {
 func TestMiddlewareRequiresRole(t *testing.T) {
 	directory := createDirectory(t)
 	url := startAdminServer(t, directory)
-	for role, expected := range map[Role]int{RoleReadOnly: 403, RoleClient: 403, RoleAdmin: 404, RoleNode: 404, RoleNone: 404} {
+	statuses := map[Role]int{RoleReadOnly: 403, RoleClient: 403, RoleAdmin: 404, RoleNode: 404, RoleNone: 404}
+	for role, expected := range statuses {
 		if status, err := getStatusCode(url, loadClient(t, directory, role)); status != expected {
 			t.Errorf("role %s: status %d, error %v: expected status %d", role, status, err, expected)
 		}

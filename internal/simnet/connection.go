@@ -152,7 +152,8 @@ func (c *connection) transmitLocked(data []byte) {
 		remote.segments = append(remote.segments, segment{data, c.linkIdleTime.Add(link.Latency)})
 	} else {
 		for chunk := range slices.Chunk(data, segmentBytes) {
-			c.linkIdleTime = c.linkIdleTime.Add(time.Duration(len(chunk)) * time.Second / time.Duration(link.BytesPerSecond))
+			duration := time.Duration(len(chunk)) * time.Second / time.Duration(link.BytesPerSecond)
+			c.linkIdleTime = c.linkIdleTime.Add(duration)
 			remote.segments = append(remote.segments, segment{chunk, c.linkIdleTime.Add(link.Latency)})
 		}
 	}

@@ -43,7 +43,8 @@ func isPriorityMethod(method Method) bool {
 
 // isBootstrapMethod reports whether a caller without a cluster id may use method.
 func isBootstrapMethod(method Method) bool {
-	return method == MethodGetCluster || method == MethodInit || method >= FirstMetaPeerMethod && method < FirstRaftMethod
+	return method == MethodGetCluster || method == MethodInit ||
+		method >= FirstMetaPeerMethod && method < FirstRaftMethod
 }
 
 // authorizeFrame checks the caller's role and cluster id. It runs for each frame, because either side may learn its
@@ -56,7 +57,8 @@ func (c *serverConnection) authorizeFrame(header FrameHeader) error {
 		}
 		if c.role < requiredRole {
 			return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
-				"method %d requires the %s role: the caller's certificate has the %s role", header.Method, requiredRole, c.role)
+				"method %d requires the %s role: the caller's certificate has the %s role",
+				header.Method, requiredRole, c.role)
 		}
 	}
 	localClusterID := c.server.clusterID.Load()

@@ -97,7 +97,8 @@ func TestPoolCloseFailsPendingAndLaterCalls(t *testing.T) {
 		f.pool.Close()
 		requireCode(t, <-result, pb.Code_CODE_OUTCOME_UNKNOWN, "closed")
 		requireCode(t, callEcho(t, f.peer, "a", 0), pb.Code_CODE_NOT_SENT, "closed")
-		requireCode(t, callEcho(t, f.pool.GetPeer("other:1", transport.LaneBulk), "a", 0), pb.Code_CODE_NOT_SENT, "closed")
+		newPeer := f.pool.GetPeer("other:1", transport.LaneBulk)
+		requireCode(t, callEcho(t, newPeer, "a", 0), pb.Code_CODE_NOT_SENT, "closed")
 	})
 }
 
@@ -122,7 +123,8 @@ func TestOneWayMessagesArriveInOrder(t *testing.T) {
 func TestFrameFaultsNeverMismatchReplies(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		actions := []simnet.Action{
-			{}, {Drop: true}, {Duplicate: true}, {}, {Delay: 3 * time.Millisecond}, {Duplicate: true, Delay: time.Second}, {},
+			{}, {Drop: true}, {Duplicate: true}, {}, {Delay: 3 * time.Millisecond},
+			{Duplicate: true, Delay: time.Second}, {},
 		}
 		var frameCount, successCount, timeoutCount atomic.Int64
 		f.network.SetFilter(func(string, string, simnet.FrameInfo) simnet.Action {

@@ -62,9 +62,11 @@ func appendFrame(buffer []byte, header FrameHeader, message Message) ([]byte, er
 	if header.PayloadSize == 0 {
 		return buffer, nil
 	}
-	if written, err := message.MarshalToSizedBufferVT(frame[FrameHeaderSize:]); err != nil || written != header.PayloadSize {
+	written, err := message.MarshalToSizedBufferVT(frame[FrameHeaderSize:])
+	if err != nil || written != header.PayloadSize {
 		return buffer[:start], kv.NewError(pb.Code_CODE_INTERNAL,
-			"encode message of method %d: wrote %d of %d bytes: error %v", header.Method, written, header.PayloadSize, err)
+			"encode message of method %d: wrote %d of %d bytes: error %v",
+			header.Method, written, header.PayloadSize, err)
 	}
 	return buffer, nil
 }

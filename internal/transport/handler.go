@@ -81,7 +81,8 @@ func newNoHandlerError(method Method) error {
 // convertHandlerError returns the error that the caller receives. An interrupted handler may have had an effect.
 func convertHandlerError(err error) *pb.Error {
 	coded := kv.ConvertError(err)
-	if coded.Code == pb.Code_CODE_INTERNAL && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
+	isInterrupted := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	if isInterrupted && coded.Code == pb.Code_CODE_INTERNAL {
 		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "handler interrupted: %v", err)
 	}
 	return coded

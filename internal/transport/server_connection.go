@@ -49,7 +49,8 @@ func (s *Server) serveConnection(socket net.Conn) {
 		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream)) })
 		err = readFrames(c.stream, c.acknowledgeProgress, c.handleFrame)
 	}
-	if _, isNetworkError := errors.AsType[*net.OpError](err); !isNetworkError && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+	_, isNetworkError := errors.AsType[*net.OpError](err)
+	if !isNetworkError && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 		s.logWarning("closing connection", "remote_address", socket.RemoteAddr().String(), "error", err)
 	}
 	if !isEstablished {
@@ -136,7 +137,8 @@ func (r Responder) pushReply(kind FrameKind, message Message) error {
 	defer c.mutex.Unlock()
 	if size > smallReplyBytes && c.queue.getSize()+size > maxReplyQueueBytes {
 		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN,
-			"reply of %d bytes discarded: the connection's reply queue is limited to %d bytes", size, maxReplyQueueBytes)
+			"reply of %d bytes discarded: the connection's reply queue is limited to %d bytes",
+			size, maxReplyQueueBytes)
 	}
 	return c.queue.pushFrame(FrameHeader{PayloadSize: size, Kind: kind, Method: r.method, ID: r.id}, message)
 }

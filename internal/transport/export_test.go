@@ -1,0 +1,36 @@
+package transport
+
+const (
+	MaxSendQueueBytes  = maxSendQueueBytes
+	MaxReplyQueueBytes = maxReplyQueueBytes
+)
+
+func (p *Peer) IsSweeping() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isSweeping
+}
+
+func (s *Server) GetIdleWorkerCount() int {
+	s.workers.mutex.Lock()
+	defer s.workers.mutex.Unlock()
+	return len(s.workers.idleWorkers)
+}
+
+// SetHandlerBudget replaces the budget of the methods without priority, on a server that runs no handler.
+func (s *Server) SetHandlerBudget(handlerCount, requestBytes int) {
+	s.workers.mutex.Lock()
+	defer s.workers.mutex.Unlock()
+	s.workers.normalBudget = handlerBudget{handlerCount, requestBytes}
+}
+
+func (r Responder) GetQueueSize() int {
+	r.connection.mutex.Lock()
+	defer r.connection.mutex.Unlock()
+	return r.connection.queue.getSize()
+}
+
+func EncodeFrame(header FrameHeader) []byte {
+	frame, _ := appendFrame(nil, header, nil)
+	return frame
+}

@@ -1,0 +1,120 @@
+package transport_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func waitUntilConnected(t *testing.T, peer *transport.Peer, timeout time.Duration) {
+	t.Helper()
+	for start := time.Now(); callEcho(t, peer, "a", 0) != nil; time.Sleep(10 * time.Millisecond) {
+		requireElapsed(t, start, 0, timeout)
+	}
+}
+
+func TestSilentServerFailsCallsAndRecovers(t *testing.T) {
+	for _, link := range [][2]string{{"client", "server"}, {"server", "client"}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			requireNoError(t, callEcho(t, f.peer, "a", 0))
+			time.Sleep(time.Minute)
+			f.network.BlockLink(link[0], link[1])
+			start := time.Now()
+			requireCode(t, callEcho(t, f.peer, "b", 0), pb.Code_CODE_OUTCOME_UNKNOWN, "does not answer")
+			requireElapsed(t, start, 500*time.Millisecond, 700*time.Millisecond)
+			for range 100 {
+				start = time.Now()
+				requireCode(t, callEcho(t, f.peer, "c", 0), pb.Code_CODE_NOT_SENT, serverAddress)
+				requireElapsed(t, start, 0, 0)
+				time.Sleep(100 * time.Millisecond)
+			}
+			f.network.HealPartitions()
+			waitUntilConnected(t, f.peer, time.Second)
+		})
+	}
+}
+
+func TestFirstDialFailsQueuedCallsAsNotSent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.network.IsolateHost("server")
+		start := time.Now()
+		result := startCall(f.peer, methodEcho, nil)
+		requireCode(t, callEcho(t, f.peer, "a", 0), pb.Code_CODE_NOT_SENT, "deadline")
+		requireCode(t, <-result, pb.Code_CODE_NOT_SENT, "deadline")
+		requireElapsed(t, start, time.Second, time.Second)
+
+		time.Sleep(time.Minute) // The peer stops dialing, so it must not answer with the stale error.
+		f.network.HealPartitions()
+		requireNoError(t, callEcho(t, f.peer, "b", 0))
+	})
+}
+
+func TestRestartedServerIsReachedWithinBackoff(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		result := startCall(f.peer, methodBlock, nil)
+		synctest.Wait()
+		f.network.CrashHost("server", simnet.CrashWithResets)
+		requireCode(t, <-result, pb.Code_CODE_OUTCOME_UNKNOWN, "reset")
+		for range 100 {
+			requireCode(t, callEcho(t, f.peer, "a", 0), pb.Code_CODE_NOT_SENT, "refused")
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.startServer(t)
+		waitUntilConnected(t, f.peer, 250*time.Millisecond)
+	})
+}
+
+func TestSlowLinkIsNotMistakenForSilence(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.network.SetDefaultLink(simnet.Link{Latency: 150 * time.Millisecond, BytesPerSecond: 128 << 10})
+		start := time.Now()
+		requireNoError(t, callEcho(t, f.peer, strings.Repeat("a", 8<<20), 0))
+		requireElapsed(t, start, 128*time.Second, 130*time.Second)
+	})
+}
+
+func TestOneWayConnectionDetectsPartitionAndRecovers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var lastPayload string
+		f.server.HandleMessage(methodMessage, func(payload []byte) error {
+			if len(payload) > 0 {
+				lastPayload = string(payload)
+			}
+			return nil
+		})
+		sendForOneSecond := func() (err error) {
+			for range 10 {
+				err = f.peer.Send(methodMessage, &rawMessage{})
+				time.Sleep(100 * time.Millisecond)
+			}
+			return err
+		}
+		requireNoError(t, sendForOneSecond())
+		f.network.IsolateHost("server")
+		requireCode(t, sendForOneSecond(), pb.Code_CODE_NOT_SENT, "does not answer")
+		f.network.HealPartitions()
+		requireNoError(t, sendForOneSecond())
+		requireNoError(t, f.peer.Send(methodMessage, &rawMessage{[]byte("healed")}))
+		synctest.Wait()
+		if lastPayload != "healed" {
+			t.Fatalf("last payload is %q: expected \"healed\"", lastPayload)
+		}
+	})
+}
+
+func TestIdleConnectionIsNotProbed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, callEcho(t, f.peer, "a", 0))
+		time.Sleep(time.Minute)
+		if f.peer.IsSweeping() || f.server.GetIdleWorkerCount() != 0 {
+			t.Fatalf("sweeping=%v with %d workers: expected neither",
+				f.peer.IsSweeping(), f.server.GetIdleWorkerCount())
+		}
+		requireNoError(t, callEcho(t, f.peer, "b", 0))
+	})
+}

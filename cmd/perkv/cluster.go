@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perkv/perkv/internal/localcluster"
+)
+
+const defaultReplicaCount = 3
+
+type clusterCommand struct {
+	Start clusterStartCommand `cmd:"" help:"Create a local cluster, or start its nodes that are down."`
+	Stop  clusterStopCommand  `cmd:"" help:"Stop the nodes of a local cluster and keep their data."`
+}
+
+type clusterStartCommand struct {
+	Directory  string `required:"" type:"path" placeholder:"DIR" help:"Directory of the data, logs and cluster.json."`
+	StoreCount int    `default:"3" help:"Number of stores."`
+	MetaCount  int    `default:"3" help:"Number of meta members: 1, 3 or 5."`
+	BasePort   int    `default:"7400" help:"First of the consecutive ports, two for each node. 0 selects free ports."`
+	settingsFlags
+	MemoryLimit    byteSize      `placeholder:"SIZE" help:"Of each store. Default: an equal share of half the memory."`
+	MetaMaxProcs   int           `placeholder:"COUNT" help:"GOMAXPROCS of each meta member. Default: 2 to 4."`
+	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: all cores."`
+	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates from 'perkv certs create'. Enables TLS."`
+	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
+	outputFlags
+}
+
+func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.Cluster, []*localcluster.Node, error) {
+	settings, err := c.buildSettings()
+	if err != nil {
+		return nil, nil, err
+	}
+	settings.ReplicaCount = cmp.Or(settings.ReplicaCount, uint32(min(max(c.StoreCount, 1), defaultReplicaCount)))
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("not serving after --timeout (%s)", c.Timeout))
+	defer cancel()
+	return localcluster.Start(ctx, localcluster.Options{
+		Directory: c.Directory, Executable: executable, MetaCount: c.MetaCount, StoreCount: c.StoreCount,
+		BasePort: c.BasePort, Settings: settings, StoreMemoryLimit: int64(c.MemoryLimit),
+		MetaMaxProcs: c.MetaMaxProcs, StoreMaxProcs: c.StoreMaxProcs,
+		CertsDirectory: c.CertsDirectory, LoadClientTLS: loadClientTLS,
+	})
+}
+
+func (c *clusterStartCommand) Run(ctx context.Context) error {
+	if existing, err := localcluster.Load(c.Directory); err == nil {
+		if c.CertsDirectory != "" && existing.CertsDirectory == "" {
+			return fmt.Errorf("the cluster in %s was created without TLS: omit --certs-directory", c.Directory)
+		}
+		fmt.Fprintf(os.Stderr, "%s holds a cluster: its recorded nodes and settings apply.\n", c.Directory)
+	}
+	cluster, startedNodes, err := c.startCluster(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printReport(cluster, func(writer io.Writer) {
+		fmt.Fprintln(writer, "NODE\tADDRESS\tHTTP\tPID\tSTATE")
+		for _, node := range cluster.Nodes {
+			state := "already running"
+			if node.IsRemoved {
+				state = "removed"
+			} else if slices.Contains(startedNodes, node) {
+				state = "started"
+			}
+			fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%s\n", node.Name, node.Address, node.HTTPAddress, node.PID, state)
+		}
+		fmt.Fprintf(writer, "\nThe cluster is serving. To connect:\n  export PERKV_ENDPOINTS=%s\n",
+			strings.Join(cluster.Endpoints, ","))
+		if cluster.CertsDirectory != "" {
+			fmt.Fprintf(writer, "  export PERKV_CERTS_DIRECTORY=%s\n", cluster.CertsDirectory)
+		}
+	})
+}
+
+type clusterStopCommand struct {
+	Directory string `required:"" type:"path" placeholder:"DIR" help:"Directory of the cluster."`
+	outputFlags
+}
+
+func (c *clusterStopCommand) Run() error {
+	stoppedCount, err := localcluster.Stop(c.Directory)
+	if err != nil {
+		return err
+	}
+	return c.printLine(map[string]int{"stopped_count": stoppedCount}, "Stopped %d nodes.", stoppedCount)
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/workload"
+)
+
+const (
+	demoRatePerCore      = 250
+	demoStoreMemoryLimit = 512 << 20
+	demoStartTimeout     = time.Minute
+	demoOperationTimeout = 20 * time.Second
+)
+
+type demoCommand struct {
+	WalletCount int64         `default:"100000" help:"Number of wallets."`
+	Rate        float64       `placeholder:"RATE" help:"Transfers per second. Default: 250 for each core, up to 8000."`
+	Duration    time.Duration `default:"40s" help:"Time for which the mix runs."`
+	outputFlags
+}
+
+func (c *demoCommand) Run(ctx context.Context) (err error) {
+	config := workload.Config{
+		WalletCount: c.WalletCount, Duration: c.Duration, Timeout: demoOperationTimeout,
+		Rate: cmp.Or(c.Rate, float64(demoRatePerCore*min(runtime.GOMAXPROCS(0), 32))),
+	}
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	if c.Duration < 3*time.Second {
+		return fmt.Errorf("--duration is %s: expected at least 3s", c.Duration)
+	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // A closed output must not skip the cleanup.
+	directory, err := os.MkdirTemp("", "perkv-demo-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	demo := &demoRun{progress: newProgressPrinter(), start: clusterStartCommand{
+		Directory: directory, MetaCount: 3, StoreCount: 3, MemoryLimit: demoStoreMemoryLimit, Timeout: demoStartTimeout,
+	}}
+	demo.progress.printEvent("Starting 3 meta members and 3 stores as separate processes in %s.", directory)
+	if demo.cluster, _, err = demo.start.startCluster(ctx); err != nil {
+		return err
+	}
+	defer func() {
+		err = errors.Join(err, localcluster.KillNodes(demo.cluster.Nodes...))
+		demo.progress.printEvent("Stopped the cluster.")
+	}()
+	demo.connection = connectionFlags{Endpoints: demo.cluster.Endpoints, Timeout: demoOperationTimeout}
+	result, err := demo.runWorkloadWithFault(ctx, config)
+	if result == nil {
+		return err
+	}
+	return errors.Join(reportResult(c.outputFlags, result), err)
+}
+
+type demoRun struct {
+	progress   *progressPrinter
+	start      clusterStartCommand
+	cluster    *localcluster.Cluster
+	connection connectionFlags
+}
+
+// runWorkloadWithFault keeps one store down during the middle third of the run.
+func (d *demoRun) runWorkloadWithFault(ctx context.Context, config workload.Config) (*workload.Result, error) {
+	faultSeconds, isFaultDue := int(config.Duration.Seconds()/3), make(chan struct{})
+	config.OnPhaseProgress = d.progress.printPhase
+	config.OnSample = func(sample workload.Sample) {
+		if sample.Second == 1 {
+			d.progress.printEvent("Running %.0f transfers per second with their reads and reports.", config.Rate)
+		}
+		d.progress.printSample(sample)
+		if sample.Second == faultSeconds {
+			close(isFaultDue)
+		}
+	}
+	var result *workload.Result
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		result, err = runWorkload(ctx, &d.connection, config)
+		return err
+	})
+	group.Go(func() error {
+		select {
+		case <-isFaultDue:
+			return d.killAndRestartStore(ctx, time.Duration(faultSeconds)*time.Second)
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	err := group.Wait()
+	return result, err
+}
+
+func (d *demoRun) killAndRestartStore(ctx context.Context, downtime time.Duration) error {
+	err := d.connection.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
+		status, err := session.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		busiest := slices.MaxFunc(status.Stores, func(a, b admin.Node) int { return cmp.Compare(a.LeaderCount, b.LeaderCount) })
+		for _, node := range d.cluster.Nodes {
+			if node.Address == busiest.Address {
+				d.progress.printEvent("Sending SIGKILL to %s, the leader of %d of %d ranges.",
+					node.Name, busiest.LeaderCount, status.RangeCount)
+				return localcluster.KillNodes(node)
+			}
+		}
+		return fmt.Errorf("store %s is not a node of the local cluster", busiest.Address)
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-time.After(downtime):
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	d.progress.printEvent("Restarting the store.")
+	if _, _, err := d.start.startCluster(ctx); err != nil {
+		return err
+	}
+	d.progress.printEvent("The store has rejoined.")
+	return nil
+}

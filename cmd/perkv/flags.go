@@ -1,0 +1,158 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+)
+
+// connectionFlags is embedded in every command that connects to a cluster.
+type connectionFlags struct {
+	Endpoints      []string      `default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of meta members."`
+	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates from 'perkv certs create'. Enables TLS."`
+	Timeout        time.Duration `default:"10s" help:"Limit on each operation."`
+}
+
+// loadTLS checks the flags and returns the caller's credentials, or nil for plaintext.
+func (f *connectionFlags) loadTLS() (*tls.Config, error) {
+	if f.Timeout <= 0 {
+		return nil, fmt.Errorf("--timeout is %s: expected a positive duration", f.Timeout)
+	}
+	if len(f.Endpoints) == 0 {
+		return nil, errors.New("--endpoints is empty: expected the addresses of meta members")
+	}
+	if err := validateAddresses("--endpoints", f.Endpoints...); err != nil || f.CertsDirectory == "" {
+		return nil, err
+	}
+	return loadClientTLS(f.CertsDirectory)
+}
+
+// limitTime returns a context that ends after --timeout.
+func (f *connectionFlags) limitTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("no success within --timeout (%s)", f.Timeout))
+}
+
+// runSession connects within --timeout and calls run, which limits its own operations.
+func (f *connectionFlags) runSession(ctx context.Context, run func(*admin.Session) error) error {
+	tlsConfig, err := f.loadTLS()
+	if err != nil {
+		return err
+	}
+	connectContext, cancel := f.limitTime(ctx)
+	defer cancel()
+	session, err := admin.OpenSession(connectContext, f.Endpoints, tlsConfig)
+	if err != nil {
+		return fmt.Errorf("connect (check --endpoints and --certs-directory): %w", err)
+	}
+	defer session.Close()
+	if err = run(session); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: check `perkv status`, or raise --timeout (%s)", err, f.Timeout)
+	}
+	return err
+}
+
+// runOperation connects and calls run, which has --timeout to finish.
+func (f *connectionFlags) runOperation(ctx context.Context, run func(context.Context, *admin.Session) error) error {
+	return f.runSession(ctx, func(session *admin.Session) error {
+		ctx, cancel := f.limitTime(ctx)
+		defer cancel()
+		return run(ctx, session)
+	})
+}
+
+func validateAddresses(flagName string, addresses ...string) error {
+	for _, address := range addresses {
+		_, port, err := net.SplitHostPort(address)
+		if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
+			return fmt.Errorf("%s has the address %q: expected host:port", flagName, address)
+		}
+	}
+	return nil
+}
+
+// popText returns the next argument. kong's own string decoder would replace bytes that are not UTF-8.
+func popText(ctx *kong.DecodeContext, description string) (string, error) {
+	token, err := ctx.Scan.PopValue(description)
+	return token.String(), err
+}
+
+// byteSize is a flag such as 256MiB.
+type byteSize int64
+
+func (s *byteSize) Decode(ctx *kong.DecodeContext) error {
+	text, err := popText(ctx, "size")
+	if err != nil {
+		return err
+	}
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("got %q: expected a size such as 256MiB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
+
+// timestampFlag is a timestamp, or the first timestamp of an RFC 3339 time. Its zero value means "now".
+type timestampFlag struct {
+	value client.Timestamp
+	isSet bool
+}
+
+func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
+	text, err := popText(ctx, "timestamp")
+	if err != nil {
+		return err
+	}
+	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
+		*f = timestampFlag{client.Timestamp(value), true}
+	} else if wallTime, err := time.Parse(time.RFC3339, text); err == nil {
+		*f = timestampFlag{client.NewTimestamp(wallTime), true}
+	} else {
+		return fmt.Errorf("got %q: expected a timestamp or a time such as 2030-01-31T00:00:00Z", text)
+	}
+	return nil
+}
+
+func (f timestampFlag) openSnapshot(ctx context.Context, database *client.Client) (*client.Snapshot, error) {
+	if f.isSet {
+		return database.OpenSnapshotAt(ctx, f.value)
+	}
+	return database.OpenSnapshot(ctx)
+}
+
+// bytesArgument is a key or a value, byte for byte.
+type bytesArgument struct {
+	data  []byte
+	isSet bool
+}
+
+func (a *bytesArgument) Decode(ctx *kong.DecodeContext) error {
+	text, err := popText(ctx, "bytes")
+	*a = bytesArgument{[]byte(text), true}
+	return err
+}
+
+// escapeFlags is embedded in every command that takes a bytesArgument.
+type escapeFlags struct {
+	Escaped bool `help:"Decode escape sequences in keys and values, as listings print them."`
+}
+
+func (f escapeFlags) unescapeArguments(arguments ...*bytesArgument) (err error) {
+	for _, argument := range arguments {
+		if f.Escaped && err == nil {
+			argument.data, err = admin.UnescapeBytes(string(argument.data))
+		}
+	}
+	return err
+}

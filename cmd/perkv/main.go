@@ -1,0 +1,89 @@
+// Command perkv runs the nodes of a perkv cluster and is its command-line client. See docs/cli.md.
+//
+// This package only wires flags to other packages. Each command group has one file and one field in commandLine.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/workload"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// commandLine lists the commands. Each has a method Run, which may take the context that a signal cancels.
+type commandLine struct {
+	Demo    demoCommand    `cmd:"" group:"Clusters" help:"Run the wallet mix on a temporary cluster and kill a store."`
+	Cluster clusterCommand `cmd:"" group:"Clusters" help:"Run a cluster of detached processes on this machine."`
+	Meta    metaCommand    `cmd:"" group:"Clusters" help:"Run a meta member in the foreground."`
+	Store   storeCommand   `cmd:"" group:"Clusters" help:"Run a store in the foreground."`
+	Init    initCommand    `cmd:"" group:"Clusters" help:"Create a cluster from running meta members, once."`
+
+	Get    getCommand    `cmd:"" group:"Data" help:"Print the value of a key. Exit 1 if it is absent."`
+	Put    putCommand    `cmd:"" group:"Data" help:"Set a key and print the commit timestamp."`
+	Delete deleteCommand `cmd:"" group:"Data" help:"Delete a key and print the commit timestamp."`
+	Scan   scanCommand   `cmd:"" group:"Data" help:"List the keys and values of a span at one snapshot."`
+
+	Status   statusCommand   `cmd:"" group:"Administration" help:"Show nodes, ranges, locks and the safe point."`
+	Range    rangeCommand    `cmd:"" group:"Administration" help:"List, split, move and check ranges."`
+	Node     nodeCommand     `cmd:"" group:"Administration" help:"Remove nodes."`
+	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
+
+	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`
+	Version versionCommand `cmd:"" group:"Tools" help:"Print the version."`
+}
+
+const (
+	exitCodeNegativeAnswer = 1
+	exitCodeFailure        = 2
+)
+
+// negativeAnswerError means that a command worked and its answer is "no": a key is absent or a check failed.
+type negativeAnswerError struct{ error }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	err := runCommandLine(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "perkv:", err)
+		os.Exit(getExitCode(err))
+	}
+}
+
+func runCommandLine(ctx context.Context, arguments []string) error {
+	parser, err := kong.New(&commandLine{},
+		kong.Name("perkv"), kong.Description("A distributed transactional key-value database."),
+		kong.DefaultEnvars("PERKV"), kong.WithHyphenPrefixedParameters(true),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
+		kong.Vars{"default_api": workload.DefaultAPI}, kong.BindFor(ctx))
+	if err != nil {
+		return err
+	}
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		return fmt.Errorf("%w (see --help)", err)
+	}
+	return command.Run()
+}
+
+func getExitCode(err error) int {
+	if _, isNegative := errors.AsType[negativeAnswerError](err); isNegative {
+		return exitCodeNegativeAnswer
+	}
+	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
+		return localcluster.ExitCodeRemoved
+	}
+	return exitCodeFailure
+}

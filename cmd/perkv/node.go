@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+
+	"github.com/perkv/perkv/internal/admin"
+)
+
+type nodeCommand struct {
+	Remove nodeRemoveCommand `cmd:"" help:"Drain and remove a store, or remove a meta member."`
+}
+
+type nodeRemoveCommand struct {
+	Node string `arg:"" help:"Id or address of the node."`
+	Wait bool   `help:"Return only when the node holds no replica and has left the cluster. --timeout does not limit it."`
+	connectionFlags
+	outputFlags
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context) error {
+	return c.runOperation(ctx, func(operationContext context.Context, session *admin.Session) error {
+		status, err := session.GetStatus(operationContext)
+		if err != nil {
+			return err
+		}
+		node, err := admin.FindNode(status.ListNodes(), c.Node)
+		if err != nil {
+			return err
+		}
+		if err := session.RemoveNode(operationContext, node.NodeID); err != nil {
+			return err
+		}
+		report := map[string]any{"node_id": node.NodeID, "address": node.Address, "is_removed": c.Wait}
+		if !c.Wait {
+			return c.printLine(report, "Removing node %d. Stop it once `perkv status` no longer lists it.", node.NodeID)
+		}
+		if err := session.WaitForRemoval(ctx, node.NodeID); err != nil {
+			return err
+		}
+		return c.printLine(report, "Removed node %d.", node.NodeID)
+	})
+}

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"github.com/perkv/perkv/internal/meta"
+	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/nodehttp"
+	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/store"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+const (
+	minMemoryLimit = 64 << 20
+	maxHeapFloor   = 2 << 30
+	pidFileTimeout = 2 * time.Second
+)
+
+type metaCommand struct {
+	Listen string   `default:"127.0.0.1:7400" help:"Address to listen on."`
+	Join   []string `placeholder:"ADDRESS" help:"Addresses of the meta members. Omit it for a single member."`
+	serverFlags
+}
+
+func (c *metaCommand) Run(ctx context.Context) error {
+	return runServer(ctx, &c.serverFlags, c.Listen, c.Join, 4, meta.NewServer)
+}
+
+type storeCommand struct {
+	Listen string   `default:"127.0.0.1:7403" help:"Address to listen on."`
+	Join   []string `required:"" placeholder:"ADDRESS" help:"Addresses of meta members."`
+	serverFlags
+}
+
+func (c *storeCommand) Run(ctx context.Context) error {
+	return runServer(ctx, &c.serverFlags, c.Listen, c.Join, 2, store.NewServer)
+}
+
+type serverFlags struct {
+	DataDirectory  string     `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's data."`
+	Advertise      string     `placeholder:"ADDRESS" help:"Address that others connect to. Default: --listen."`
+	HTTPListen     string     `placeholder:"ADDRESS" help:"Address of /metrics, /health and pprof. Default: a free port."`
+	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
+	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
+	MaxProcs       int        `placeholder:"COUNT" help:"Threads that run Go code at once (GOMAXPROCS). Default: all cores."`
+	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Certificates from 'perkv certs create'. Enables TLS."`
+	Insecure       bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
+	PIDFile        string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`
+	LogLevel       slog.Level `default:"info" help:"debug, info, warn or error."`
+}
+
+type server interface {
+	Run(ctx context.Context) error
+	CheckHealth() error
+}
+
+// runServer runs one node until ctx ends. Its default memory limit is the machine's memory over memoryDivisor.
+func runServer[Server server](
+	ctx context.Context, flags *serverFlags, listenAddress string, joinAddresses []string, memoryDivisor int64,
+	newServer func(node.Config) (Server, error),
+) error {
+	config, httpAddress, err := flags.resolveAddresses(listenAddress, joinAddresses)
+	if err != nil {
+		return err
+	}
+	if config.MemoryLimit, err = flags.configureRuntime(memoryDivisor); err != nil {
+		return err
+	}
+	if flags.CertsDirectory != "" {
+		if config.ServerTLS, config.ClientTLS, err = loadNodeTLS(flags.CertsDirectory); err != nil {
+			return err
+		}
+	}
+	if flags.PIDFile != "" {
+		pidFile, err := process.LockPIDFile(flags.PIDFile, pidFileTimeout)
+		if err != nil {
+			return fmt.Errorf("data directory %s has a running node: %w", flags.DataDirectory, err)
+		}
+		defer pidFile.Close()
+	}
+	httpListener, err := net.Listen("tcp", httpAddress)
+	if err != nil {
+		return fmt.Errorf("%w: choose another --http-listen", err)
+	}
+	defer httpListener.Close()
+	config.HTTPAddress = getAdvertisedAddress(httpListener.Addr().(*net.TCPAddr), config.AdvertiseAddress)
+	registry := nodehttp.NewRegistry()
+	config.FS, config.Network, config.GetWallTime = vfs.Default, transport.TCPNetwork{}, time.Now
+	config.DataDirectory, config.Zone, config.Metrics = flags.DataDirectory, flags.Zone, registry
+	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: flags.LogLevel}))
+	server, err := newServer(config)
+	if err != nil {
+		return err
+	}
+	defer nodehttp.StartServer(httpListener, nodehttp.Config{
+		TLS: config.ServerTLS, Metrics: registry, CheckHealth: server.CheckHealth, Logger: config.Logger,
+	}).Close()
+	config.Logger.Info("listening", "version", getVersion(), "address", config.AdvertiseAddress,
+		"http_address", config.HTTPAddress, "pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0),
+		"memory_limit", humanize.IBytes(uint64(config.MemoryLimit)))
+	return server.Run(ctx)
+}
+
+// resolveAddresses returns a Config with the checked addresses, and the address of the HTTP listener.
+func (f *serverFlags) resolveAddresses(listenAddress string, joinAddresses []string) (node.Config, string, error) {
+	config := node.Config{
+		ListenAddress: listenAddress, AdvertiseAddress: cmp.Or(f.Advertise, listenAddress), JoinAddresses: joinAddresses,
+	}
+	listenHost, listenPort, _ := net.SplitHostPort(listenAddress)
+	httpAddress := cmp.Or(f.HTTPListen, net.JoinHostPort(listenHost, "0"))
+	if err := cmp.Or(
+		validateAddresses("--listen", listenAddress), validateAddresses("--advertise", config.AdvertiseAddress),
+		validateAddresses("--http-listen", httpAddress), validateAddresses("--join", joinAddresses...),
+		f.checkExposure("--listen", listenAddress), f.checkExposure("--http-listen", httpAddress),
+	); err != nil {
+		return config, "", err
+	}
+	host, port, _ := net.SplitHostPort(config.AdvertiseAddress)
+	if port == "0" || listenPort == "0" {
+		return config, "", errors.New("--listen or --advertise has port 0: a node needs a fixed port")
+	}
+	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
+		return config, "", fmt.Errorf("other nodes cannot connect to %s: set --advertise to this machine's host:port",
+			config.AdvertiseAddress)
+	}
+	return config, httpAddress, nil
+}
+
+// checkExposure refuses a plaintext listener that another machine could reach, unless --insecure is set.
+func (f *serverFlags) checkExposure(flagName, address string) error {
+	host, _, _ := net.SplitHostPort(address)
+	if ip, _ := netip.ParseAddr(host); ip.IsLoopback() || host == "localhost" || f.Insecure || f.CertsDirectory != "" {
+		return nil
+	}
+	return fmt.Errorf("%s %s is not a loopback address: set --certs-directory for mutual TLS, or --insecure",
+		flagName, address)
+}
+
+// getAdvertisedAddress replaces the wildcard host of a listener with the host of advertiseAddress.
+func getAdvertisedAddress(listenerAddress *net.TCPAddr, advertiseAddress string) string {
+	if !listenerAddress.IP.IsUnspecified() {
+		return listenerAddress.String()
+	}
+	host, _, _ := net.SplitHostPort(advertiseAddress)
+	return net.JoinHostPort(host, fmt.Sprint(listenerAddress.Port))
+}
+
+func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, err error) {
+	if memoryLimit = int64(f.MemoryLimit); memoryLimit == 0 {
+		if memoryLimit, err = process.GetMemorySize(); err != nil {
+			return 0, fmt.Errorf("%w: set --memory-limit", err)
+		}
+		memoryLimit /= memoryDivisor
+	}
+	if memoryLimit < minMemoryLimit {
+		return 0, fmt.Errorf("--memory-limit is %d bytes: expected at least %s", memoryLimit, humanize.IBytes(minMemoryLimit))
+	}
+	if f.MaxProcs < 0 || f.MaxProcs > 4096 {
+		return 0, fmt.Errorf("--max-procs is %d: expected 0 (all cores) to 4096", f.MaxProcs)
+	}
+	runtime.GOMAXPROCS(f.MaxProcs) // 0 changes nothing.
+	debug.SetMemoryLimit(memoryLimit)
+	process.SetHeapFloor(min(memoryLimit/4, maxHeapFloor))
+	return memoryLimit, nil
+}

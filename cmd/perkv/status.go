@@ -1,0 +1,76 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+type statusCommand struct {
+	connectionFlags
+	outputFlags
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
+		status, err := session.GetStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("ask the meta leader, which needs a majority of the meta members: %w", err)
+		}
+		return c.printReport(status, func(writer io.Writer) { printStatus(writer, status) })
+	})
+}
+
+func printStatus(writer io.Writer, status *admin.Status) {
+	fmt.Fprintf(writer, "Cluster:\t%s\nOracle leader:\t%s\n", status.ClusterID, status.OracleLeaderAddress)
+	fmt.Fprintf(writer, "Ranges:\t%d (%d under-replicated, %d unavailable)\n",
+		status.RangeCount, status.UnderReplicatedRangeCount, status.UnavailableRangeCount)
+	fmt.Fprintf(writer, "Locks:\t%d\nSafe point:\t%s\n", status.LockCount, formatTimestamp(status.ReadSafePoint))
+	settings := status.Settings
+	fmt.Fprintf(writer, "Settings:\treplica count %d, range size %s, GC retention %s, store repair delay %s\n",
+		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),
+		formatMilliseconds(settings.GCRetentionMS), formatMilliseconds(settings.StoreRepairDelayMS))
+
+	fmt.Fprintln(writer, "\nMETA\tADDRESS\tHTTP\tSTATE")
+	for _, node := range status.MetaMembers {
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\n", node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), node.State)
+	}
+	fmt.Fprintln(writer, "\nSTORE\tADDRESS\tHTTP\tZONE\tSTATE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tREADS/S\tCOMMITS/S")
+	for _, node := range status.Stores {
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%.0f\t%.0f\n",
+			node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), cmp.Or(node.Zone, "-"), node.State,
+			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.UsedBytes), humanize.IBytes(node.AvailableBytes),
+			node.ReadsPerSecond, node.CommitsPerSecond)
+	}
+	if len(status.Holds) > 0 {
+		fmt.Fprintln(writer, "\nHOLD\tTIMESTAMP\tEXPIRES IN")
+	}
+	for _, hold := range status.Holds {
+		fmt.Fprintf(writer, "%s\t%s\t%s\n", admin.EscapeBytes([]byte(hold.Name)), formatTimestamp(hold.Timestamp),
+			formatMilliseconds(hold.RemainingTTLMS))
+	}
+	if len(status.Problems) > 0 {
+		fmt.Fprintln(writer, "\nProblems:")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(writer, "  "+problem)
+	}
+}
+
+func formatTimestamp(ts kv.Timestamp) string {
+	if ts == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%d (%s)", ts, kv.GetTime(ts).UTC().Format(time.RFC3339))
+}
+
+func formatMilliseconds(count uint64) string {
+	return (time.Duration(count) * time.Millisecond).String()
+}

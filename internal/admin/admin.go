@@ -1,0 +1,140 @@
+// Package admin implements the administrative operations on a cluster, and the JSON form of its status.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	// listenTimeout is how long InitCluster waits for the first endpoint to accept a connection.
+	listenTimeout = 2 * time.Second
+)
+
+// Session is a connection to one cluster, for both data and administration. It is safe for concurrent use.
+type Session struct {
+	*connection.Connection
+	Client *client.Client
+}
+
+// OpenSession connects over TCP. A nil tlsConfig selects plaintext.
+func OpenSession(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*Session, error) {
+	shared, err := connection.Open(ctx, nil, tlsConfig, endpoints)
+	if err != nil {
+		return nil, err
+	}
+	database, err := client.NewClient(connection.WithConnection(ctx, shared), client.Config{})
+	if err != nil {
+		shared.Close()
+		return nil, err
+	}
+	return &Session{Connection: shared, Client: database}, nil
+}
+
+// Close releases the session.
+func (s *Session) Close() {
+	_ = s.Client.Close() // Nothing is left to do about a failure.
+	s.Connection.Close()
+}
+
+// WaitUntil calls check until it returns nil. When ctx ends it returns the last failure that ctx did not cause.
+func WaitUntil(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// InitCluster creates a cluster from the meta members that the first reachable endpoint lists, and returns its id. It
+// waits, until ctx ends, for members that are still starting. CODE_KEY_EXISTS means that the cluster already exists.
+func InitCluster(
+	ctx context.Context, endpoints []string, tlsConfig *tls.Config, settings *pb.ClusterSettings,
+) (uint64, error) {
+	pool := transport.NewPool(transport.PoolConfig{Network: transport.TCPNetwork{}, TLS: tlsConfig})
+	defer pool.Close()
+	response := &pb.GetClusterResponse{}
+	startTime := time.Now()
+	var finalErr error
+	err := WaitUntil(ctx, func() error {
+		var unreachableErrs []error
+		for _, endpoint := range endpoints {
+			peer := pool.GetPeer(endpoint, transport.LaneRequest)
+			finalErr = peer.Call(ctx, transport.MethodInit, &pb.InitRequest{Settings: settings}, response, 0)
+			if kv.HasCode(finalErr, pb.Code_CODE_UNAVAILABLE) {
+				return finalErr
+			} else if !kv.HasCode(finalErr, pb.Code_CODE_NOT_SENT) {
+				return nil
+			}
+			unreachableErrs = append(unreachableErrs, finalErr)
+		}
+		if finalErr = errors.Join(unreachableErrs...); time.Since(startTime) > listenTimeout {
+			return nil
+		}
+		return finalErr
+	})
+	if err != nil {
+		return 0, err
+	}
+	return response.ClusterId, finalErr
+}
+
+// FindNode returns the node of nodes whose id or address is name.
+func FindNode(nodes []Node, name string) (Node, error) {
+	var matches []Node
+	for _, node := range nodes {
+		if node.Address == name || strconv.FormatUint(uint64(node.NodeID), 10) == name {
+			matches = append(matches, node)
+		}
+	}
+	if len(matches) > 1 { // A replaced store shares its address with its successor.
+		matches = slices.DeleteFunc(matches, func(node Node) bool { return node.State == StateReplaced })
+	}
+	if len(matches) != 1 {
+		return Node{}, fmt.Errorf("%q matches %d nodes: expected one id or address from `perkv status`", name, len(matches))
+	}
+	return matches[0], nil
+}
+
+// RemoveNode starts to drain and remove a store, or removes a meta member.
+func (s *Session) RemoveNode(ctx context.Context, nodeID kv.NodeID) error {
+	return s.Meta.Call(ctx, transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: nodeID}, &pb.Empty{})
+}
+
+// WaitForRemoval returns once the status no longer lists nodeID.
+func (s *Session) WaitForRemoval(ctx context.Context, nodeID kv.NodeID) error {
+	return WaitUntil(ctx, func() error {
+		status, err := s.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, node := range status.ListNodes() {
+			if node.NodeID == nodeID {
+				return fmt.Errorf("node %d is %s with %d replicas", nodeID, node.State, node.ReplicaCount)
+			}
+		}
+		return nil
+	})
+}

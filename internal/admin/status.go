@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// The values of Node.State.
+const (
+	StateUp       = "up"
+	StateDown     = "down"
+	StateDraining = "draining"
+	StateReplaced = "replaced"
+)
+
+// Status is the public JSON form of a cluster's status. Keys are escaped with EscapeBytes.
+type Status struct {
+	ClusterID                 string       `json:"cluster_id"`
+	OracleLeaderAddress       string       `json:"oracle_leader_address"`
+	RangeCount                uint32       `json:"range_count"`
+	UnderReplicatedRangeCount uint32       `json:"under_replicated_range_count"`
+	UnavailableRangeCount     uint32       `json:"unavailable_range_count"`
+	IsDirectoryComplete       bool         `json:"is_directory_complete"`
+	LockCount                 uint64       `json:"lock_count"`
+	ReadSafePoint             kv.Timestamp `json:"read_safe_point"`
+	GCSafePoint               kv.Timestamp `json:"gc_safe_point"`
+	Settings                  Settings     `json:"settings"`
+	MetaMembers               []Node       `json:"meta_members"`
+	Stores                    []Node       `json:"stores"`
+	Holds                     []Hold       `json:"holds"`
+	HottestRanges             []Range      `json:"hottest_ranges"`
+	HottestKeys               []HotKey     `json:"hottest_keys"`
+	Problems                  []string     `json:"problems"`
+}
+
+// Settings are the settings that a cluster was created with.
+type Settings struct {
+	ReplicaCount       uint32 `json:"replica_count"`
+	RangeSizeBytes     uint64 `json:"range_size_bytes"`
+	GCRetentionMS      uint64 `json:"gc_retention_ms"`
+	StoreRepairDelayMS uint64 `json:"store_repair_delay_ms"`
+}
+
+// Node is a store or a meta member. The statistics of a meta member are zero.
+type Node struct {
+	NodeID           kv.NodeID `json:"node_id"`
+	Address          string    `json:"address"`
+	HTTPAddress      string    `json:"http_address"`
+	Zone             string    `json:"zone"`
+	State            string    `json:"state"`
+	LeaderCount      uint32    `json:"leader_count"`
+	ReplicaCount     uint32    `json:"replica_count"`
+	LockCount        uint64    `json:"lock_count"`
+	UsedBytes        uint64    `json:"used_bytes"`
+	AvailableBytes   uint64    `json:"available_bytes"`
+	ReadsPerSecond   float64   `json:"reads_per_second"`
+	CommitsPerSecond float64   `json:"commits_per_second"`
+	ReadP99MS        float64   `json:"read_p99_ms"`
+	CommitP99MS      float64   `json:"commit_p99_ms"`
+}
+
+// IsLive reports whether the node is up or draining.
+func (n Node) IsLive() bool { return n.State == StateUp || n.State == StateDraining }
+
+// Hold keeps a timestamp readable.
+type Hold struct {
+	Name           string       `json:"name"`
+	Timestamp      kv.Timestamp `json:"timestamp"`
+	RemainingTTLMS uint64       `json:"remaining_ttl_ms"`
+}
+
+// HotKey is a key with a high write rate.
+type HotKey struct {
+	Key             string  `json:"key"`
+	WritesPerSecond float64 `json:"writes_per_second"`
+}
+
+// GetStatus asks the meta leader for the status.
+func (s *Session) GetStatus(ctx context.Context) (*Status, error) {
+	response := &pb.GetStatusResponse{}
+	if err := s.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, response); err != nil {
+		return nil, err
+	}
+	return ConvertStatus(response), nil
+}
+
+// ConvertStatus returns the public form of response.
+func ConvertStatus(response *pb.GetStatusResponse) *Status {
+	settings := response.Settings
+	return &Status{
+		ClusterID: FormatClusterID(response.ClusterId), OracleLeaderAddress: response.OracleLeaderAddress,
+		RangeCount: response.RangeCount, UnderReplicatedRangeCount: response.UnderReplicatedRangeCount,
+		UnavailableRangeCount: response.UnavailableRangeCount, IsDirectoryComplete: response.IsDirectoryComplete,
+		LockCount: response.LockCount, ReadSafePoint: response.ReadSafePoint, GCSafePoint: response.GcSafePoint,
+		Settings: Settings{
+			ReplicaCount: settings.GetReplicaCount(), RangeSizeBytes: settings.GetRangeSizeBytes(),
+			GCRetentionMS: settings.GetGcRetentionMs(), StoreRepairDelayMS: settings.GetStoreRepairDelayMs(),
+		},
+		MetaMembers: convertSlice(response.MetaMembers, convertNode), Stores: convertSlice(response.Stores, convertNode),
+		Holds: convertSlice(response.Holds, func(hold *pb.Hold) Hold {
+			return Hold{Name: hold.Name, Timestamp: hold.Timestamp, RemainingTTLMS: hold.TtlMs}
+		}),
+		HottestRanges: convertSlice(response.HottestRanges, convertRange),
+		HottestKeys: convertSlice(response.HottestKeys, func(key *pb.HotKey) HotKey {
+			return HotKey{Key: EscapeBytes(key.Key), WritesPerSecond: key.WritesPerSecond}
+		}),
+		Problems: append([]string{}, response.Problems...),
+	}
+}
+
+// FormatClusterID returns the text form of a cluster id.
+func FormatClusterID(clusterID uint64) string { return fmt.Sprintf("%016x", clusterID) }
+
+// ListNodes returns the meta members and the stores.
+func (s *Status) ListNodes() []Node { return slices.Concat(s.MetaMembers, s.Stores) }
+
+func convertNode(node *pb.NodeStatus) Node {
+	statistics := node.Statistics
+	return Node{
+		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
+		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
+		LockCount: statistics.GetLockCount(),
+		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
+		ReadsPerSecond: statistics.GetReadsPerSecond(), CommitsPerSecond: statistics.GetCommitsPerSecond(),
+		ReadP99MS: statistics.GetReadP99Ms(), CommitP99MS: statistics.GetCommitP99Ms(),
+	}
+}
+
+// convertSlice never returns nil, so an empty list is [] in JSON.
+func convertSlice[From, To any](values []From, convert func(From) To) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = convert(value)
+	}
+	return converted
+}

@@ -1,0 +1,217 @@
+// Package localcluster runs a cluster as detached processes on 127.0.0.1, with all of its files in one directory.
+//
+// Every node holds a lock on its pid file while it runs. That lock, never the pid in cluster.json, decides whether a
+// node is up and which process gets a signal, so a node may be killed and rerun from its recorded command at any time.
+package localcluster
+
+import (
+	"cmp"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/perkv/perkv/internal/process"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// The values of Node.Role, which are also the names of the commands.
+const (
+	RoleMeta  = "meta"
+	RoleStore = "store"
+)
+
+const (
+	// ExitCodeRemoved is the exit code of a node that is no longer a member of its cluster.
+	ExitCodeRemoved = 3
+
+	manifestName    = "cluster.json"
+	formatVersion   = 1
+	maxNodeCount    = 256
+	metaMemoryLimit = 1 << 30
+	minMemoryLimit  = 128 << 20
+)
+
+// Options describes a cluster. For an existing one, only Directory, Executable and LoadClientTLS apply.
+type Options struct {
+	Directory             string
+	Executable            string // The perkv binary.
+	MetaCount, StoreCount int
+	BasePort              int // The first of two ports for each node. 0 selects free ports.
+	Settings              *pb.ClusterSettings
+	CertsDirectory        string
+	StoreMemoryLimit      int64 // 0 divides half of the machine's memory among the stores.
+	MetaMaxProcs          int   // 0 selects 2 to 4, depending on the core count.
+	StoreMaxProcs         int   // 0 selects every core.
+	// LoadClientTLS returns the administrator's credentials from a certificate directory.
+	LoadClientTLS func(certsDirectory string) (*tls.Config, error)
+}
+
+// Cluster is the content of cluster.json.
+type Cluster struct {
+	FormatVersion  int      `json:"format_version"`
+	ClusterID      string   `json:"cluster_id"` // Empty until the cluster is initialized.
+	Directory      string   `json:"directory"`
+	CertsDirectory string   `json:"certs_directory,omitempty"`
+	Endpoints      []string `json:"endpoints"`
+	Nodes          []*Node  `json:"nodes"`
+}
+
+// Node is one process.
+type Node struct {
+	Name          string   `json:"name"`
+	Role          string   `json:"role"`
+	Address       string   `json:"address"`
+	HTTPAddress   string   `json:"http_address"`
+	PID           int      `json:"pid"` // As of the last start.
+	DataDirectory string   `json:"data_directory"`
+	LogFile       string   `json:"log_file"`
+	PIDFile       string   `json:"pid_file"`
+	Command       []string `json:"command"`
+	IsRemoved     bool     `json:"is_removed,omitempty"` // The cluster removed the node, so it is not started again.
+}
+
+// Load reads the cluster in directory. The error wraps fs.ErrNotExist if there is none.
+func Load(directory string) (*Cluster, error) {
+	path := filepath.Join(directory, manifestName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("directory %s holds no cluster: %w", directory, err)
+	}
+	cluster := &Cluster{}
+	if err := json.Unmarshal(content, cluster); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if cluster.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has format_version %d: expected %d", path, cluster.FormatVersion, formatVersion)
+	}
+	for index, node := range cluster.Nodes {
+		if node == nil || len(node.Command) == 0 || node.PIDFile == "" {
+			return nil, fmt.Errorf("%s: node %d lacks command or pid_file", path, index)
+		}
+	}
+	// A copy would otherwise control the processes of the original.
+	actual, _ := os.Stat(directory)
+	if recorded, _ := os.Stat(cluster.Directory); !os.SameFile(actual, recorded) {
+		return nil, fmt.Errorf("%s describes the cluster in %s: move the directory back, or update the paths in the file",
+			path, cluster.Directory)
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) getManifestPath() string { return filepath.Join(c.Directory, manifestName) }
+
+func (c *Cluster) saveManifest() error {
+	content, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return replaceFile(c.getManifestPath(), append(content, '\n'), 0o644)
+}
+
+// replaceFile writes path atomically.
+func replaceFile(path string, content []byte, mode fs.FileMode) error {
+	if err := os.WriteFile(path+".tmp", content, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+func (o Options) validate() error {
+	nodeCount, replicaCount := o.MetaCount+o.StoreCount, int(o.Settings.GetReplicaCount())
+	switch {
+	case o.MetaCount != 1 && o.MetaCount != 3 && o.MetaCount != 5:
+		return fmt.Errorf("--meta-count is %d: expected 1, 3 or 5", o.MetaCount)
+	case o.StoreCount < 1 || o.StoreCount > maxNodeCount:
+		return fmt.Errorf("--store-count is %d: expected 1 to %d", o.StoreCount, maxNodeCount)
+	case replicaCount > o.StoreCount:
+		return fmt.Errorf("--replica-count is %d: expected at most --store-count, %d", replicaCount, o.StoreCount)
+	case o.BasePort < 0 || o.BasePort > 65536-2*nodeCount:
+		return fmt.Errorf("--base-port is %d: expected 0 (free ports) to %d", o.BasePort, 65536-2*nodeCount)
+	}
+	return nil
+}
+
+// planCluster lays out a new cluster: the meta ports come first, then the store ports, then the HTTP ports.
+func planCluster(options Options) (*Cluster, error) {
+	nodeCount := options.MetaCount + options.StoreCount
+	addresses, err := findFreeAddresses(options.BasePort, 2*nodeCount)
+	if err != nil {
+		return nil, err
+	}
+	memorySize, err := process.GetMemorySize()
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{
+		FormatVersion: formatVersion, Directory: options.Directory, CertsDirectory: options.CertsDirectory,
+		Endpoints: addresses[:options.MetaCount],
+	}
+	coreCount := runtime.GOMAXPROCS(0)
+	for index := range nodeCount {
+		role, number := RoleMeta, index+1
+		memoryLimit := max(min(memorySize/16, metaMemoryLimit), minMemoryLimit)
+		maxProcs := cmp.Or(options.MetaMaxProcs, min(max(coreCount/8, 2), 4))
+		if index >= options.MetaCount {
+			role, number, maxProcs = RoleStore, number-options.MetaCount, options.StoreMaxProcs
+			memoryLimit = cmp.Or(options.StoreMemoryLimit, max(memorySize/2/int64(options.StoreCount), minMemoryLimit))
+		}
+		name := role + "-" + strconv.Itoa(number)
+		path := filepath.Join(options.Directory, name)
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s is in use, but %s is absent: choose another --directory", path, manifestName)
+		}
+		node := &Node{
+			Name: name, Role: role, Address: addresses[index], HTTPAddress: addresses[nodeCount+index],
+			DataDirectory: path, LogFile: path + ".log", PIDFile: path + ".pid",
+		}
+		node.Command = []string{
+			options.Executable, role, "--data-directory", node.DataDirectory, "--listen", node.Address,
+			"--http-listen", node.HTTPAddress, "--join", strings.Join(cluster.Endpoints, ","), "--pid-file", node.PIDFile,
+			"--memory-limit", strconv.FormatInt(memoryLimit>>20, 10) + "MiB", "--max-procs", strconv.Itoa(maxProcs),
+		}
+		if options.CertsDirectory != "" {
+			node.Command = append(node.Command, "--certs-directory", options.CertsDirectory)
+		}
+		cluster.Nodes = append(cluster.Nodes, node)
+	}
+	return cluster, nil
+}
+
+// findFreeAddresses checks the ports before any node starts, so that no new node contacts another cluster's member.
+func findFreeAddresses(basePort, count int) ([]string, error) {
+	addresses := make([]string, count)
+	for index := range addresses {
+		port := basePort + index
+		if basePort == 0 {
+			port = 0
+		}
+		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		if err != nil {
+			return nil, fmt.Errorf("%w: choose a --base-port that starts %d free ports", err, count)
+		}
+		defer listener.Close()
+		addresses[index] = listener.Addr().String()
+	}
+	return addresses, nil
+}
+
+// preserveExecutable returns a path of executable that outlives this process. `go run` deletes its binary.
+func preserveExecutable(executable, directory string) (string, error) {
+	if !strings.Contains(executable, string(filepath.Separator)+"go-build") {
+		return executable, nil
+	}
+	content, err := os.ReadFile(executable)
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, "perkv")
+	return path, replaceFile(path, content, 0o755)
+}

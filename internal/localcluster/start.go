@@ -1,0 +1,290 @@
+package localcluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/nodehttp"
+	"github.com/perkv/perkv/internal/process"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	probeKey            = "\x00perkv/start-probe"
+	probeTimeout        = 3 * time.Second
+	directoryLockWait   = 5 * time.Second
+	quotedLogLineCount  = 3
+	quotedPanicLineSize = 500
+)
+
+// starter is the state of one call of Start.
+type starter struct {
+	cluster   *Cluster
+	tlsConfig *tls.Config
+	http      *nodehttp.Client
+	launches  map[*Node]*launch
+}
+
+// launch is a process that this call started.
+type launch struct {
+	command   *exec.Cmd
+	logOffset int64
+	exited    chan struct{}
+}
+
+// Start creates the cluster in options.Directory, or starts the nodes of the existing one that are down. It returns
+// the cluster and the nodes that it started once every node is healthy and a write and a read have succeeded.
+// On failure it stops the processes that it started, and deletes the files of a cluster that it was creating.
+func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes []*Node, err error) {
+	if err := options.validate(); err != nil {
+		return nil, nil, err
+	}
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, nil, err
+	}
+	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+		return nil, nil, err
+	}
+	lock, err := lockDirectory(options.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer lock.Close()
+	cluster, err = Load(options.Directory)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		cluster, err = planCluster(options)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &starter{cluster: cluster, launches: map[*Node]*launch{}}
+	if err := s.startCluster(ctx, options); err != nil {
+		return nil, nil, errors.Join(err, s.undoStart(isNew))
+	}
+	for _, node := range cluster.Nodes {
+		if s.launches[node] != nil && !node.IsRemoved {
+			startedNodes = append(startedNodes, node)
+		}
+	}
+	return cluster, startedNodes, nil
+}
+
+// lockDirectory excludes other calls of Start and Stop.
+func lockDirectory(directory string) (*os.File, error) {
+	return process.LockPIDFile(filepath.Join(directory, "cluster.lock"), directoryLockWait)
+}
+
+func (s *starter) startCluster(ctx context.Context, options Options) (err error) {
+	if s.cluster.CertsDirectory != "" {
+		if s.tlsConfig, err = options.LoadClientTLS(s.cluster.CertsDirectory); err != nil {
+			return err
+		}
+	}
+	s.http = nodehttp.NewClient(s.tlsConfig)
+	executable, err := preserveExecutable(options.Executable, options.Directory)
+	if err != nil {
+		return err
+	}
+	for _, node := range s.cluster.Nodes {
+		node.Command[0] = executable
+	}
+	// The manifest precedes the processes, so that Stop finds them if this process is killed.
+	if err := s.cluster.saveManifest(); err != nil {
+		return err
+	}
+	if s.cluster.ClusterID == "" {
+		if err := s.initCluster(ctx, options.Settings); err != nil {
+			return err
+		}
+	}
+	if err := s.waitForNodes(ctx, s.cluster.Nodes, true); err != nil {
+		return err
+	}
+	if err := admin.WaitUntil(ctx, func() error { return s.probeCluster(ctx) }); err != nil {
+		return fmt.Errorf("wait for the cluster to serve (logs are in %s): %w", s.cluster.Directory, err)
+	}
+	return s.cluster.saveManifest()
+}
+
+func (s *starter) initCluster(ctx context.Context, settings *pb.ClusterSettings) error {
+	metaNodes := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node *Node) bool { return node.Role != RoleMeta })
+	if err := s.waitForNodes(ctx, metaNodes, false); err != nil {
+		return err
+	}
+	clusterID, err := admin.InitCluster(ctx, s.cluster.Endpoints, s.tlsConfig, settings)
+	if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) { // An earlier start was killed; probeCluster records the id.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("initialize the cluster: %w", err)
+	}
+	s.cluster.ClusterID = admin.FormatClusterID(clusterID)
+	return s.cluster.saveManifest()
+}
+
+// waitForNodes starts each node that is down, at most once, and waits until all of them answer on their HTTP address.
+// It looks for down nodes in every round, because a process that was just killed keeps its lock for a moment.
+func (s *starter) waitForNodes(ctx context.Context, nodes []*Node, requireHealthy bool) error {
+	var fatalErr error
+	err := admin.WaitUntil(ctx, func() error {
+		for _, node := range nodes {
+			if fatalErr = s.ensureRunning(node); fatalErr != nil {
+				return nil
+			}
+		}
+		for _, node := range nodes {
+			if err := s.checkNode(ctx, node, requireHealthy); err != nil {
+				return fmt.Errorf("%s is not ready (see %s): %w", node.Name, node.LogFile, err)
+			}
+		}
+		return nil
+	})
+	return errors.Join(err, fatalErr)
+}
+
+func (s *starter) checkNode(ctx context.Context, node *Node, requireHealthy bool) error {
+	if node.IsRemoved {
+		return nil
+	}
+	health, err := s.http.FetchHealth(ctx, node.HTTPAddress)
+	switch {
+	case err != nil:
+		return err
+	case health.PID != node.PID:
+		return fmt.Errorf("process %d answers on %s: expected process %d", health.PID, node.HTTPAddress, node.PID)
+	case requireHealthy && !health.IsHealthy:
+		return errors.New(health.Reason)
+	}
+	return nil
+}
+
+// ensureRunning updates node.PID. It fails if the process that this call started for node has exited.
+func (s *starter) ensureRunning(node *Node) (err error) {
+	if node.PID, err = process.FindPIDFileHolder(node.PIDFile); err != nil || node.PID != 0 || node.IsRemoved {
+		return err
+	}
+	launched := s.launches[node]
+	if launched == nil {
+		return s.launchNode(node)
+	}
+	select {
+	case <-launched.exited:
+	default:
+		return nil
+	}
+	state := launched.command.ProcessState
+	if node.IsRemoved = state.ExitCode() == ExitCodeRemoved; node.IsRemoved {
+		return nil
+	}
+	return fmt.Errorf("%s stopped (%s): %s", node.Name, state, quoteLog(node.LogFile, launched.logOffset))
+}
+
+func (s *starter) launchNode(node *Node) error {
+	logFile, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	launched := &launch{command: exec.Command(node.Command[0], node.Command[1:]...), exited: make(chan struct{})}
+	if launched.logOffset, err = logFile.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	command := launched.command
+	command.Dir, command.Stdout, command.Stderr = s.cluster.Directory, logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// The recorded command alone configures a node.
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PERKV_") })
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", node.Name, err)
+	}
+	s.launches[node] = launched
+	go func() {
+		_ = command.Wait() // ProcessState holds the outcome.
+		close(launched.exited)
+	}()
+	return nil
+}
+
+// quoteLog returns the cause of an exit from the part of a log after offset: a panic, an error or the last lines.
+func quoteLog(path string, offset int64) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.NewSectionReader(file, offset, 64<<20))
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	for _, line := range lines {
+		if message, isError := strings.CutPrefix(line, "perkv: "); isError {
+			return message
+		} else if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+			return line[:min(len(line), quotedPanicLineSize)]
+		}
+	}
+	return strings.Join(lines[max(len(lines)-quotedLogLineCount, 0):], "\n")
+}
+
+// probeCluster checks the status, then commits a transaction that reads and locks a key and leaves no value.
+func (s *starter) probeCluster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	session, err := admin.OpenSession(ctx, s.cluster.Endpoints, s.tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	status, err := session.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.IsDirectoryComplete || status.UnavailableRangeCount > 0 {
+		return fmt.Errorf("not every range has a leader: %s", strings.Join(status.Problems, "; "))
+	}
+	for _, node := range s.cluster.Nodes {
+		if member, err := admin.FindNode(status.ListNodes(), node.Address); !node.IsRemoved && !member.IsLive() {
+			return errors.Join(fmt.Errorf("the meta leader has not heard from %s", node.Name), err)
+		}
+	}
+	s.cluster.ClusterID = status.ClusterID
+	_, err = session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
+		if _, _, err := transaction.GetValue(ctx, []byte(probeKey)); err != nil {
+			return err
+		}
+		return transaction.LockKey([]byte(probeKey))
+	})
+	return err
+}
+
+// undoStart keeps the logs, to which the error may refer.
+func (s *starter) undoStart(isNew bool) (err error) {
+	for _, launched := range s.launches {
+		_ = launched.command.Process.Kill() // It fails only if the process has exited.
+	}
+	for _, launched := range s.launches {
+		<-launched.exited
+	}
+	if !isNew {
+		return nil
+	}
+	for _, node := range s.cluster.Nodes {
+		err = errors.Join(err, os.RemoveAll(node.DataDirectory), os.RemoveAll(node.PIDFile))
+	}
+	return errors.Join(err, os.RemoveAll(s.cluster.getManifestPath()))
+}

@@ -1,0 +1,78 @@
+// Package nodehttp serves and reads a node's HTTP endpoints: /metrics, /health and /debug/pprof.
+package nodehttp
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/perkv/perkv/internal/security"
+)
+
+// Config describes the endpoints of one node.
+type Config struct {
+	TLS         *tls.Config // Requires client certificates. Nil selects plaintext, which grants every caller everything.
+	Metrics     prometheus.Gatherer
+	CheckHealth func() error
+	Logger      *slog.Logger
+}
+
+// Health is the body of /health, whose status code is 200 if IsHealthy and 503 otherwise.
+type Health struct {
+	IsHealthy bool   `json:"is_healthy"`
+	Reason    string `json:"reason,omitempty"`
+	PID       int    `json:"pid"`
+}
+
+// NewRegistry returns a registry with the metrics of the process and the Go runtime.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// StartServer serves on listener until the returned server is closed.
+func StartServer(listener net.Listener, config Config) *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(writer, "perkv node: /health /metrics /debug/pprof/")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
+		health := Health{IsHealthy: true, PID: os.Getpid()}
+		writer.Header().Set("Content-Type", "application/json")
+		if err := config.CheckHealth(); err != nil {
+			health.IsHealthy, health.Reason = false, err.Error()
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = json.NewEncoder(writer).Encode(health) // It fails only if the caller has gone.
+	})
+	for name, handler := range map[string]http.HandlerFunc{
+		"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace,
+	} {
+		mux.Handle("/debug/pprof/"+name, security.RequireRole(security.RoleAdmin, handler))
+	}
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	if config.TLS != nil {
+		listener = tls.NewListener(listener, config.TLS)
+	}
+	go func() {
+		if err := server.Serve(listener); err != http.ErrServerClosed { //nolint:errorlint // Serve does not wrap it.
+			config.Logger.Error("HTTP server stopped", "error", err)
+		}
+	}()
+	return server
+}

@@ -1,12 +1,23 @@
 package main
 
 import (
-	"crypto/tls"
-	"errors"
+	"github.com/perkv/perkv/internal/security"
 )
 
-func loadClientTLS(string) (*tls.Config, error) { return nil, errors.New("TLS is not available yet") }
+type certsCommand struct {
+	Create certsCreateCommand `cmd:"" help:"Create a certificate authority and a certificate for each role, or renew them."`
+}
 
-func loadNodeTLS(string) (serverTLS, clientTLS *tls.Config, err error) {
-	return nil, nil, errors.New("TLS is not available yet")
+type certsCreateCommand struct {
+	CertsDirectory string   `required:"" type:"path" aliases:"directory" placeholder:"DIR" help:"Output directory."`
+	Hosts          []string `placeholder:"HOST" help:"Names and IP addresses of the nodes. Loopback is always included."`
+	outputFlags
+}
+
+func (c *certsCreateCommand) Run() error {
+	if err := security.CreateCertificates(c.CertsDirectory, c.Hosts...); err != nil {
+		return err
+	}
+	return c.printLine(map[string]string{"certs_directory": c.CertsDirectory},
+		"Wrote certificates to %s. Keep ca.key off the nodes and clients.", c.CertsDirectory)
 }

@@ -50,7 +50,7 @@ func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.C
 		Directory: c.Directory, Executable: executable, MetaCount: c.MetaCount, StoreCount: c.StoreCount,
 		BasePort: c.BasePort, Settings: settings, StoreMemoryLimit: int64(c.MemoryLimit),
 		MetaMaxProcs: c.MetaMaxProcs, StoreMaxProcs: c.StoreMaxProcs,
-		CertsDirectory: c.CertsDirectory, LoadClientTLS: loadClientTLS,
+		CertsDirectory: c.CertsDirectory,
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/security"
 )
 
 // connectionFlags is embedded in every command that connects to a cluster.
@@ -35,7 +36,7 @@ func (f *connectionFlags) loadTLS() (*tls.Config, error) {
 	if err := validateAddresses("--endpoints", f.Endpoints...); err != nil || f.CertsDirectory == "" {
 		return nil, err
 	}
-	return loadClientTLS(f.CertsDirectory)
+	return security.LoadClientConfig(f.CertsDirectory, security.RoleNone)
 }
 
 // limitTime returns a context that ends after --timeout.

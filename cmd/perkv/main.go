@@ -38,6 +38,7 @@ type commandLine struct {
 	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
 
 	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`
+	Certs   certsCommand   `cmd:"" group:"Tools" help:"Manage the certificates for mutual TLS."`
 	Version versionCommand `cmd:"" group:"Tools" help:"Print the version."`
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/security"
 	"github.com/perkv/perkv/internal/store"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -81,7 +82,10 @@ func runServer[Server server](
 		return err
 	}
 	if flags.CertsDirectory != "" {
-		if config.ServerTLS, config.ClientTLS, err = loadNodeTLS(flags.CertsDirectory); err != nil {
+		if config.ServerTLS, err = security.LoadServerConfig(flags.CertsDirectory); err != nil {
+			return err
+		}
+		if config.ClientTLS, err = security.LoadClientConfig(flags.CertsDirectory, security.RoleNode); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ package localcluster
 
 import (
 	"cmp"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,7 +38,7 @@ const (
 	minMemoryLimit  = 128 << 20
 )
 
-// Options describes a cluster. For an existing one, only Directory, Executable and LoadClientTLS apply.
+// Options describes a cluster. For an existing one, only Directory and Executable apply.
 type Options struct {
 	Directory             string
 	Executable            string // The perkv binary.
@@ -50,8 +49,6 @@ type Options struct {
 	StoreMemoryLimit      int64 // 0 divides half of the machine's memory among the stores.
 	MetaMaxProcs          int   // 0 selects 2 to 4, depending on the core count.
 	StoreMaxProcs         int   // 0 selects every core.
-	// LoadClientTLS returns the administrator's credentials from a certificate directory.
-	LoadClientTLS func(certsDirectory string) (*tls.Config, error)
 }
 
 // Cluster is the content of cluster.json.

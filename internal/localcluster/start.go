@@ -20,15 +20,16 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
-	probeKey            = "\x00perkv/start-probe"
-	probeTimeout        = 3 * time.Second
-	directoryLockWait   = 5 * time.Second
-	quotedLogLineCount  = 3
-	quotedPanicLineSize = 500
+	probeKey             = "\x00perkv/start-probe"
+	probeTimeout         = 3 * time.Second
+	directoryLockTimeout = 5 * time.Second
+	quotedLogLineCount   = 3
+	quotedPanicLineSize  = 500
 )
 
 // starter is the state of one call of Start.
@@ -86,12 +87,12 @@ func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes
 
 // lockDirectory excludes other calls of Start and Stop.
 func lockDirectory(directory string) (*os.File, error) {
-	return process.LockPIDFile(filepath.Join(directory, "cluster.lock"), directoryLockWait)
+	return process.LockPIDFile(filepath.Join(directory, "cluster.lock"), directoryLockTimeout)
 }
 
 func (s *starter) startCluster(ctx context.Context, options Options) (err error) {
 	if s.cluster.CertsDirectory != "" {
-		if s.tlsConfig, err = options.LoadClientTLS(s.cluster.CertsDirectory); err != nil {
+		if s.tlsConfig, err = security.LoadClientConfig(s.cluster.CertsDirectory, security.RoleNone); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,101 @@
+// Package client is the Go client of perkv, a distributed key-value database with snapshot isolation.
+//
+// A [Client] is safe for concurrent use, and a process needs only one. [Client.RunTransaction] reads and writes;
+// [Client.OpenSnapshot] only reads. A context limits only the call that receives it, and calls retry routing errors
+// and failovers until it ends.
+//
+// A commit has three outcomes. A nil error means committed. [ErrCommitUnknown] means that the outcome was not learnt
+// in time; [Client.ResolveCommit] learns it later. Every other error means that the transaction never commits.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// Timestamp is Unix milliseconds << 18, plus a counter.
+type Timestamp uint64
+
+// NewTimestamp returns the first timestamp of t's millisecond, for a report as of a wall clock time.
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(kv.NewTimestamp(t)) }
+
+// GetTime returns the oracle's wall clock time that ts encodes.
+func (ts Timestamp) GetTime() time.Time { return kv.GetTime(kv.Timestamp(ts)) }
+
+// Config configures a Client.
+type Config struct {
+	Endpoints []string    // Addresses of any meta members.
+	TLS       *tls.Config // Nil selects plaintext.
+}
+
+// Client is a connection to one cluster. It is safe for concurrent use.
+type Client struct {
+	connection     *connection.Connection
+	ownsConnection bool
+	holder         *snapshotHolder
+	isClosed       atomic.Bool
+	closeOnce      sync.Once
+}
+
+// NewClient connects to the cluster. It tries each endpoint once, and fails with ErrUnavailable, naming each cause,
+// if none is reachable or the cluster is not initialized.
+func NewClient(ctx context.Context, config Config) (*Client, error) {
+	opened, isOwned, err := connection.GetOrOpen(ctx, config.TLS, config.Endpoints)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &Client{connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta)}, nil
+}
+
+// Close gives background commits of secondary keys up to a second, releases the client's hold on garbage collection
+// and closes its connections. Later calls fail with ErrClosed. Committed transactions do not depend on Close.
+func (c *Client) Close() error {
+	c.closeOnce.Do(func() {
+		c.isClosed.Store(true)
+		c.holder.stopUpdates()
+		if c.ownsConnection {
+			c.connection.Close()
+		}
+	})
+	return nil
+}
+
+func (c *Client) checkOpen() error {
+	if c.isClosed.Load() {
+		return newError(ErrClosed, "the client is closed")
+	}
+	return nil
+}
+
+// SplitRanges makes each key the start of a range and spreads the new ranges over the stores, so that a bulk load uses
+// every store from its first write. Ranges also split by themselves. After an error, the call may be repeated.
+func (c *Client) SplitRanges(ctx context.Context, keys [][]byte) error {
+	if err := c.checkOpen(); err != nil || len(keys) == 0 {
+		return err
+	}
+	if err := validateKeys(keys); err != nil {
+		return err
+	}
+	if err := c.connection.Coordinator.SplitRanges(ctx, keys); err != nil {
+		return convertError(err)
+	}
+	firstKey, lastKey := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
+	return convertError(c.connection.Coordinator.ScatterRanges(ctx, firstKey, lastKey))
+}
+
+func validateKeys(keys [][]byte) error {
+	for _, key := range keys {
+		if err := kv.ValidateKey(key); err != nil {
+			return convertError(err)
+		}
+	}
+	return nil
+}

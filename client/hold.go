@@ -1,0 +1,260 @@
+package client
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	clientHoldPrefix = "client/"
+	holderShardCount = 64
+
+	// The holder inspects the open snapshots holdChecksPerRetention times in each GC retention period.
+	holdChecksPerRetention = 8
+	minimumHoldInterval    = 10 * time.Millisecond
+	maximumHoldInterval    = 30 * time.Second
+	holdTTLFactor          = 6 // TTL of the client's hold, in intervals.
+	minimumHoldTTL         = 5 * time.Second
+	holdReleaseTimeout     = time.Second
+)
+
+// CreateHold keeps ts readable for ttl, even if this process exits. Calling it again with the same name replaces the
+// hold. A ts below the GC safe point yields ErrSnapshotTooOld, and one ahead of the oracle ErrFutureTimestamp.
+func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl time.Duration) error {
+	if err := c.checkOpen(); err != nil {
+		return err
+	}
+	if name == "" || strings.HasPrefix(name, clientHoldPrefix) {
+		return newError(ErrInvalidArgument, "hold name %q: expected a non-empty name without the reserved prefix %q",
+			name, clientHoldPrefix)
+	}
+	if ttl < time.Millisecond {
+		return newError(ErrInvalidArgument, "hold ttl=%v: expected at least 1ms", ttl)
+	}
+	if err := c.connection.Meta.ValidateTimestamp(ctx, kv.Timestamp(ts)); err != nil {
+		return convertError(err)
+	}
+	return convertError(setHold(ctx, c.connection.Meta, name, kv.Timestamp(ts), ttl))
+}
+
+// DeleteHold removes the hold name. Removing an absent hold succeeds.
+func (c *Client) DeleteHold(ctx context.Context, name string) error {
+	if err := c.checkOpen(); err != nil {
+		return err
+	}
+	return convertError(deleteHold(ctx, c.connection.Meta, name))
+}
+
+func setHold(ctx context.Context, meta *metaclient.Client, name string, ts kv.Timestamp, ttl time.Duration) error {
+	hold := &pb.Hold{Name: name, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())}
+	return meta.Call(ctx, transport.MethodSetHold, hold, &pb.Empty{})
+}
+
+func deleteHold(ctx context.Context, meta *metaclient.Client, name string) error {
+	err := meta.Call(ctx, transport.MethodDeleteHold, &pb.DeleteHoldRequest{Name: name}, &pb.Empty{})
+	if kv.HasCode(err, pb.Code_CODE_NOT_FOUND) { // Also the answer to a retry of a successful attempt.
+		return nil
+	}
+	return err
+}
+
+// holdEntry is an open snapshot or transaction, in the intrusive list of one shard.
+type holdEntry struct {
+	ts         kv.Timestamp
+	shard      *holderShard
+	isReleased atomic.Bool
+
+	// These fields belong to the shard's mutex.
+	previous, next *holdEntry
+	needsHold      bool // The entry has been open for one interval, or was opened in the past.
+	isTooOld       bool // The safe point has passed ts, so the entry must not keep the hold from protecting others.
+}
+
+type holderShard struct {
+	mutex sync.Mutex
+	first *holdEntry
+	_     [48]byte // Separates the cache lines of shards.
+}
+
+// snapshotHolder holds back GC for the open snapshots and transactions of a client, through one hold. Opening and
+// closing touch one shard, read no clock and send nothing: only an entry that outlives an interval causes a request.
+type snapshotHolder struct {
+	meta     *metaclient.Client
+	name     string
+	interval time.Duration
+	shards   [holderShardCount]holderShard
+
+	// updateSlot serializes the requests about the hold, and guards the fields below it.
+	updateSlot chan struct{}
+	mayExist   bool
+	heldTS     kv.Timestamp
+	validUntil time.Time // Until then, the hold at heldTS has at least half of its TTL left.
+
+	cancel    context.CancelFunc
+	goroutine sync.WaitGroup
+}
+
+func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
+	h := &snapshotHolder{
+		meta: meta, name: clientHoldPrefix + cryptorand.Text()[:16], interval: maximumHoldInterval,
+		updateSlot: make(chan struct{}, 1),
+	}
+	if retention := time.Duration(meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond; retention > 0 {
+		h.interval = min(max(retention/holdChecksPerRetention, minimumHoldInterval), maximumHoldInterval)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	h.cancel = cancel
+	h.goroutine.Go(func() { h.runUpdateLoop(ctx) })
+	return h
+}
+
+func (h *snapshotHolder) addEntry(entry *holdEntry, ts kv.Timestamp) {
+	shard := &h.shards[rand.Uint32()%holderShardCount]
+	entry.ts, entry.shard = ts, shard
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if entry.next = shard.first; entry.next != nil {
+		entry.next.previous = entry
+	}
+	shard.first = entry
+}
+
+// releaseHold removes the entry from its shard. Further calls have no effect.
+func (e *holdEntry) releaseHold() {
+	if e.isReleased.Swap(true) {
+		return
+	}
+	e.shard.mutex.Lock()
+	defer e.shard.mutex.Unlock()
+	if e.previous != nil {
+		e.previous.next = e.next
+	} else {
+		e.shard.first = e.next
+	}
+	if e.next != nil {
+		e.next.previous = e.previous
+	}
+	e.previous, e.next = nil, nil
+}
+
+func (h *snapshotHolder) visitEntries(visit func(*holdEntry)) {
+	for i := range h.shards {
+		shard := &h.shards[i]
+		shard.mutex.Lock()
+		for entry := shard.first; entry != nil; entry = entry.next {
+			visit(entry)
+		}
+		shard.mutex.Unlock()
+	}
+}
+
+// addPastEntry is addEntry for a timestamp that GC may be about to pass. It returns once the hold protects ts.
+func (h *snapshotHolder) addPastEntry(ctx context.Context, entry *holdEntry, ts kv.Timestamp) error {
+	entry.needsHold = true
+	h.addEntry(entry, ts)
+	err := h.updateHold(ctx, entry)
+	if err != nil {
+		entry.releaseHold()
+	}
+	return err
+}
+
+func (h *snapshotHolder) runUpdateLoop(ctx context.Context) {
+	ticker := time.NewTicker(h.interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		// After a failure, the next iteration tries again. The timeout lets addPastEntry take its turn.
+		updateContext, cancel := context.WithTimeout(ctx, minimumHoldTTL)
+		_ = h.updateHold(updateContext, nil)
+		cancel()
+		h.visitEntries(func(entry *holdEntry) { entry.needsHold = true })
+	}
+}
+
+// findOldestTimestamp returns the timestamp to hold. isNeeded is false while every entry is recent.
+func (h *snapshotHolder) findOldestTimestamp() (oldestTS kv.Timestamp, isNeeded bool) {
+	oldestTS = ^kv.Timestamp(0)
+	h.visitEntries(func(entry *holdEntry) {
+		if !entry.isTooOld {
+			oldestTS, isNeeded = min(oldestTS, entry.ts), isNeeded || entry.needsHold
+		}
+	})
+	return oldestTS, isNeeded
+}
+
+// updateHold moves the hold to the oldest entry, or deletes it. If added is not nil, it reports whether the hold
+// protects that entry, and sends nothing if it already does.
+func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error {
+	select {
+	case h.updateSlot <- struct{}{}:
+		defer func() { <-h.updateSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		if added != nil && h.heldTS <= added.ts && time.Now().Before(h.validUntil) {
+			return nil
+		}
+		// isTooOld changes only under updateSlot.
+		if added != nil && added.isTooOld {
+			return kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
+				"timestamp %d is below the GC safe point: use CreateHold to keep a timestamp readable", added.ts)
+		}
+		oldestTS, isNeeded := h.findOldestTimestamp()
+		if !isNeeded {
+			return h.removeHold(ctx)
+		}
+		ttl, sendTime := max(holdTTLFactor*h.interval, minimumHoldTTL), time.Now()
+		h.mayExist, h.validUntil = true, time.Time{}
+		err := setHold(ctx, h.meta, h.name, oldestTS, ttl)
+		if err == nil {
+			h.heldTS, h.validUntil = oldestTS, sendTime.Add(ttl/2)
+			return nil
+		}
+		if !kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
+			return err
+		}
+		safePoint := max(kv.ConvertError(err).Timestamp, oldestTS+1)
+		h.visitEntries(func(entry *holdEntry) { entry.isTooOld = entry.isTooOld || entry.ts < safePoint })
+	}
+}
+
+// removeHold requires updateSlot.
+func (h *snapshotHolder) removeHold(ctx context.Context) error {
+	if !h.mayExist {
+		return nil
+	}
+	h.validUntil = time.Time{}
+	err := deleteHold(ctx, h.meta, h.name)
+	h.mayExist = err != nil
+	return err
+}
+
+// stopUpdates ends the update loop and tries to delete the hold, which otherwise expires.
+func (h *snapshotHolder) stopUpdates() {
+	h.cancel()
+	h.goroutine.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), holdReleaseTimeout)
+	defer cancel()
+	select {
+	case h.updateSlot <- struct{}{}:
+		_ = h.removeHold(ctx)
+		<-h.updateSlot
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// KeyValue is one row of a scan.
+type KeyValue struct{ Key, Value []byte }
+
+// ScanOptions configures a scan.
+type ScanOptions struct {
+	Limit   int  // 0 means no limit.
+	Reverse bool // Yield the rows in descending key order.
+}
+
+// Reader is implemented by *Snapshot and *Transaction, which sees its own writes. The caller owns returned bytes.
+type Reader interface {
+	// GetTimestamp returns the timestamp at which the reads happen.
+	GetTimestamp() Timestamp
+	// GetValue reads one key.
+	GetValue(ctx context.Context, key []byte) (value []byte, found bool, err error)
+	// GetValues reads many keys, from their ranges in parallel. Absent keys are omitted.
+	GetValues(ctx context.Context, keys [][]byte) (map[string][]byte, error)
+	// ScanRange streams [start, end); an empty end is unbounded. The sequence ends after an error.
+	ScanRange(ctx context.Context, start, end []byte, options ScanOptions) iter.Seq2[KeyValue, error]
+}
+
+// Snapshot reads the database as of one timestamp. It takes no locks and is safe for concurrent use.
+type Snapshot struct {
+	client *Client
+	hold   holdEntry
+}
+
+// OpenSnapshot returns a snapshot that shows every transaction that was acknowledged before this call.
+func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
+	snapshot := &Snapshot{}
+	if err := c.initializeSnapshot(ctx, snapshot); err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func (c *Client) initializeSnapshot(ctx context.Context, snapshot *Snapshot) error {
+	if err := c.checkOpen(); err != nil {
+		return err
+	}
+	ts, err := c.connection.Meta.GetTimestamp(ctx)
+	if err != nil {
+		return convertError(err)
+	}
+	snapshot.client = c
+	c.holder.addEntry(&snapshot.hold, ts)
+	return nil
+}
+
+// OpenSnapshotAt returns the snapshot at ts. A ts below the GC safe point yields ErrSnapshotTooOld, and one ahead of
+// the oracle ErrFutureTimestamp.
+func (c *Client) OpenSnapshotAt(ctx context.Context, ts Timestamp) (*Snapshot, error) {
+	if err := c.checkOpen(); err != nil {
+		return nil, err
+	}
+	if err := c.connection.Meta.ValidateTimestamp(ctx, kv.Timestamp(ts)); err != nil {
+		return nil, convertError(err)
+	}
+	snapshot := &Snapshot{client: c}
+	if err := c.holder.addPastEntry(ctx, &snapshot.hold, kv.Timestamp(ts)); err != nil {
+		return nil, convertError(err)
+	}
+	return snapshot, nil
+}
+
+// Close releases the snapshot, which holds back GC for as long as it is open. Further calls have no effect.
+func (s *Snapshot) Close() { s.hold.releaseHold() }
+
+// GetTimestamp implements Reader.
+func (s *Snapshot) GetTimestamp() Timestamp { return Timestamp(s.hold.ts) }
+
+func (s *Snapshot) checkOpen() error {
+	if s.hold.isReleased.Load() {
+		return newError(ErrClosed, "the snapshot or transaction at timestamp %d has ended", s.hold.ts)
+	}
+	return s.client.checkOpen()
+}
+
+// GetValue implements Reader.
+func (s *Snapshot) GetValue(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+	if err := s.checkOpen(); err != nil {
+		return nil, false, err
+	}
+	if err := kv.ValidateKey(key); err != nil {
+		return nil, false, convertError(err)
+	}
+	value, found, err = s.client.connection.Coordinator.GetValue(ctx, s.hold.ts, key)
+	return value, found, convertError(err)
+}
+
+// GetValues implements Reader.
+func (s *Snapshot) GetValues(ctx context.Context, keys [][]byte) (map[string][]byte, error) {
+	if err := s.checkOpen(); err != nil {
+		return nil, err
+	}
+	if err := validateKeys(keys); err != nil {
+		return nil, err
+	}
+	values := make(map[string][]byte, len(keys))
+	err := s.client.connection.Coordinator.GetValues(ctx, s.hold.ts, keys, func(key, value []byte) {
+		values[string(key)] = value
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return values, nil
+}
+
+// ScanRange implements Reader. It keeps at most two pages in memory.
+func (s *Snapshot) ScanRange(ctx context.Context, start, end []byte, options ScanOptions) iter.Seq2[KeyValue, error] {
+	start, end = cloneKeyValue(start, end)
+	return func(yield func(KeyValue, error) bool) {
+		if err := s.validateScan(start, end, options); err != nil {
+			yield(KeyValue{}, err)
+			return
+		}
+		s.scanRows(ctx, start, end, options, yield)
+	}
+}
+
+func (s *Snapshot) validateScan(start, end []byte, options ScanOptions) error {
+	if options.Limit < 0 {
+		return newError(ErrInvalidArgument, "scan limit=%d: expected 0 (no limit) or more", options.Limit)
+	}
+	// The successor of the longest key is a valid bound.
+	if size := max(len(start), len(end)); size > kv.MaxKeySize+1 {
+		return newError(ErrTooLarge, "scan bound has %d bytes: the limit for a key is %d bytes (4 KiB)", size, kv.MaxKeySize)
+	}
+	return s.checkOpen()
+}
+
+func (s *Snapshot) scanRows(
+	ctx context.Context, start, end []byte, options ScanOptions, yield func(KeyValue, error) bool,
+) {
+	scan := coordinator.Scan{
+		ReadTS: s.hold.ts, StartKey: start, EndKey: end, Limit: options.Limit, IsReverse: options.Reverse,
+	}
+	for page, err := range s.client.connection.Coordinator.ScanPages(ctx, scan) {
+		if err = convertError(err); err == nil {
+			err = s.checkOpen()
+		}
+		if err != nil {
+			yield(KeyValue{}, err)
+			return
+		}
+		for i, key := range page.Keys {
+			if !yield(KeyValue{Key: key, Value: page.Values[i]}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// cloneKeyValue copies key and value with one allocation. Neither result is nil.
+func cloneKeyValue(key, value []byte) (keyCopy, valueCopy []byte) {
+	buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	return buffer[:len(key):len(key)], buffer[len(key):]
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+type tokenKind uint8
+
+const (
+	tokenKindTransaction tokenKind = iota + 1 // key is the primary and id the start timestamp.
+	tokenKindBatch                            // key is the anchor and id the batch id.
+)
+
+// A token's text is the unpadded URL-safe base64 of: version, kind, cluster id, id, key, CRC-32 of all of these.
+const (
+	tokenVersion      = 1
+	tokenHeaderSize   = 1 + 1 + 8 + 8
+	tokenChecksumSize = 4
+)
+
+// CommitToken identifies a transaction or batch for ResolveCommit. It is comparable, marshals to text and works in any
+// process that is connected to the same cluster. It contains one key of the transaction.
+type CommitToken struct {
+	kind      tokenKind
+	clusterID uint64
+	id        kv.Timestamp
+	key       string
+}
+
+func (c *Client) newCommitToken(kind tokenKind, key []byte, id kv.Timestamp) CommitToken {
+	return CommitToken{kind: kind, clusterID: c.connection.Meta.GetCluster().ClusterId, id: id, key: string(key)}
+}
+
+// String returns the text form.
+func (t CommitToken) String() string {
+	data := binary.BigEndian.AppendUint64([]byte{tokenVersion, byte(t.kind)}, t.clusterID)
+	data = append(binary.BigEndian.AppendUint64(data, t.id), t.key...)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t CommitToken) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. Damaged text yields ErrInvalidArgument.
+func (t *CommitToken) UnmarshalText(text []byte) error {
+	data, err := base64.RawURLEncoding.Strict().AppendDecode(nil, text)
+	if err != nil || len(data) < tokenHeaderSize+tokenChecksumSize {
+		return newError(ErrInvalidArgument, "%.64q is not a commit token", text)
+	}
+	body, checksum := data[:len(data)-tokenChecksumSize], data[len(data)-tokenChecksumSize:]
+	if crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(checksum) {
+		return newError(ErrInvalidArgument, "commit token %.64q has a wrong checksum: it is truncated or altered", text)
+	}
+	if body[0] != tokenVersion {
+		return newError(ErrInvalidArgument, "commit token has version %d: expected %d", body[0], tokenVersion)
+	}
+	*t = CommitToken{
+		kind:      tokenKind(body[1]),
+		clusterID: binary.BigEndian.Uint64(body[2:]),
+		id:        binary.BigEndian.Uint64(body[10:]),
+		key:       string(body[tokenHeaderSize:]),
+	}
+	return nil
+}
+
+// ResolveCommit returns the final outcome of the transaction or batch of token. One that is still undecided is rolled
+// back, so after committed == false it is safe to repeat the work. If the token is older than the GC retention and no
+// commit record remains, the error is ErrSnapshotTooOld.
+func (c *Client) ResolveCommit(ctx context.Context, token CommitToken) (commitTS Timestamp, committed bool, err error) {
+	if err := c.checkOpen(); err != nil {
+		return 0, false, err
+	}
+	if token.kind != tokenKindTransaction && token.kind != tokenKindBatch {
+		return 0, false, newError(ErrInvalidArgument, "commit token is empty or has the unknown kind %d", token.kind)
+	}
+	if clusterID := c.connection.Meta.GetCluster().ClusterId; token.clusterID != clusterID {
+		return 0, false, newError(ErrInvalidArgument, "commit token belongs to cluster %016x: connected to cluster %016x",
+			token.clusterID, clusterID)
+	}
+	// A rollback record at a future timestamp would abort the transaction that later starts there.
+	if err := c.connection.Meta.ValidateTimestamp(ctx, token.id); err != nil {
+		return 0, false, convertError(err)
+	}
+	var ts kv.Timestamp
+	if token.kind == tokenKindBatch {
+		ts, _, err = c.connection.Coordinator.ResolveBatch(ctx, []byte(token.key), token.id)
+	} else {
+		ts, err = c.connection.Coordinator.ResolveCommit(ctx, []byte(token.key), token.id)
+	}
+	return Timestamp(ts), ts != 0, convertError(err)
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	initialConflictBackoff = 500 * time.Microsecond
+	maximumConflictBackoff = 100 * time.Millisecond
+)
+
+// Transaction reads one snapshot and buffers its writes until Commit. Its reads may run concurrently with each other,
+// but not with its other methods. It holds back GC until Commit or Rollback.
+type Transaction struct {
+	snapshot     Snapshot
+	buffer       writeBuffer
+	attemptCount int   // Earlier aborted attempts of the same RunTransaction.
+	insertError  error // A failed InsertValue, which Commit repeats.
+
+	hasOutcome  bool // Commit was called.
+	commitTS    Timestamp
+	commitError error
+}
+
+// BeginTransaction starts a transaction that sees every transaction that was acknowledged before this call.
+// The caller must end it with Commit or Rollback.
+func (c *Client) BeginTransaction(ctx context.Context) (*Transaction, error) {
+	transaction := &Transaction{}
+	if err := c.initializeSnapshot(ctx, &transaction.snapshot); err != nil {
+		return nil, err
+	}
+	return transaction, nil
+}
+
+// RunTransaction calls fn and commits what it wrote. After a conflict, which is a definite abort, it calls fn again on
+// a new snapshot, until ctx ends. It never does so after ErrCommitUnknown. If fn returns an error or panics, nothing is
+// written, and the error is returned as it is.
+func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
+	backoff := retry.Backoff{Initial: initialConflictBackoff, Maximum: maximumConflictBackoff}
+	for attemptCount := 0; ; attemptCount++ {
+		transaction, err := c.BeginTransaction(ctx)
+		if err != nil {
+			return 0, err
+		}
+		transaction.attemptCount = attemptCount
+		commitTS, err := transaction.runAndCommit(ctx, fn)
+		if err == nil || !errors.Is(transaction.commitError, ErrConflict) {
+			return commitTS, err
+		}
+		if backoff.Wait(ctx) != nil {
+			return 0, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), attemptCount+1, err)
+		}
+	}
+}
+
+func (t *Transaction) runAndCommit(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
+	defer t.Rollback()
+	if err := fn(t); err != nil {
+		return 0, err
+	}
+	return t.Commit(ctx)
+}
+
+// SetValue writes a copy of value to key.
+func (t *Transaction) SetValue(key, value []byte) error {
+	return t.addWrite(pb.MutationKind_MUTATION_KIND_PUT, key, value, false)
+}
+
+// InsertValue is SetValue for a key that must not exist: otherwise Commit fails with ErrKeyExists, whatever is written
+// to key afterwards. A key that this transaction has deleted does not exist. For one that it has set or inserted,
+// InsertValue returns ErrKeyExists too.
+func (t *Transaction) InsertValue(key, value []byte) error {
+	return t.addWrite(pb.MutationKind_MUTATION_KIND_PUT, key, value, true)
+}
+
+// DeleteKey removes key. Removing an absent key succeeds.
+func (t *Transaction) DeleteKey(key []byte) error {
+	return t.addWrite(pb.MutationKind_MUTATION_KIND_DELETE, key, nil, false)
+}
+
+// LockKey makes key conflict as a write does, without changing its value. Locking the keys that a decision read
+// prevents write skew.
+func (t *Transaction) LockKey(key []byte) error {
+	return t.addWrite(pb.MutationKind_MUTATION_KIND_LOCK, key, nil, false)
+}
+
+func (t *Transaction) addWrite(kind pb.MutationKind, key, value []byte, isInsert bool) error {
+	if err := t.snapshot.checkOpen(); err != nil {
+		return err
+	}
+	if err := kv.ValidateKey(key); err != nil {
+		return convertError(err)
+	}
+	if err := kv.ValidateValue(value); err != nil {
+		return convertError(err)
+	}
+	previous, index := t.buffer.findMutation(key)
+	requireAbsent := isInsert
+	switch {
+	case previous == nil:
+	case kind == pb.MutationKind_MUTATION_KIND_LOCK:
+		return nil
+	case previous.Kind == pb.MutationKind_MUTATION_KIND_LOCK:
+	case isInsert && previous.Kind == pb.MutationKind_MUTATION_KIND_PUT:
+		t.insertError = newError(ErrKeyExists, "key %.64q was already written by this transaction", key)
+		return t.insertError
+	default: // Only the first write of a key can depend on the snapshot's value.
+		requireAbsent = previous.RequireAbsent
+	}
+	return t.buffer.storeMutation(index, kind, key, value, requireAbsent)
+}
+
+// GetCommitToken returns the token for ResolveCommit, for a caller that saves it before Commit. It is available after
+// the first write or lock, and never changes.
+func (t *Transaction) GetCommitToken() (CommitToken, error) {
+	if len(t.buffer.mutations) == 0 {
+		return CommitToken{}, newError(ErrInvalidArgument, "the transaction has no commit token before its first write")
+	}
+	return t.snapshot.client.newCommitToken(tokenKindTransaction, t.buffer.mutations[0].Key, t.snapshot.hold.ts), nil
+}
+
+// Commit makes the writes visible atomically and returns their timestamp. A transaction without writes sends nothing
+// and returns its start timestamp. ErrCommitUnknown means that the transaction may have committed; every other error
+// means that it never does. Calling Commit again returns the same result.
+func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
+	if !t.hasOutcome {
+		t.commitTS, t.commitError = t.commitWrites(ctx)
+		t.hasOutcome = true
+		t.snapshot.Close()
+	}
+	return t.commitTS, t.commitError
+}
+
+func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
+	if err := t.snapshot.checkOpen(); err != nil {
+		return 0, err
+	}
+	if t.insertError != nil {
+		return 0, t.insertError
+	}
+	if len(t.buffer.mutations) == 0 {
+		return t.GetTimestamp(), nil
+	}
+	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
+		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
+	})
+	if err != nil {
+		token, _ := t.GetCommitToken() // The buffer is not empty.
+		return 0, convertCommitError(err, token)
+	}
+	return Timestamp(commitTS), nil
+}
+
+// Rollback discards the writes. It has no effect after Commit or Rollback, so it may be deferred.
+func (t *Transaction) Rollback() { t.snapshot.Close() }

@@ -1,0 +1,253 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Transaction is the input of two-phase commit. Commit may read it in the background after it returns.
+type Transaction struct {
+	StartTS          kv.Timestamp
+	Mutations        []*pb.Mutation // Distinct keys. The first is the primary.
+	BatchIDs         []kv.Timestamp
+	ReservationOwner uint64
+	AttemptCount     int           // Earlier aborted attempts. Each lengthens the lock TTL.
+	PrewriteTimeout  time.Duration // If positive, the transaction aborts when its prewrites take longer.
+}
+
+// commitState is one run of Commit.
+type commitState struct {
+	prewriteState
+	keepAlive keepAlive
+	mutations []*pb.Mutation // In key order.
+	isLarge   bool
+}
+
+// Commit prewrites every key, commits the primary and returns the commit timestamp; secondaries commit in the
+// background. CODE_OUTCOME_UNKNOWN means that ctx ended before the outcome was learnt. Any other error means that the
+// transaction never commits.
+func (c *Coordinator) Commit(ctx context.Context, transaction *Transaction) (kv.Timestamp, error) {
+	if len(transaction.Mutations) == 0 || transaction.Mutations[0].Kind == pb.MutationKind_MUTATION_KIND_CHECK {
+		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "start_ts=%d: the first mutation must write or lock a key",
+			transaction.StartTS)
+	}
+	state := c.newCommitState(transaction)
+	crashPoint := getCrashPoint(ctx)
+	c.startKeepAlive(&state.keepAlive)
+	defer c.stopKeepAlive(&state.keepAlive)
+
+	if err := c.prewriteTransaction(ctx, state, transaction.PrewriteTimeout, crashPoint); err != nil {
+		c.rollBackPrewrites(&state.prewriteState)
+		return 0, removeUnknownCode(err)
+	}
+	if crashPoint != 0 && crashPoint <= CrashAfterPrewrite {
+		return 0, newCrashError(crashPoint)
+	}
+
+	lockedKeys := appendLockedKeys(make([][]byte, 0, len(state.mutations)), state.mutations)
+	commitTS, committedKeys, err := c.decideTransaction(ctx, transaction.StartTS, state.PrimaryKey, lockedKeys)
+	if err != nil {
+		if !kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+			c.ResolveLocksInBackground(transaction.StartTS, 0, lockedKeys)
+		}
+		return 0, err
+	}
+	if crashPoint == CrashAfterPrimaryCommit {
+		return 0, newCrashError(crashPoint)
+	}
+	if !state.isLarge {
+		c.recordCommitLatency(time.Since(state.keepAlive.startTime))
+	}
+	c.ResolveLocksInBackground(transaction.StartTS, commitTS, lockedKeys[:committedKeys.start])
+	c.ResolveLocksInBackground(transaction.StartTS, commitTS, lockedKeys[committedKeys.end:])
+	return commitTS, nil
+}
+
+func (c *Coordinator) newCommitState(transaction *Transaction) *commitState {
+	state := &commitState{mutations: sortMutations(transaction.Mutations)}
+	count, _ := measureRequest(state.mutations, nil, describeMutation)
+	_, firstSize := describeMutation(state.mutations[0])
+	state.isLarge = count < len(state.mutations) || count > largeKeyCount || firstSize > maxRequestSize
+	lockTTL := c.computeLockTTL(len(state.mutations), state.isLarge, transaction.AttemptCount)
+	state.Prewrite = Prewrite{
+		StartTS: transaction.StartTS, PrimaryKey: transaction.Mutations[0].Key, LockTTL: lockTTL,
+		BatchIDs: transaction.BatchIDs, ReservationOwner: transaction.ReservationOwner,
+	}
+	state.keepAlive.primaryKey, state.keepAlive.startTS = state.PrimaryKey, state.StartTS
+	state.keepAlive.lockTTL = lockTTL
+	state.isPrimaryLocked = &state.keepAlive.isPrimaryLocked
+	return state
+}
+
+// prewriteTransaction locks every key, or only those that crashPoint selects.
+func (c *Coordinator) prewriteTransaction(
+	ctx context.Context, state *commitState, timeout time.Duration, crashPoint CrashPoint,
+) error {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+		state.MaxWait = timeout
+	}
+	mutations := state.mutations
+	switch {
+	case crashPoint == CrashAfterSecondaryPrewrite || crashPoint == CrashAfterPrimaryPrewrite:
+		route, err := c.router.LocateKey(ctx, state.PrimaryKey)
+		if err != nil {
+			return err
+		}
+		mutations = slices.DeleteFunc(slices.Clone(mutations), func(mutation *pb.Mutation) bool {
+			return kv.ContainsKey(route.Range, mutation.Key) == (crashPoint == CrashAfterSecondaryPrewrite)
+		})
+	case state.isLarge:
+		// Keep-alives protect the other locks only once the primary's lock exists.
+		index := findMutation(mutations, state.PrimaryKey)
+		if err := c.sendPrewrites(ctx, &state.prewriteState, mutations[index:index+1]); err != nil {
+			return err
+		}
+		mutations = slices.Concat(mutations[:index], mutations[index+1:])
+	}
+	return c.sendPrewrites(ctx, &state.prewriteState, mutations)
+}
+
+// removeUnknownCode keeps a failure of the prewrite phase from being mistaken for an unknown outcome.
+func removeUnknownCode(err error) error {
+	if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "prewrite failed: %v", err)
+	}
+	return err
+}
+
+// indexSpan is the interval [start, end) of a slice.
+type indexSpan struct{ start, end int }
+
+// decideTransaction commits primaryKey together with its neighbours in the ascending lockedKeys, and returns the keys
+// that it committed. Its errors mean what those of Commit do.
+func (c *Coordinator) decideTransaction(
+	ctx context.Context, startTS kv.Timestamp, primaryKey []byte, lockedKeys [][]byte,
+) (kv.Timestamp, indexSpan, error) {
+	response := &pb.CommitResponse{}
+	call := routing.Call{Method: transport.MethodCommit, Response: response}
+	span := indexSpan{0, len(lockedKeys)}
+	for {
+		var primaryIndex int
+		span, primaryIndex = c.selectPrimaryKeys(lockedKeys, span, primaryKey)
+		keys := slices.Clone(lockedKeys[span.start:span.end])
+		call.Key, call.LastKey = keys[0], keys[len(keys)-1]
+		keys[0], keys[primaryIndex-span.start] = primaryKey, keys[0]
+		call.Request = &pb.CommitRequest{StartTs: startTS, Keys: keys}
+		if !errors.Is(c.router.Send(ctx, &call), routing.ErrRangeSplit) {
+			break
+		}
+	}
+	if call.Err == nil {
+		if response.CommitTs > startTS {
+			return response.CommitTs, span, nil
+		}
+		call.Err = kv.NewError(pb.Code_CODE_INTERNAL, "a store answered commit_ts=%d for start_ts=%d",
+			response.CommitTs, startTS)
+	}
+	commitTS, err := c.resolveFailedCommit(ctx, startTS, primaryKey, &call)
+	return commitTS, indexSpan{}, err
+}
+
+// selectPrimaryKeys returns the part of span that fits in one request to the range of primaryKey, and the index of
+// primaryKey. The result never grows, so a retry that finds the commit record has no key that an earlier attempt lacked.
+func (c *Coordinator) selectPrimaryKeys(lockedKeys [][]byte, span indexSpan, primaryKey []byte) (indexSpan, int) {
+	primaryIndex, _ := slices.BinarySearchFunc(lockedKeys, primaryKey, bytes.Compare)
+	selected, size := indexSpan{primaryIndex, primaryIndex + 1}, len(primaryKey)
+	route := c.router.GetCachedRoute(primaryKey)
+	admitKey := func(key []byte) bool {
+		size += len(key)
+		return route != nil && kv.ContainsKey(route.Range, key) && size <= maxRequestSize &&
+			selected.end-selected.start < maxRequestKeyCount
+	}
+	for selected.start > span.start && admitKey(lockedKeys[selected.start-1]) {
+		selected.start--
+	}
+	for selected.end < span.end && admitKey(lockedKeys[selected.end]) {
+		selected.end++
+	}
+	return selected, primaryIndex
+}
+
+// resolveFailedCommit determines the outcome of a transaction whose commit call failed (invariant 3).
+func (c *Coordinator) resolveFailedCommit(
+	ctx context.Context, startTS kv.Timestamp, primaryKey []byte, call *routing.Call,
+) (kv.Timestamp, error) {
+	cause := call.Err
+	if !call.WasSent || kv.HasCode(cause, pb.Code_CODE_ROLLED_BACK) {
+		return 0, cause
+	}
+	if !call.MayHaveApplied && !routing.IsTransient(cause) && ctx.Err() == nil && !errors.Is(cause, metaclient.ErrClosed) {
+		return 0, cause // The leader refused the commit, and no other attempt is outstanding.
+	}
+	backoff := routing.NewBackoff()
+	for ctx.Err() == nil {
+		commitTS, err := c.ResolveCommit(ctx, primaryKey, startTS)
+		switch {
+		case err == nil && commitTS != 0:
+			return commitTS, nil
+		case err == nil:
+			return 0, kv.NewError(pb.Code_CODE_ROLLED_BACK, "start_ts=%d was rolled back after its commit failed: %v",
+				startTS, cause)
+		case !routing.IsTransient(err) && !kv.HasCode(err, pb.Code_CODE_DISK_FULL):
+			return 0, newUnknownError(ctx, startTS, err)
+		}
+		_ = backoff.Wait(ctx) // The loop condition reports the end of ctx.
+	}
+	return 0, newUnknownError(ctx, startTS, cause)
+}
+
+// newUnknownError has CODE_OUTCOME_UNKNOWN and wraps the error of ctx. It only quotes cause, whose code would suggest
+// a definite failure.
+func newUnknownError(ctx context.Context, startTS kv.Timestamp, cause error) error {
+	coded := kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the outcome of start_ts=%d is unknown: %v", startTS, cause)
+	if ctx.Err() == nil {
+		return coded
+	}
+	return retry.WrapContextError(ctx, coded)
+}
+
+// ResolveCommit returns the commit timestamp of a transaction, or 0 once it can never commit.
+// Below the safe point, a transaction without a commit record yields CODE_SNAPSHOT_TOO_OLD.
+func (c *Coordinator) ResolveCommit(ctx context.Context, primaryKey []byte, startTS kv.Timestamp) (kv.Timestamp, error) {
+	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, RollbackIfAbsent: true, ForceRollback: true}
+	response := &pb.CheckStatusResponse{}
+	if err := c.router.CallKey(ctx, primaryKey, transport.MethodCheckStatus, request, response); err != nil {
+		return 0, err
+	}
+	switch {
+	case response.State == pb.TransactionState_TRANSACTION_STATE_COMMITTED && response.CommitTs > startTS:
+		return response.CommitTs, nil
+	case response.IsBelowSafePoint:
+		return 0, kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
+			"start_ts=%d is below the GC safe point: its commit record may have been collected", startTS)
+	case response.State == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK:
+		return 0, nil
+	}
+	return 0, fmt.Errorf("a store answered the forced rollback of start_ts=%d with state=%s commit_ts=%d",
+		startTS, response.State, response.CommitTs)
+}
+
+// ResolveBatch is ResolveCommit for the batch batchID. It also returns the batch's index in its commit record.
+func (c *Coordinator) ResolveBatch(
+	ctx context.Context, anchorKey []byte, batchID kv.Timestamp,
+) (commitTS kv.Timestamp, sequence int, err error) {
+	request, response := &pb.ResolveBatchRequest{AnchorKey: anchorKey, BatchId: batchID}, &pb.ResolveBatchResponse{}
+	if err := c.router.CallKey(ctx, anchorKey, transport.MethodResolveBatch, request, response); err != nil {
+		return 0, 0, err
+	}
+	return response.CommitTs, int(response.Sequence), nil
+}

@@ -1,0 +1,143 @@
+package coordinator
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	minimumLockTTL   = 40 * time.Millisecond
+	maximumLockTTL   = 3 * time.Second
+	latencyTTLFactor = 4                      // Lock TTL as a multiple of the recent commit latency.
+	largeLockTTL     = 500 * time.Millisecond // Added for a large transaction.
+	lockTTLPerKey    = 20 * time.Microsecond
+	largeKeyCount    = 1024 // A transaction is large beyond this count, or beyond the size of one request.
+	maxRetryFactor   = 8
+	keepAlivePeriod  = 5 * time.Millisecond // Resolution of the shared timer.
+)
+
+// computeLockTTL returns a TTL that a healthy transaction rarely reaches, and that an orphaned lock soon does.
+func (c *Coordinator) computeLockTTL(keyCount int, isLarge bool, attemptCount int) time.Duration {
+	// A commit takes at least two requests, each as slow as a timestamp. That estimate serves until one has finished.
+	latency := max(time.Duration(c.commitLatency.Load()), 2*c.meta.GetRoundTripTime())
+	ttl := max(latencyTTLFactor*latency, minimumLockTTL) + time.Duration(keyCount)*lockTTLPerKey
+	if isLarge {
+		ttl += largeLockTTL
+	}
+	return min(ttl*time.Duration(min(1+max(attemptCount, 0), maxRetryFactor)), maximumLockTTL)
+}
+
+// recordCommitLatency bounds sample, so that one failover does not lengthen the TTL of later transactions much.
+// A concurrent update may be lost, which only drops a sample.
+func (c *Coordinator) recordCommitLatency(sample time.Duration) {
+	average := c.commitLatency.Load()
+	bounded := min(int64(sample), 4*average+int64(minimumLockTTL))
+	c.commitLatency.Store(average + (bounded-average)/16)
+}
+
+// keepAlive is a running transaction. The fields after isPrimaryLocked belong to the keepAliveSet's mutex.
+type keepAlive struct {
+	primaryKey      []byte
+	startTS         kv.Timestamp
+	startTime       time.Time
+	isPrimaryLocked atomic.Bool
+
+	lockTTL  time.Duration // The longest TTL that the primary's leader has acknowledged.
+	sendTime time.Time     // Of the prewrite or the last keep-alive.
+	index    int           // In keepAliveSet.running.
+}
+
+// keepAliveSet serves all running transactions from one timer, which is armed only while there are any.
+type keepAliveSet struct {
+	mutex        sync.Mutex
+	running      []*keepAlive
+	timer        *time.Timer
+	isTimerArmed bool
+}
+
+func (c *Coordinator) startKeepAlive(entry *keepAlive) {
+	entry.startTime = time.Now()
+	s := &c.keepAlives
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry.sendTime, entry.index = entry.startTime, len(s.running)
+	s.running = append(s.running, entry)
+	c.armKeepAliveTimer()
+}
+
+func (c *Coordinator) stopKeepAlive(entry *keepAlive) {
+	s := &c.keepAlives
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lastIndex := len(s.running) - 1
+	last := s.running[lastIndex]
+	s.running[entry.index], last.index = last, entry.index
+	s.running[lastIndex] = nil
+	s.running = s.running[:lastIndex]
+}
+
+// armKeepAliveTimer requires the keepAliveSet's mutex.
+func (c *Coordinator) armKeepAliveTimer() {
+	s := &c.keepAlives
+	if s.isTimerArmed || len(s.running) == 0 || c.lifetime.Err() != nil {
+		return
+	}
+	s.isTimerArmed = true
+	if s.timer == nil {
+		s.timer = time.AfterFunc(keepAlivePeriod, c.sendDueKeepAlives)
+	} else {
+		s.timer.Reset(keepAlivePeriod)
+	}
+}
+
+func (s *keepAliveSet) stopTimer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+}
+
+// sendDueKeepAlives serves each transaction that has used a third of its TTL.
+func (c *Coordinator) sendDueKeepAlives() {
+	s, now := &c.keepAlives, time.Now()
+	var due []*keepAlive
+	s.mutex.Lock()
+	for _, entry := range s.running {
+		if now.Sub(entry.sendTime) >= entry.lockTTL/3 && entry.isPrimaryLocked.Load() {
+			entry.sendTime = now
+			due = append(due, entry)
+		}
+	}
+	s.isTimerArmed = false
+	c.armKeepAliveTimer()
+	s.mutex.Unlock()
+	for _, entry := range due {
+		c.sendKeepAlive(entry, now.Sub(entry.startTime))
+	}
+}
+
+// sendKeepAlive makes one attempt; the next one is the retry. The TTL grows with age, so the keep-alive rate falls
+// when a slow cluster makes every transaction slow.
+func (c *Coordinator) sendKeepAlive(entry *keepAlive, age time.Duration) {
+	route := c.router.GetCachedRoute(entry.primaryKey)
+	if route == nil {
+		return
+	}
+	ttl := min(max(3*age, minimumLockTTL), maximumLockTTL)
+	request := &pb.KeepAliveRequest{
+		PrimaryKey: entry.primaryKey, StartTs: entry.startTS, LockTtlMs: convertToMilliseconds(ttl),
+	}
+	c.router.StartRoute(route, transport.MethodKeepAlive, request, &pb.Empty{}, func(err error) {
+		if err == nil {
+			c.keepAlives.mutex.Lock()
+			defer c.keepAlives.mutex.Unlock()
+			entry.lockTTL = max(entry.lockTTL, ttl)
+		}
+	})
+}

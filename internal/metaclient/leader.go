@@ -1,0 +1,86 @@
+package metaclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// handleFailure follows the leader hint in err, or asks every member for the leader. It does not block.
+func (c *Client) handleFailure(failed *member, err error) {
+	coded := kv.ConvertError(err)
+	switch {
+	case coded.LeaderAddress != "" && coded.LeaderAddress != failed.address:
+		c.leader.CompareAndSwap(failed, c.newMember(coded.LeaderAddress))
+	case IsTransient(err), coded.Code == pb.Code_CODE_WRONG_CLUSTER, coded.Code == pb.Code_CODE_INTERNAL:
+		c.probeMembers(failed)
+	}
+}
+
+// probeMembers asks all other members in parallel, so that a silent one delays nothing. An answer that names the
+// failed member is ignored: followers name a dead leader until the election ends.
+func (c *Client) probeMembers(failed *member) {
+	c.probeMutex.Lock()
+	isDue := time.Since(c.lastProbeTime) >= probeInterval && c.leader.Load() == failed
+	if isDue {
+		c.lastProbeTime = time.Now()
+	}
+	c.probeMutex.Unlock()
+	if !isDue || c.lifetime.Err() != nil {
+		return
+	}
+	for _, address := range c.listAddresses() {
+		if address == failed.address {
+			continue
+		}
+		c.requestCluster(c.newMember(address), func(cluster *pb.GetClusterResponse) {
+			if cluster.LeaderAddress != "" && cluster.LeaderAddress != failed.address &&
+				c.leader.CompareAndSwap(failed, c.newMember(cluster.LeaderAddress)) {
+				c.cluster.Store(cluster)
+			}
+		})
+	}
+}
+
+// listAddresses returns the known members and the configured endpoints, each once.
+func (c *Client) listAddresses() []string {
+	addresses := slices.Clone(c.endpoints)
+	for _, node := range c.GetCluster().Members {
+		addresses = append(addresses, node.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// requestCluster calls accept, on a transport goroutine, if target answers as a member of this cluster.
+func (c *Client) requestCluster(target *member, accept func(*pb.GetClusterResponse)) {
+	cluster := &pb.GetClusterResponse{}
+	target.peer.StartCall(transport.MethodGetCluster, &pb.Empty{}, cluster, probeTimeout, func(err error) {
+		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && len(cluster.Members) > 0 {
+			accept(cluster)
+		}
+	})
+}
+
+// runRefreshLoop keeps the member list current, so that the client outlives the replacement of every endpoint.
+func (c *Client) runRefreshLoop() {
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, address := range c.listAddresses() {
+			c.requestCluster(c.newMember(address), func(cluster *pb.GetClusterResponse) {
+				if cluster.LeaderAddress == address {
+					c.cluster.Store(cluster)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,71 @@
+// Package retry provides jittered exponential backoff and the error of an operation whose context ended.
+package retry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Backoff yields delays that double from Initial to Maximum. Each is drawn from the upper half of its interval.
+type Backoff struct {
+	Initial, Maximum time.Duration
+	interval         time.Duration
+}
+
+// Wait sleeps for the next delay. It returns ctx.Err() if ctx ends first.
+func (b *Backoff) Wait(ctx context.Context) error {
+	b.interval = min(max(2*b.interval, b.Initial), b.Maximum)
+	timer := time.NewTimer(b.interval/2 + rand.N(b.interval/2+1))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// Error reports that a context ended before an operation succeeded. Its chain holds the context's error and a
+// *pb.Error. Its CODE_UNAVAILABLE, unlike that of a server, does not prove that the request had no effect.
+type Error struct {
+	Cause        error // Failure of the last completed attempt, or nil if none completed.
+	contextError error
+	coded        *pb.Error
+}
+
+// NewError returns the error of operation after ctx has ended. cause is the last failure, or nil. A cancellation
+// that interrupts the first attempt implies nothing about the cluster, and yields ctx.Err() alone.
+func NewError(ctx context.Context, operation string, cause error) error {
+	contextError := ctx.Err()
+	if cause == nil && errors.Is(contextError, context.Canceled) {
+		return contextError
+	}
+	detail := "no reply"
+	if cause != nil {
+		detail = fmt.Sprintf("last failure: %v", cause)
+	}
+	coded := kv.NewError(pb.Code_CODE_UNAVAILABLE, "%s: %v: %s", operation, contextError, detail)
+	return &Error{Cause: cause, contextError: contextError, coded: coded}
+}
+
+func (e *Error) Error() string { return e.coded.Message }
+
+// Unwrap returns the coded error and the context's error.
+func (e *Error) Unwrap() []error { return []error{e.coded, e.contextError} }
+
+// ResetResponse clears response for another attempt, because decoding appends to repeated fields.
+func ResetResponse(response any) {
+	if resettable, ok := response.(interface{ Reset() }); ok {
+		resettable.Reset()
+	}
+}
+
+// WrapContextError returns an error with the code and message of coded whose chain also holds the error of the ended ctx.
+func WrapContextError(ctx context.Context, coded *pb.Error) error {
+	return &Error{contextError: ctx.Err(), coded: coded}
+}

@@ -1,0 +1,242 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	immediateRetryCount = 2  // Redirects that are followed without a delay.
+	maxInternalCount    = 30 // Attempts that may fail with CODE_INTERNAL. Their backoff outlasts a failover.
+	maxTimeoutFactor    = 8
+)
+
+// ErrRangeSplit reports that the keys of a Call lie in several cached ranges. The caller regroups them; it needs no
+// backoff, because the cache is newer than its grouping.
+var ErrRangeSplit error = kv.NewError(pb.Code_CODE_RANGE_MISMATCH, "the keys of the request lie in several ranges")
+
+// Call is an idempotent request to one range, and the record of its attempts.
+type Call struct {
+	Method            transport.Method
+	Request, Response transport.Message // Response is valid only if Err is nil.
+	Key               []byte            // The lowest key of Request.
+	LastKey           []byte            // The highest key of Request, or nil if it has one key.
+	IsReverse         bool              // Key is an exclusive end key.
+	Succeeded         *atomic.Bool      // If not nil, set on success, even while SendAll waits for other calls.
+
+	Err            error
+	WasSent        bool // A store may have received an attempt.
+	MayHaveApplied bool // An attempt succeeded, or failed without proof that it had no effect.
+}
+
+// MayHaveApplied reports whether an attempt with the result err may have had an effect.
+func MayHaveApplied(err error) bool {
+	coded, ok := errors.AsType[*pb.Error](err)
+	return !ok || coded.Code == pb.Code_CODE_OUTCOME_UNKNOWN || coded.Code == pb.Code_CODE_INTERNAL
+}
+
+// IsTransient reports whether another attempt can cure the error of CallRoute.
+func IsTransient(err error) bool {
+	switch kv.ConvertError(err).Code {
+	case pb.Code_CODE_NOT_SENT, pb.Code_CODE_OUTCOME_UNKNOWN, pb.Code_CODE_NOT_LEADER, pb.Code_CODE_RANGE_MISMATCH,
+		pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OVERLOADED, pb.Code_CODE_INTERNAL, pb.Code_CODE_NODE_REMOVED,
+		pb.Code_CODE_WRONG_CLUSTER: // A node of another cluster has taken the address.
+		return !errors.Is(err, metaclient.ErrClosed)
+	}
+	return false
+}
+
+// AllowOverloadRetry takes one retry from the budget for new work that a store refused with CODE_OVERLOADED.
+func (r *Router) AllowOverloadRetry() bool { return r.overloadBudget.Allow() }
+
+// isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores
+// already throttle, retry without a budget.
+func (c *Call) isSheddable() bool {
+	switch c.Method {
+	case transport.MethodGet, transport.MethodScan, transport.MethodPrewrite, transport.MethodReserveKeys:
+		return !isBackground(c.Request)
+	}
+	return false
+}
+
+func (c *Call) recordAttempt(err error) {
+	c.Err = err
+	if err == nil {
+		c.WasSent, c.MayHaveApplied = true, true
+		if c.Succeeded != nil {
+			c.Succeeded.Store(true)
+		}
+		return
+	}
+	c.WasSent = c.WasSent || !kv.HasCode(err, pb.Code_CODE_NOT_SENT) && !errors.Is(err, metaclient.ErrClosed)
+	c.MayHaveApplied = c.MayHaveApplied || MayHaveApplied(err)
+}
+
+// CallKey sends an idempotent request about the single key to its leader. It retries routing errors, overload and
+// failovers until ctx ends.
+func (r *Router) CallKey(
+	ctx context.Context, key []byte, method transport.Method, request, response transport.Message,
+) error {
+	return r.Send(ctx, &Call{Method: method, Request: request, Response: response, Key: key})
+}
+
+// Send is CallKey for a Call. It returns call.Err, which is ErrRangeSplit if the keys need regrouping, and a
+// *retry.Error or ctx.Err() if ctx ended.
+func (r *Router) Send(ctx context.Context, call *Call) error {
+	call.Err = r.sendAfterFailure(ctx, call, nil)
+	return call.Err
+}
+
+// sendAfterFailure retries call until it has a result. cause is the transient failure of an earlier attempt, or nil.
+func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) error {
+	backoff := NewBackoff()
+	retryCount, internalCount, timeoutFactor := 0, 0, 1
+	for {
+		if cause != nil {
+			code := kv.ConvertError(cause).Code
+			switch code {
+			case pb.Code_CODE_OVERLOADED:
+				if call.isSheddable() && !r.AllowOverloadRetry() {
+					return cause
+				}
+			case pb.Code_CODE_INTERNAL:
+				if internalCount++; internalCount >= maxInternalCount {
+					return cause
+				}
+			case pb.Code_CODE_OUTCOME_UNKNOWN: // A large request on a slow link needs a longer timeout.
+				timeoutFactor = min(timeoutFactor+1, maxTimeoutFactor)
+			}
+			if retryCount++; retryCount > immediateRetryCount || code == pb.Code_CODE_OVERLOADED {
+				_ = backoff.Wait(ctx) // Reported below.
+			}
+			retry.ResetResponse(call.Response)
+		}
+		if ctx.Err() != nil {
+			return newContextError(ctx, call, cause)
+		}
+		route, err := r.locateRange(ctx, call.Key, call.IsReverse)
+		if err != nil {
+			return err
+		}
+		if !call.fitsRoute(route) {
+			return ErrRangeSplit
+		}
+		err = r.callRoute(ctx, route, call.Method, call.Request, call.Response, timeoutFactor)
+		call.recordAttempt(err)
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil && errors.Is(err, ctx.Err()):
+			return newContextError(ctx, call, cause)
+		case !IsTransient(err):
+			return err
+		}
+		cause = err
+	}
+}
+
+func (c *Call) fitsRoute(route *Route) bool {
+	return c.LastKey == nil || kv.IsBeforeEnd(c.LastKey, route.Range.EndKey)
+}
+
+func newContextError(ctx context.Context, call *Call, cause error) error {
+	return retry.NewError(ctx, fmt.Sprintf("call the leader of key %.64q", call.Key), cause)
+}
+
+// SendAll sends calls in parallel and sets the Err of each. It returns nil if every call succeeded or ended with
+// ErrRangeSplit. Otherwise it returns the failure that made it abandon the remaining retries.
+// The first attempts use no goroutine; only retries do.
+func (r *Router) SendAll(ctx context.Context, calls []Call) error {
+	if len(calls) == 1 {
+		return ignoreRangeSplit(r.Send(ctx, &calls[0]))
+	}
+	if err := r.attemptAll(ctx, calls); err != nil {
+		return err
+	}
+	failureCount := 0
+	for i := range calls {
+		if err := calls[i].Err; err != nil {
+			if !IsTransient(err) {
+				return err
+			}
+			failureCount++
+		}
+	}
+	if failureCount == 0 {
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for i := range calls {
+		if call := &calls[i]; call.Err != nil {
+			group.Go(func() error {
+				call.Err = r.sendAfterFailure(groupContext, call, call.Err)
+				return ignoreRangeSplit(call.Err)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func ignoreRangeSplit(err error) error {
+	if errors.Is(err, ErrRangeSplit) {
+		return nil
+	}
+	return err
+}
+
+// attemptAll makes one attempt for each call that has a cached route, and wakes the caller once. It fails if ctx ends.
+func (r *Router) attemptAll(ctx context.Context, calls []Call) error {
+	if len(calls) == 0 {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err := newContextError(ctx, &calls[0], nil)
+		for i := range calls {
+			calls[i].Err = err
+		}
+		return err
+	}
+	// Callbacks can outlive this function, so they write to results instead of calls.
+	results, done := make([]error, len(calls)), make(chan struct{})
+	var pendingCount atomic.Int32
+	pendingCount.Store(int32(len(calls)))
+	for i := range calls {
+		call := &calls[i]
+		succeeded := call.Succeeded
+		complete := func(err error) {
+			if results[i] = err; err == nil && succeeded != nil {
+				succeeded.Store(true)
+			}
+			if pendingCount.Add(-1) == 0 {
+				close(done)
+			}
+		}
+		if route := r.cache.findRoute(call.Key, call.IsReverse); route != nil && call.fitsRoute(route) {
+			r.StartRoute(route, call.Method, call.Request, call.Response, complete)
+		} else {
+			complete(kv.NewError(pb.Code_CODE_NOT_SENT, "no cached range holds the keys of the request"))
+		}
+	}
+	select {
+	case <-done:
+		for i, err := range results {
+			calls[i].recordAttempt(err)
+		}
+		return nil
+	case <-ctx.Done():
+		for i := range calls {
+			calls[i].recordAttempt(ctx.Err())
+		}
+		return newContextError(ctx, &calls[0], nil)
+	}
+}

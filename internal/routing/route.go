@@ -1,0 +1,94 @@
+package routing
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// node is a store. All routes share one node for each id, so a change of address reaches them together.
+type node struct {
+	id       kv.NodeID
+	endpoint atomic.Pointer[endpoint] // Nil while the address is unknown.
+}
+
+// endpoint is the address of a node with its LaneRequest connection.
+type endpoint struct {
+	address string
+	peer    *transport.Peer
+}
+
+// Route is a cached range. A newer descriptor replaces the Route; a new leader does not.
+type Route struct {
+	// Range is immutable. After a split whose other half is not known yet, it is the parent's descriptor with narrowed
+	// bounds: the parent's replicas serve that half or redirect.
+	Range *pb.RangeDescriptor
+
+	replicas     []*node              // Never empty.
+	target       atomic.Pointer[node] // Receives the next attempt. Never nil.
+	failureCount atomic.Int32         // Changes of target since the last success.
+
+	mutex       sync.Mutex
+	term        uint64    // Highest term whose leader is known.
+	cursor      int       // Index in replicas of the last target that was chosen without a hint.
+	refreshTime time.Time // When the directory last answered for this range.
+	isQueued    bool      // A refresh is pending.
+}
+
+// GetLeaderNodeID returns the presumed leader.
+func (r *Route) GetLeaderNodeID() kv.NodeID { return r.target.Load().id }
+
+// setLeader follows a report that leader leads in term, unless a later term is known. A report for the known term
+// counts only from a replica, because the directory repeats a dead leader until its successor reports.
+func (r *Route) setLeader(leader *node, term uint64, isFromDirectory bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isFromDirectory {
+		r.refreshTime = time.Now()
+	}
+	if leader != nil && (term > r.term || term == r.term && !isFromDirectory) {
+		r.term = term
+		r.target.Store(leader)
+	}
+}
+
+// inheritLeader copies the leader of the Route that r replaces, if it still is a replica.
+func (r *Route) inheritLeader(previous *Route) {
+	previous.mutex.Lock()
+	term, target := previous.term, previous.target.Load()
+	previous.mutex.Unlock()
+	if slices.Contains(r.replicas, target) {
+		r.setLeader(target, term, false)
+	}
+}
+
+// skipTarget selects the next replica if failed still is the target, so concurrent failures advance by one step.
+// The cursor is independent of hints: a replica that keeps naming a dead leader cannot hide the others.
+func (r *Route) skipTarget(failed *node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.target.Load() != failed {
+		return
+	}
+	r.cursor = (r.cursor + 1) % len(r.replicas)
+	if r.replicas[r.cursor] == failed {
+		r.cursor = (r.cursor + 1) % len(r.replicas)
+	}
+	r.target.Store(r.replicas[r.cursor])
+	r.failureCount.Add(1)
+}
+
+// narrowBounds returns a Route with the replicas and leader of r for [startKey, endKey).
+func (r *Route) narrowBounds(startKey, endKey []byte) *Route {
+	narrowed := &Route{replicas: r.replicas, Range: &pb.RangeDescriptor{
+		RangeId: r.Range.RangeId, StartKey: startKey, EndKey: endKey, Version: r.Range.Version, Membership: r.Range.Membership,
+	}}
+	narrowed.target.Store(r.replicas[0])
+	narrowed.inheritLeader(r)
+	return narrowed
+}

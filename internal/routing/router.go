@@ -1,0 +1,226 @@
+// Package routing sends requests to range leaders. It caches routes, follows redirects and retries with backoff.
+//
+// Invariants of the cache:
+//  1. Routes are disjoint, and an older descriptor or term never replaces a newer one.
+//  2. A key that has a route keeps one. A failure only changes the replica that is tried next and schedules a refresh
+//     in the background, so requests for cached keys never wait for the directory.
+package routing
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxLookupCount      = 4   // Concurrent directory look-ups for cache misses.
+	prefetchCount       = 128 // Routes for each look-up.
+	refreshQueueLength  = 1024
+	refreshInterval     = 100 * time.Millisecond // Minimum time between two refreshes of one route.
+	lookupFailureDelay  = 10 * time.Millisecond  // Minimum time for which a failed look-up occupies its slot.
+	initialBackoff      = 2 * time.Millisecond
+	maximumBackoff      = 100 * time.Millisecond
+	overloadRetryRate   = 200 // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
+	overloadRetryBudget = 1000
+)
+
+// Router is safe for concurrent use.
+type Router struct {
+	pool           *transport.Pool
+	meta           *metaclient.Client
+	cache          *routeCache
+	lookupSlots    chan struct{}
+	refreshQueue   chan *Route
+	overloadBudget *rate.Limiter
+
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewRouter returns a Router with an empty cache.
+func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
+	r := &Router{
+		pool:           pool,
+		meta:           meta,
+		cache:          newRouteCache(pool),
+		lookupSlots:    make(chan struct{}, maxLookupCount),
+		refreshQueue:   make(chan *Route, refreshQueueLength),
+		overloadBudget: rate.NewLimiter(overloadRetryRate, overloadRetryBudget),
+	}
+	r.lifetime, r.cancel = context.WithCancel(context.Background())
+	r.goroutines.Go(r.runRefreshLoop)
+	return r
+}
+
+// Close makes calls fail with metaclient.ErrClosed at their next attempt, and waits for the router's goroutines.
+func (r *Router) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+}
+
+// NewBackoff returns the backoff for retries during a failover.
+func NewBackoff() retry.Backoff {
+	return retry.Backoff{Initial: initialBackoff, Maximum: maximumBackoff}
+}
+
+// GetCachedRoute returns the route of the range that holds key, or nil. It does not block.
+func (r *Router) GetCachedRoute(key []byte) *Route { return r.cache.findRoute(key, false) }
+
+// UpdateRoute caches route unless a newer one is known.
+func (r *Router) UpdateRoute(route *pb.RangeRoute) {
+	r.cache.updateRoutes([]*pb.RangeRoute{route}, false)
+}
+
+// LocateKey returns the route of the range that holds key, from the cache if possible.
+func (r *Router) LocateKey(ctx context.Context, key []byte) (*Route, error) {
+	return r.locateRange(ctx, key, false)
+}
+
+// LocateEndKey is LocateKey for the keys just below endKey. An empty endKey is the end of the key space.
+func (r *Router) LocateEndKey(ctx context.Context, endKey []byte) (*Route, error) {
+	return r.locateRange(ctx, endKey, true)
+}
+
+func (r *Router) locateRange(ctx context.Context, key []byte, isReverse bool) (*Route, error) {
+	if route := r.cache.findRoute(key, isReverse); route != nil {
+		return route, nil
+	}
+	backoff := NewBackoff()
+	var cause error
+	for {
+		route, err := r.lookUpRoute(ctx, key, isReverse)
+		switch {
+		case route != nil:
+			return route, nil
+		case ctx.Err() != nil:
+			return nil, retry.NewError(ctx, fmt.Sprintf("locate the range of key %.64q", key), cause)
+		case !metaclient.IsTransient(err):
+			return nil, err
+		}
+		cause = err
+		_ = backoff.Wait(ctx) // The next iteration reports the end of ctx.
+	}
+}
+
+// lookUpRoute makes one attempt to fill a cache miss. Callers queue for a few slots and check the cache again once
+// they have one, so one answer serves every waiter whose key is in the prefetched ranges.
+func (r *Router) lookUpRoute(ctx context.Context, key []byte, isReverse bool) (*Route, error) {
+	select {
+	case r.lookupSlots <- struct{}{}:
+		defer func() { <-r.lookupSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-r.lifetime.Done():
+		return nil, metaclient.ErrClosed
+	}
+	if route := r.cache.findRoute(key, isReverse); route != nil || ctx.Err() != nil {
+		return route, ctx.Err()
+	}
+	err := r.loadRoutes(ctx, key, isReverse)
+	if route := r.cache.findRoute(key, isReverse); route != nil {
+		return route, nil
+	}
+	if err == nil {
+		err = kv.NewError(pb.Code_CODE_UNAVAILABLE, "the directory has no current range for key %.64q", key)
+	}
+	delayLookup(ctx)
+	return nil, err
+}
+
+// delayLookup bounds the rate of failing look-ups, whatever the number of callers.
+func delayLookup(ctx context.Context) {
+	select {
+	case <-time.After(lookupFailureDelay + rand.N(lookupFailureDelay)):
+	case <-ctx.Done():
+	}
+}
+
+// loadRoutes makes one attempt to cache the directory's routes from key onward.
+func (r *Router) loadRoutes(ctx context.Context, key []byte, isReverse bool) error {
+	request := &pb.LocateRangesRequest{Key: key, Limit: prefetchCount, IsReverse: isReverse}
+	response := &pb.LocateRangesResponse{}
+	if err := r.meta.CallOnce(ctx, transport.MethodLocateRanges, request, response); err != nil {
+		return err
+	}
+	r.cache.updateRoutes(response.Routes, true)
+	return nil
+}
+
+// ListRoutes returns and caches the directory's routes from the range that holds key onward. It returns at least one.
+func (r *Router) ListRoutes(ctx context.Context, key []byte) ([]*pb.RangeRoute, error) {
+	request, response := &pb.LocateRangesRequest{Key: key, Limit: prefetchCount}, &pb.LocateRangesResponse{}
+	if err := r.meta.Call(ctx, transport.MethodLocateRanges, request, response); err != nil {
+		return nil, err
+	}
+	if len(response.Routes) == 0 {
+		return nil, kv.NewError(pb.Code_CODE_INTERNAL, "the directory returned no range for key %.64q", key)
+	}
+	r.cache.updateRoutes(response.Routes, true)
+	return response.Routes, nil
+}
+
+// scheduleRefresh queues a directory look-up for route, unless one is pending or recent.
+func (r *Router) scheduleRefresh(route *Route) {
+	route.mutex.Lock()
+	defer route.mutex.Unlock()
+	if route.isQueued || time.Since(route.refreshTime) < refreshInterval {
+		return
+	}
+	select {
+	case r.refreshQueue <- route:
+		route.isQueued = true
+	default: // The next failure schedules it again.
+	}
+}
+
+// runRefreshLoop keeps at most one refresh in flight, however many ranges lose their leader together.
+func (r *Router) runRefreshLoop() {
+	for {
+		select {
+		case <-r.lifetime.Done():
+			return
+		case route := <-r.refreshQueue:
+			r.refreshRoute(route)
+		}
+	}
+}
+
+func (r *Router) refreshRoute(route *Route) {
+	route.mutex.Lock()
+	isRecent := time.Since(route.refreshTime) < refreshInterval // A neighbour's look-up has covered it.
+	route.mutex.Unlock()
+	if !isRecent && r.GetCachedRoute(route.Range.StartKey) == route {
+		if err := r.loadRoutes(r.lifetime, route.Range.StartKey, false); err != nil {
+			delayLookup(r.lifetime)
+		} else {
+			r.loadMissingAddresses(route)
+		}
+	}
+	route.mutex.Lock()
+	route.isQueued, route.refreshTime = false, time.Now()
+	route.mutex.Unlock()
+}
+
+// loadMissingAddresses asks for the replicas that a store has named and the directory's route does not list yet.
+func (r *Router) loadMissingAddresses(route *Route) {
+	request, response := &pb.GetNodesRequest{}, &pb.GetNodesResponse{}
+	for _, replica := range route.replicas {
+		if replica.endpoint.Load() == nil {
+			request.NodeIds = append(request.NodeIds, replica.id)
+		}
+	}
+	if len(request.NodeIds) > 0 && r.meta.CallOnce(r.lifetime, transport.MethodGetNodes, request, response) == nil {
+		r.cache.updateAddresses(response.Nodes)
+	}
+}

@@ -1,0 +1,139 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+const (
+	electionTicks   = 4  // The wait for an election in progress. It doubles with each attempt, up to maxBackoffShift.
+	rankTicks       = 2  // The delay between the campaigns of successive voters.
+	avoidanceTicks  = 10 // The additional delay of a node that avoids leadership.
+	maxBackoffShift = 2
+	// From slowElectionAttemptCount on, a candidate waits long enough for votes from disks that take seconds to sync.
+	slowElectionAttemptCount = 4
+	slowElectionTicks        = 40
+)
+
+// election is the state with which a replica that does not lead decides when to campaign.
+type election struct {
+	leaderIncarnation uint64 // Of the leader's node, when the leader last sent a message.
+	remainingTicks    int
+	attemptCount      int  // Campaigns since a leader was last known.
+	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
+}
+
+// getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
+func (g *Group) getRankDelay() int {
+	count, delay := uint64(len(g.voters.peers)), 0
+	for i := range count {
+		p := g.voters.peers[(g.id%count+i)%count]
+		if p == nil {
+			break
+		}
+		if p.getStatus() == 0 && p.nodeID != kv.GetNodeID(g.leaderID) {
+			delay += rankTicks
+		}
+	}
+	if g.host.isAvoidingLeadership() {
+		delay += avoidanceTicks
+	}
+	return delay
+}
+
+// resetElectionTimer runs on every change of term, role or leader.
+func (g *Group) resetElectionTimer() {
+	e := &g.election
+	switch {
+	case g.leaderID != 0:
+		e.attemptCount = 0
+	case g.isRemoved, e.isLeaderLost && g.role == raft.StateFollower && g.term == g.GetTerm():
+	default:
+		shift := min(max(e.attemptCount-1, 0), maxBackoffShift)
+		e.remainingTicks = electionTicks<<shift + g.getRankDelay() + rand.IntN(1+shift*rankTicks)
+		if g.role == raft.StateCandidate {
+			g.host.metrics.electionCount.Inc()
+			if e.attemptCount >= slowElectionAttemptCount {
+				e.remainingTicks += rand.IntN(slowElectionTicks)
+			}
+		}
+	}
+	e.isLeaderLost = false
+}
+
+// isLeaderHealthy reports whether the leader's node has been heard within silentTickLimit ticks and still runs the
+// incarnation that was leading. A stalled leader counts as healthy if this node is no better.
+func (g *Group) isLeaderHealthy(silentTickLimit int32) bool {
+	if g.leaderID == 0 || g.election.isLeaderLost {
+		return false
+	}
+	p := g.host.getPeer(kv.GetNodeID(g.leaderID))
+	isStalled := p.getStatus()&peerStalled != 0 && !g.host.isDiskSlow.Load() && !g.host.isStalled.Load()
+	return p.isReachable() && p.silentTicks.Load() < silentTickLimit && !isStalled &&
+		p.incarnation.Load() == g.election.leaderIncarnation
+}
+
+// forgetLeader schedules a campaign after the rank delay.
+func (g *Group) forgetLeader() {
+	g.election.remainingTicks, g.election.isLeaderLost = g.getRankDelay(), true
+	_ = g.raft.ForgetLeader()
+	g.markDirty()
+	g.wake()
+}
+
+// handleFollowerTick returns false if the replica has nothing to wait for.
+func (g *Group) handleFollowerTick() bool {
+	if g.isLeaderHealthy(unreachableTicks) {
+		return false
+	}
+	if g.leaderID != 0 {
+		g.forgetLeader()
+	} else {
+		g.election.remainingTicks--
+	}
+	if g.stateMachine == nil {
+		return false
+	}
+	if g.election.remainingTicks <= 0 {
+		g.campaign()
+	}
+	return true
+}
+
+// campaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
+func (g *Group) campaign() {
+	g.election.remainingTicks = electionTicks + g.getRankDelay()
+	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() {
+		for _, member := range g.members {
+			if member != g.replicaID && g.host.getPeer(kv.GetNodeID(member)).isReachable() {
+				g.sendLeaderQuery(member)
+			}
+		}
+		return
+	}
+	g.election.attemptCount++
+	_ = g.raft.Campaign()
+	g.markDirty()
+}
+
+// admitPreVote returns false if the group has a healthy leader, which the candidate must not disturb.
+func (g *Group) admitPreVote(m *message) bool {
+	switch {
+	case g.isLeader():
+		if f := g.findFollower(m.from); f != nil {
+			f.requestHeartbeat()
+		}
+		return false
+	case m.term <= g.term || g.leaderID == 0:
+	case m.from == g.leaderID || m.term > g.term+1 || !g.isLeaderHealthy(suspectTicks):
+		g.forgetLeader()
+		g.election.remainingTicks += rankTicks // The candidate goes first.
+	default:
+		g.sendLeaderQuery(g.leaderID) // The leader's node may be healthy although the leader has stepped down.
+		return false
+	}
+	return true
+}

@@ -1,0 +1,308 @@
+package multiraft
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/wal"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxAppendSize         = 1 << 20
+	maxApplySize          = 4 << 20 // For one group in one turn.
+	maxInflightAppends    = 256
+	maxInflightAppendSize = 16 << 20
+)
+
+// Group is the local replica of one Raft group. It is safe for concurrent use. Callbacks run exactly once, possibly
+// before the method returns, and must not block.
+type Group struct {
+	host                *Host
+	loop                *loop
+	id                  uint64
+	replicaID           kv.ReplicaID
+	recoveredFirstIndex uint64 // 0 if the replica is newer than OpenHost.
+
+	view        atomic.Pointer[groupView]
+	isClaimed   bool            // AddGroup or a snapshot supplies a state machine. Guarded by Host.groupMutex.
+	openRequest *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
+	queue       proposalQueue
+
+	// Only the loop's goroutine uses the remaining fields.
+	log          *wal.GroupLog
+	raft         *raft.RawNode
+	stateMachine StateMachine // Nil while the replica is uninitialized: it votes and appends, but applies nothing.
+	membership   *pb.Membership
+	members      []kv.ReplicaID
+	voters       *voterSet
+
+	isDirty, isAwake bool
+	isRemoved        bool
+	isExcluded       bool // The replica committed its own removal as leader, and applies nothing more.
+	needsReply       bool // A message other than a commit notice was stepped since the last Ready.
+	hasAddedGroups   bool // AddGroup was called while the replica applied an entry.
+
+	// The state of the last Ready.
+	term, vote, commit uint64
+	lastIndex          uint64
+	role               raft.StateType
+	leaderID           kv.ReplicaID
+	applyMessages      []*raftpb.Message // Committed entries that this turn applies.
+
+	receivedIndex             uint64 // The end of the last append that was stepped.
+	appliedIndex, appliedTerm uint64
+	checkpointIndex           uint64 // Written, but not necessarily flushed.
+	snapshotTick              int    // The loop's tick before which the replica sends no snapshot.
+
+	election election
+	leader   *leaderState // Nil unless role is StateLeader.
+}
+
+// groupView is the immutable state that other goroutines read.
+type groupView struct {
+	Leadership
+	voters    *voterSet
+	isRunning bool
+}
+
+func (h *Host) newGroup(groupID uint64, replicaID kv.ReplicaID) *Group {
+	g := &Group{host: h, loop: h.getLoop(groupID), id: groupID, replicaID: replicaID}
+	g.view.Store(&groupView{})
+	return g
+}
+
+// GetTerm returns the replica's current term.
+func (g *Group) GetTerm() uint64 { return g.view.Load().Term }
+
+// GetLeadership returns the value of the current or imminent StateMachine.SetLeadership call.
+func (g *Group) GetLeadership() Leadership { return g.view.Load().Leadership }
+
+func (g *Group) isLeader() bool { return g.leader != nil }
+
+// checkError stops the node and returns false if err is not nil.
+func (g *Group) checkError(err error) bool {
+	if err != nil {
+		g.host.fail(fmt.Errorf("group_id=%d: %w", g.id, err))
+	}
+	return err == nil
+}
+
+func (g *Group) markDirty() {
+	if !g.isDirty {
+		g.isDirty, g.loop.dirtyGroups = true, append(g.loop.dirtyGroups, g)
+	}
+}
+
+// wake makes the group get ticks until it is stable again.
+func (g *Group) wake() {
+	if !g.isAwake {
+		g.isAwake, g.loop.awakeGroups[g] = true, struct{}{}
+	}
+}
+
+// open starts the replica as an uninitialized one, unless it has been opened before.
+func (g *Group) open() {
+	if g.log != nil || g.isRemoved {
+		return
+	}
+	if older := g.loop.groups[g.id]; older != nil {
+		if older.replicaID > g.replicaID {
+			g.isRemoved = true
+			return
+		}
+		older.remove()
+	}
+	g.loop.groups[g.id], g.log = g, g.host.log.GetGroup(g.id)
+	if g.log.GetReplicaID() != g.replicaID {
+		g.log.SetReplicaID(g.replicaID)
+	}
+	g.host.metrics.replicaCount.Inc()
+	g.setMembership(nil)
+	g.restartRaft()
+}
+
+// initialize reconciles the log with checkpoint and starts to apply entries to stateMachine.
+func (g *Group) initialize(checkpoint Checkpoint, stateMachine StateMachine) {
+	g.handleReady()
+	if g.term < checkpoint.Term {
+		g.term, g.vote = checkpoint.Term, 0
+		g.log.SetHardState(g.term, g.vote, g.commit)
+	}
+	if firstIndex, _ := g.log.FirstIndex(); firstIndex > checkpoint.Index+1 {
+		g.checkError(fmt.Errorf("%w: checkpoint_index=%d first_index=%d", ErrStaleDisk, checkpoint.Index, firstIndex))
+		return
+	}
+	if !g.containsEntry(checkpoint.Index, checkpoint.Term) {
+		g.log.Reset(checkpoint.Index, checkpoint.Term)
+	}
+	g.log.SetHardState(g.term, g.vote, max(g.commit, checkpoint.Index))
+	g.stateMachine, g.isExcluded = stateMachine, false
+	g.appliedIndex, g.appliedTerm, g.checkpointIndex = checkpoint.Index, checkpoint.Term, checkpoint.Index
+	if checkpoint.Index == InitialIndex {
+		g.snapshotTick = g.loop.tickCount + splitSnapshotDelayTicks
+	}
+	g.setMembership(checkpoint.Membership)
+	previous := g.GetLeadership()
+	leaderID, leaderIncarnation := g.leaderID, g.election.leaderIncarnation
+	g.restartRaft()
+	if g.GetLeadership() == previous {
+		stateMachine.SetLeadership(previous)
+	}
+	if leaderID != 0 && g.term == previous.Term {
+		// The leader may have stopped sending to a replica that rejected its appends.
+		g.handleMessage(&message{
+			kind: raftpb.MsgHeartbeat, from: leaderID, to: g.replicaID, term: g.term, incarnation: leaderIncarnation,
+		})
+		acknowledgement := g.newMessage(raftpb.MsgAppResp, leaderID)
+		acknowledgement.index = checkpoint.Index
+		g.loop.sendAfterSync(&acknowledgement)
+	}
+}
+
+func (g *Group) containsEntry(index, term uint64) bool {
+	logTerm, err := g.log.Term(index)
+	return err == nil && logTerm == term
+}
+
+// restartRaft replaces the Raft state with a follower that is loaded from the log. The caller has handled any Ready.
+// Package raft gets no election ticks and no snapshots: this package decides when to campaign and to step down.
+func (g *Group) restartRaft() {
+	firstIndex, _ := g.log.FirstIndex()
+	g.lastIndex, _ = g.log.LastIndex()
+	g.term, g.vote, g.commit = g.log.GetHardState()
+	g.commit = min(max(g.commit, firstIndex-1), g.lastIndex)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.replicaID, Storage: storage{g.log, g}, Applied: g.appliedIndex,
+		ElectionTick: math.MaxInt32, HeartbeatTick: 1,
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendSize, MaxCommittedSizePerReady: maxApplySize,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightAppendSize,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		panic(err)
+	}
+	g.raft, g.applyMessages, g.role, g.leaderID = node, nil, raft.StateFollower, 0
+	g.handleRoleChange()
+	g.markDirty()
+}
+
+// stop ends the replica's part in Raft and fails its proposals.
+func (g *Group) stop() {
+	if g.isRemoved {
+		return
+	}
+	g.isRemoved, g.role, g.leaderID = true, raft.StateFollower, 0
+	if g.log != nil {
+		g.host.metrics.replicaCount.Dec()
+	}
+	g.handleRoleChange()
+}
+
+// handleRoleChange publishes a new term, role or leader.
+func (g *Group) handleRoleChange() {
+	previous := g.leader
+	hasLostLeadership := previous != nil && (g.role != raft.StateLeader || previous.term != g.term)
+	if hasLostLeadership {
+		g.leader = nil
+		g.host.metrics.leaderCount.Dec()
+	}
+	if g.role == raft.StateLeader && g.leader == nil {
+		g.leader = &leaderState{term: g.term}
+		g.updateFollowers()
+		g.host.metrics.leaderCount.Inc()
+	}
+	g.resetElectionTimer()
+	g.publishView()
+	if hasLostLeadership {
+		g.failProposals(previous)
+		for _, f := range previous.followers {
+			f.cancelSnapshot()
+		}
+	}
+	g.wake()
+}
+
+func (g *Group) publishView() {
+	view := &groupView{voters: g.voters, isRunning: !g.isRemoved, Leadership: Leadership{
+		Term: g.term, LeaderNodeID: kv.GetNodeID(g.leaderID), IsServing: g.isServing(),
+	}}
+	if g.view.Swap(view).Leadership != view.Leadership && g.stateMachine != nil {
+		g.stateMachine.SetLeadership(view.Leadership)
+	}
+}
+
+func (g *Group) isServing() bool { return g.isLeader() && g.appliedTerm == g.term }
+
+// handleTick returns false if the group is stable.
+func (g *Group) handleTick() bool {
+	if g.isLeader() {
+		return g.handleLeaderTick()
+	}
+	return g.handleFollowerTick()
+}
+
+func (g *Group) handleHealthChange(change healthChange) {
+	if !g.isLeader() {
+		if g.leaderID != 0 && slices.Contains(change.nodeIDs, kv.GetNodeID(g.leaderID)) {
+			g.wake()
+		}
+		return
+	}
+	for _, f := range g.leader.followers {
+		if slices.Contains(change.nodeIDs, f.peer.nodeID) {
+			f.requestHeartbeat()
+		}
+	}
+	if change.isLocal {
+		g.wake()
+	}
+}
+
+// audit repairs a view that lost messages have left wrong, in a group that seems stable.
+func (g *Group) audit() {
+	switch {
+	case g.isRemoved:
+	case g.isLeader():
+		for _, f := range g.leader.followers {
+			f.requestHeartbeat()
+		}
+	case g.leaderID != 0:
+		g.sendLeaderQuery(g.leaderID)
+	case g.stateMachine == nil && g.lastIndex != 0:
+		// The replica's entries pin the log, and it does not know which nodes could report its removal.
+		for _, p := range g.host.listPeers() {
+			g.sendLeaderQuery(kv.NewReplicaID(0, p.nodeID))
+		}
+	}
+}
+
+// storage implements raft.Storage.
+type storage struct {
+	*wal.GroupLog
+	group *Group
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	g, membership := s.group, s.group.membership
+	return &raftpb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commit)}, &raftpb.ConfState{
+		Voters: membership.GetVoters(), Learners: membership.GetLearners(),
+		VotersOutgoing: membership.GetOutgoingVoters(), LearnersNext: membership.GetNextLearners(), AutoLeave: new(false),
+	}, nil
+}
+
+// Snapshot returns a placeholder that pauses the follower. The transfer captures the state when it starts.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Index: new(s.group.appliedIndex), Term: new(s.group.appliedTerm)},
+	}, nil
+}

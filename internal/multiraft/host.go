@@ -1,0 +1,200 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/wal"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const defaultMaxLogSize = 1 << 30
+
+// Config configures a Host.
+type Config struct {
+	NodeID      kv.NodeID
+	ClusterID   uint64
+	Address     string // Advertised to peers, which reply to it.
+	FS          vfs.FS
+	Directory   string
+	Server      *transport.Server
+	Pool        *transport.Pool
+	Application Application
+	// ResolveAddress returns the address of nodeID, or "" if it is not known yet. It must not block.
+	ResolveAddress func(nodeID kv.NodeID) string
+	LoopCount      int
+	LogSegmentSize int64 // 0 selects the default.
+	MaxLogSize     int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
+	LogCacheSize   int64 // 0 selects the default.
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
+	// OnFailure is called once when the node must stop: a disk or state machine error, or ErrStaleDisk.
+	OnFailure func(error)
+}
+
+// Host runs the groups of one node. It is safe for concurrent use.
+type Host struct {
+	config         Config
+	logger         *slog.Logger
+	log            *wal.Log
+	metrics        *metrics
+	loops          []*loop
+	confirmer      *confirmer
+	snapshots      *snapshotTransfers
+	openedPosition wal.Position // The position that recovery found.
+
+	ctx            context.Context // Ends when the host closes or fails.
+	cancel         context.CancelCauseFunc
+	goroutineMutex sync.Mutex // Orders goroutines.Go before goroutines.Wait.
+	goroutines     sync.WaitGroup
+	failOnce       sync.Once
+	closeLog       func() error
+
+	isStarted, isResigning, isDiskSlow, isStalled atomic.Bool
+
+	addedGroupCount atomic.Uint64
+	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
+
+	groupMutex sync.RWMutex
+	groups     map[uint64]*Group
+	tombstones map[uint64]kv.ReplicaID
+
+	peerMutex    sync.RWMutex
+	peers        map[kv.NodeID]*peer
+	startupPeers sync.Map // The set of *peer that Start queries.
+}
+
+// OpenHost recovers the log; a corrupt one yields ErrStaleDisk. The host takes no part in Raft until Start.
+func OpenHost(config Config) (*Host, error) {
+	if config.NodeID == 0 || len(config.Address) > math.MaxUint8 {
+		return nil, fmt.Errorf("node_id=%d address=%q: expected a positive id and an address of at most %d bytes",
+			config.NodeID, config.Address, math.MaxUint8)
+	}
+	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
+	h := &Host{
+		config:     config,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		groups:     map[uint64]*Group{},
+		tombstones: map[uint64]kv.ReplicaID{},
+		peers:      map[kv.NodeID]*peer{},
+		confirmer:  newConfirmer(),
+		snapshots:  newSnapshotTransfers(),
+	}
+	h.ctx, h.cancel = context.WithCancelCause(context.Background())
+	log, err := wal.Open(wal.Config{
+		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,
+		SegmentSize: config.LogSegmentSize, CacheSize: config.LogCacheSize, OnFailure: h.fail,
+	})
+	if err != nil {
+		h.cancel(err)
+		return nil, classifyFailure(err)
+	}
+	h.log, h.openedPosition, h.closeLog = log, log.GetPosition(), sync.OnceValue(log.Close)
+	h.metrics = newMetrics(config.Metrics)
+	for range max(config.LoopCount, 1) {
+		h.loops = append(h.loops, newLoop(h))
+	}
+	h.recoverGroups()
+	h.handleFrames(methodMessages, h.receiveMessages)
+	h.handleFrames(methodConfirmRequest, h.answerConfirmation)
+	h.handleFrames(methodConfirmReply, h.receiveConfirmation)
+	h.handleFrames(methodHeartbeat, h.receiveHeartbeat)
+	transport.Handle(config.Server, methodGetPosition,
+		transport.Handler[pb.RaftPositionRequest, pb.RaftPositionResponse]{Serve: h.servePosition})
+	transport.Handle(config.Server, methodSnapshot,
+		transport.Handler[pb.RaftSnapshotRequest, pb.RaftSnapshotResponse]{Serve: h.serveSnapshot})
+	return h, nil
+}
+
+// Start compares the disk with the recorded positions and with what the peers of its groups remember, waiting up to
+// 10 s for absent peers. It returns ErrStaleDisk, or raises the incarnation and starts the groups.
+func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
+	if err := h.verifyDisk(ctx, recorded); err != nil {
+		return err
+	}
+	if err := h.log.StartIncarnation(); err != nil {
+		return err
+	}
+	h.isStarted.Store(true)
+	for _, l := range h.loops {
+		if !h.startGoroutine(l.run) {
+			close(l.stopped)
+		}
+	}
+	h.startGoroutine(h.runMonitor)
+	h.startGoroutine(h.runTruncation)
+	h.startGoroutine(func() { h.confirmer.run(h.ctx) })
+	return context.Cause(h.ctx)
+}
+
+// Close stops the groups, fails pending callbacks and waits for the host's goroutines.
+func (h *Host) Close() error {
+	h.goroutineMutex.Lock()
+	h.cancel(ErrClosed)
+	h.goroutineMutex.Unlock()
+	h.goroutines.Wait()
+	return h.closeLog()
+}
+
+// startGoroutine runs run on a goroutine that Close waits for. It returns false if the host has stopped.
+func (h *Host) startGoroutine(run func()) bool {
+	h.goroutineMutex.Lock()
+	defer h.goroutineMutex.Unlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	h.goroutines.Go(run)
+	return true
+}
+
+// fail stops the host. OnFailure gets its own goroutine, so that it may call Close.
+func (h *Host) fail(err error) {
+	h.failOnce.Do(func() {
+		if h.ctx.Err() != nil {
+			return
+		}
+		err = classifyFailure(err)
+		h.cancel(ErrClosed)
+		h.logger.Error("raft host failed", "error", err)
+		if h.config.OnFailure != nil {
+			go h.config.OnFailure(err)
+		}
+	})
+}
+
+func classifyFailure(err error) error {
+	if errors.Is(err, wal.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrStaleDisk, err)
+	}
+	return err
+}
+
+func (h *Host) isRunning() bool { return h.isStarted.Load() && h.ctx.Err() == nil }
+
+// pollUntil calls isDone every interval until it returns true or an error, ctx ends, or the host stops.
+func (h *Host) pollUntil(ctx context.Context, interval time.Duration, isDone func() (bool, error)) error {
+	for {
+		if done, err := isDone(); done || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-h.ctx.Done():
+			return ErrClosed
+		}
+	}
+}

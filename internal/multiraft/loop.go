@@ -1,0 +1,264 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+const (
+	// A loop drops incoming messages while this much is queued. Raft sends them again.
+	maxInboxMessageCount = 200_000
+	maxInboxSize         = 256 << 20
+
+	// Every auditTicks, one of auditBucketCount sets of groups checks its view of the leader or of the followers.
+	auditTicks       = 10
+	auditBucketCount = 31
+)
+
+// inbox is the input of one turn.
+type inbox struct {
+	tasks       []func()
+	synced      []syncedAction
+	messages    []message
+	messageSize int
+	proposers   []*Group // Groups with new proposals.
+	hasTick     bool
+	change      healthChange
+}
+
+// loop is the goroutine that owns the Raft state and state machines of a subset of the groups.
+type loop struct {
+	host     *Host
+	wakeup   chan struct{}
+	stopped  chan struct{}
+	progress atomic.Uint64 // Increases while the loop is not blocked.
+
+	inboxMutex sync.Mutex
+	inbox      inbox
+
+	pendingSyncCount atomic.Int32
+
+	// Only the loop's goroutine uses the remaining fields.
+	groups      map[uint64]*Group
+	awakeGroups map[*Group]struct{} // Groups that get ticks.
+	dirtyGroups []*Group            // Groups whose Raft state may have output.
+	now         time.Time           // The start of the turn.
+	tickCount   int
+	commands    []Command
+	entryBuffer []byte
+	output
+}
+
+func newLoop(h *Host) *loop {
+	return &loop{
+		host: h, wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
+		groups: map[uint64]*Group{}, awakeGroups: map[*Group]struct{}{},
+		output: output{outboxes: map[kv.NodeID]*outbox{}},
+	}
+}
+
+func (h *Host) getLoop(groupID uint64) *loop { return h.loops[groupID%uint64(len(h.loops))] }
+
+// post modifies the inbox and wakes the loop.
+func (l *loop) post(modify func(*inbox)) {
+	l.inboxMutex.Lock()
+	modify(&l.inbox)
+	l.inboxMutex.Unlock()
+	notify(l.wakeup)
+}
+
+func notify(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (l *loop) postTask(task func()) {
+	l.post(func(in *inbox) { in.tasks = append(in.tasks, task) })
+}
+
+// postTick merges with a tick that is still queued, so that a blocked loop does not catch up on timeouts.
+func (l *loop) postTick(change healthChange) {
+	l.post(func(in *inbox) {
+		in.hasTick, in.change.isLocal = true, in.change.isLocal || change.isLocal
+		for _, nodeID := range change.nodeIDs {
+			if !slices.Contains(in.change.nodeIDs, nodeID) {
+				in.change.nodeIDs = append(in.change.nodeIDs, nodeID)
+			}
+		}
+	})
+}
+
+// callOnLoop runs task on l and returns its result. If ctx ends first, task may still run.
+func callOnLoop[Result any](ctx context.Context, l *loop, task func() (Result, error)) (Result, error) {
+	var result, zero Result
+	done := make(chan error, 1)
+	l.postTask(func() {
+		var err error
+		result, err = task()
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	case <-l.host.ctx.Done():
+		return zero, ErrClosed
+	}
+}
+
+// receiveMessages runs on a transport reader goroutine.
+func (h *Host) receiveMessages(_ *peer, f frame) error {
+	var storage [32]message
+	messages := storage[:0]
+	for d := (decoder{data: f.body}); len(d.data) > 0; {
+		if messages = append(messages, d.readMessage(&f)); d.err != nil {
+			return fmt.Errorf("%w: message %d from node_id=%d", d.err, len(messages), f.from)
+		}
+	}
+	for len(messages) > 0 {
+		l, count := h.getLoop(messages[0].groupID), 1
+		for count < len(messages) && h.getLoop(messages[count].groupID) == l {
+			count++
+		}
+		l.post(func(in *inbox) {
+			if len(in.messages) >= maxInboxMessageCount || in.messageSize >= maxInboxSize {
+				return
+			}
+			in.messages = append(in.messages, messages[:count]...)
+			for i := range count {
+				for _, entry := range messages[i].entries {
+					in.messageSize += len(entry.Data)
+				}
+			}
+		})
+		messages = messages[count:]
+	}
+	return nil
+}
+
+func (l *loop) run() {
+	defer close(l.stopped)
+	defer l.stopGroups()
+	defer l.recoverFailure()
+	l.noticeTimer = time.AfterFunc(maxNoticeDelay, func() { notify(l.wakeup) })
+	defer l.noticeTimer.Stop()
+	defer context.AfterFunc(l.host.ctx, func() { notify(l.wakeup) })()
+	var in inbox
+	var groups []*Group
+	for l.host.ctx.Err() == nil {
+		l.inboxMutex.Lock()
+		in, l.inbox = l.inbox, in
+		l.inboxMutex.Unlock()
+		l.now = time.Now()
+		l.handleInbox(&in)
+		in = inbox{
+			tasks: resetSlice(in.tasks), synced: resetSlice(in.synced), messages: resetSlice(in.messages),
+			proposers: resetSlice(in.proposers),
+		}
+		groups, l.dirtyGroups = l.dirtyGroups, resetSlice(groups)
+		l.advanceGroups(groups)
+		if len(l.dirtyGroups) == 0 {
+			<-l.wakeup
+		}
+	}
+}
+
+// resetSlice empties values for reuse, without retaining what its elements point to.
+func resetSlice[T any](values []T) []T {
+	clear(values)
+	return values[:0]
+}
+
+// recoverFailure stops the node on a panic, which is how package raft reports a failed read of the log.
+func (l *loop) recoverFailure() {
+	if value := recover(); value != nil {
+		err, isError := value.(error)
+		if !isError {
+			err = errors.New(fmt.Sprint(value))
+		}
+		l.host.fail(fmt.Errorf("raft loop panicked: %w\n%s", err, debug.Stack()))
+	}
+}
+
+func (l *loop) stopGroups() {
+	for _, g := range l.groups {
+		g.stop()
+	}
+}
+
+func (l *loop) handleInbox(in *inbox) {
+	for _, task := range in.tasks {
+		task()
+		l.progress.Add(1)
+	}
+	for _, action := range in.synced {
+		if action.run != nil {
+			action.run()
+		} else if !action.group.isRemoved {
+			action.group.stepRaft(action.message)
+		}
+	}
+	for i := range in.messages {
+		l.handleMessage(&in.messages[i])
+	}
+	for _, g := range in.proposers {
+		g.markDirty()
+	}
+	if in.hasTick {
+		l.handleTick(in.change)
+	}
+}
+
+// advanceGroups starts the writes and sends of all groups before it applies any entries.
+func (l *loop) advanceGroups(groups []*Group) {
+	for _, g := range groups {
+		g.isDirty = false
+		if !g.isRemoved {
+			g.proposeQueued()
+			g.handleReady()
+		}
+	}
+	l.flushOutput()
+	for _, g := range groups {
+		if !g.isRemoved {
+			g.applyCommitted()
+			l.progress.Add(1)
+		}
+	}
+	l.flushOutput()
+}
+
+func (l *loop) handleTick(change healthChange) {
+	l.tickCount++
+	l.progress.Add(1)
+	if change.isLocal || len(change.nodeIDs) > 0 {
+		for _, g := range l.groups {
+			g.handleHealthChange(change)
+		}
+	}
+	if l.tickCount%auditTicks == 0 {
+		bucket := uint64(l.tickCount/auditTicks) % auditBucketCount
+		for groupID, g := range l.groups {
+			if groupID%auditBucketCount == bucket {
+				g.audit()
+			}
+		}
+	}
+	for g := range l.awakeGroups {
+		if g.isRemoved || !g.handleTick() {
+			g.isAwake = false
+			delete(l.awakeGroups, g)
+		}
+	}
+}

@@ -1,0 +1,288 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const maxReplicaCount = 64 // The width of a voter mask.
+
+// voterSet is an immutable index of a membership's voters. Bit i of a mask stands for replicaIDs[i].
+type voterSet struct {
+	replicaIDs                           []kv.ReplicaID
+	peers                                []*peer // Nil for the local replica.
+	incomingMask, outgoingMask, selfMask uint64
+}
+
+func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
+	set := &voterSet{}
+	for _, replicaID := range kv.ListReplicas(membership) {
+		if slices.Contains(membership.Learners, replicaID) {
+			continue
+		}
+		bit := uint64(1) << len(set.replicaIDs)
+		if slices.Contains(membership.Voters, replicaID) {
+			set.incomingMask |= bit
+		}
+		if slices.Contains(membership.OutgoingVoters, replicaID) {
+			set.outgoingMask |= bit
+		}
+		var p *peer
+		if replicaID == g.replicaID {
+			set.selfMask = bit
+		} else {
+			p = g.host.getPeer(kv.GetNodeID(replicaID))
+		}
+		set.replicaIDs, set.peers = append(set.replicaIDs, replicaID), append(set.peers, p)
+	}
+	return set
+}
+
+func hasMajority(mask, voterMask uint64) bool {
+	return voterMask == 0 || 2*bits.OnesCount64(mask&voterMask) > bits.OnesCount64(voterMask)
+}
+
+func (s *voterSet) hasQuorum(mask uint64) bool {
+	return hasMajority(mask, s.incomingMask) && hasMajority(mask, s.outgoingMask)
+}
+
+func (s *voterSet) hasReachableQuorum() bool {
+	var mask uint64
+	for i, p := range s.peers {
+		if p == nil || p.isReachable() {
+			mask |= 1 << i
+		}
+	}
+	return s.hasQuorum(mask)
+}
+
+func isJoint(membership *pb.Membership) bool { return len(membership.GetOutgoingVoters()) > 0 }
+
+// isRemovedFrom reports whether replicaID joined the group before membership took effect and is no longer in it.
+func isRemovedFrom(membership *pb.Membership, replicaID kv.ReplicaID) bool {
+	return uint32(replicaID>>32) < membership.GetNextReplicaNumber() &&
+		!slices.Contains(kv.ListReplicas(membership), replicaID)
+}
+
+func validateMembership(membership *pb.Membership) error {
+	members := kv.ListReplicas(membership)
+	voterCount := len(kv.ListReplicas(&pb.Membership{
+		Voters: membership.GetVoters(), OutgoingVoters: membership.GetOutgoingVoters(),
+	}))
+	isValid := len(membership.GetVoters()) > 0 && len(members) <= maxReplicaCount &&
+		voterCount+len(membership.Learners) == len(members) && len(membership.NextLearners) == 0
+	for _, set := range [][]kv.ReplicaID{membership.GetVoters(), membership.GetOutgoingVoters()} {
+		isValid = isValid && len(kv.ListReplicas(&pb.Membership{Voters: set})) == len(set)
+	}
+	for _, member := range members {
+		nodeID, number := kv.GetNodeID(member), member>>32
+		isValid = isValid && nodeID != 0 && number != 0 && number != math.MaxUint32 &&
+			kv.FindReplica(membership, nodeID) == member
+	}
+	if !isValid {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"membership={%v}: expected a voter, at most %d replicas and one replica for each node", membership, maxReplicaCount)
+	}
+	return nil
+}
+
+// setMembership also subscribes to the heartbeats of the members' nodes.
+func (g *Group) setMembership(membership *pb.Membership) {
+	members := kv.ListReplicas(membership)
+	g.countPeerGroups(members, 1)
+	g.countPeerGroups(g.members, -1)
+	g.membership, g.members, g.voters = membership, members, g.newVoterSet(membership)
+}
+
+func (g *Group) countPeerGroups(members []kv.ReplicaID, delta int32) {
+	for _, member := range members {
+		if member != g.replicaID {
+			g.host.getPeer(kv.GetNodeID(member)).groupCount.Add(delta)
+		}
+	}
+}
+
+// decodeMembershipChange returns the Raft change of an entry, and the membership that results from it.
+func decodeMembershipChange(data []byte) (*raftpb.ConfChangeV2, *pb.Membership, error) {
+	change, membership := &raftpb.ConfChangeV2{}, &pb.Membership{}
+	if err := proto.Unmarshal(data, change); err != nil {
+		return nil, nil, fmt.Errorf("decode membership change: %w", err)
+	}
+	if err := membership.UnmarshalVT(change.Context); err != nil {
+		return nil, nil, fmt.Errorf("decode membership: %w", err)
+	}
+	return change, membership, validateMembership(membership)
+}
+
+// applyMembershipChange returns false if the replica must not apply further entries.
+func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
+	change, membership, err := decodeMembershipChange(entry.Data)
+	if !g.checkError(err) {
+		return false
+	}
+	if isRemovedFrom(membership, g.replicaID) {
+		g.applyOwnRemoval(entry, change)
+		return false
+	}
+	if !g.checkError(g.stateMachine.ApplyMembership(entry.GetIndex(), entry.GetTerm(), membership)) {
+		return false
+	}
+	g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	g.raft.ApplyConfChange(change)
+	// The record makes the commit index durable. After a restart, the old quorum might no longer exist.
+	g.log.SetReplicaID(g.replicaID)
+	g.setMembership(membership)
+	if g.isLeader() {
+		for _, f := range g.leader.followers {
+			g.loop.sendAfterSync(new(g.newCommitNotice(f)))
+		}
+		g.updateFollowers()
+		g.wake()
+	} else if g.leaderID != 0 && isRemovedFrom(membership, g.leaderID) {
+		g.forgetLeader()
+	}
+	g.publishView()
+	return true
+}
+
+// applyOwnRemoval destroys a follower. A leader keeps voting until another replica reports the removal, because the
+// others need the old quorum until they learn that the change is committed.
+func (g *Group) applyOwnRemoval(entry *raftpb.Entry, change *raftpb.ConfChangeV2) {
+	if !g.isLeader() {
+		g.remove()
+		return
+	}
+	for _, f := range g.leader.followers {
+		notice := g.newMessage(msgCommitNotice, f.replicaID)
+		notice.index, notice.logTerm, notice.commit = entry.GetIndex(), entry.GetTerm(), entry.GetIndex()
+		g.loop.sendMessage(&notice)
+	}
+	g.isExcluded = true
+	g.raft.ApplyConfChange(change)
+	g.handleReady()
+	g.announceStepDown()
+}
+
+func (g *Group) canChangeMembership() bool {
+	return g.isServing() && g.leader.changeIndex <= g.appliedIndex && g.leader.transferTarget == nil
+}
+
+// proposeMembership proposes that changes turn the applied membership into next.
+func (g *Group) proposeMembership(next *pb.Membership, changes ...*raftpb.ConfChangeSingle) {
+	next.Version++
+	change := &raftpb.ConfChangeV2{Changes: changes}
+	if isJoint(next) {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	change.Context, _ = next.MarshalVT()
+	data, err := proto.Marshal(change)
+	if g.checkError(err) && g.proposeEntry(raftpb.EntryConfChangeV2, data) {
+		g.leader.changeIndex = g.lastIndex
+		g.markDirty()
+	}
+}
+
+// leaveJointMembership completes a joint change, whichever leader began it. An outgoing voter yields instead.
+func (g *Group) leaveJointMembership() {
+	if isJoint(g.membership) && g.canChangeMembership() && slices.Contains(g.membership.Voters, g.replicaID) {
+		next := g.membership.CloneVT()
+		next.OutgoingVoters = nil
+		g.proposeMembership(next)
+	}
+}
+
+// ChangeReplicas adds a voter on addNodeID and removes the replica on removeNodeID; either may be 0. The new replica
+// catches up as a learner first, and a swap uses joint consensus. The call is idempotent. To remove the leader, it
+// transfers leadership and returns ErrNotLeader, so that the caller repeats the call on the new leader.
+func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.NodeID) error {
+	if addNodeID != 0 && addNodeID == removeNodeID {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is both added and removed", addNodeID)
+	}
+	var learnerID kv.ReplicaID
+	return g.host.pollUntil(ctx, pollInterval, func() (bool, error) {
+		return callOnLoop(ctx, g.loop, func() (bool, error) {
+			if !g.isLeader() {
+				return false, ErrNotLeader
+			}
+			if ctx.Err() != nil || !g.canChangeMembership() || isJoint(g.membership) {
+				return false, nil
+			}
+			if learnerID != 0 && isRemovedFrom(g.membership, learnerID) {
+				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE,
+					"a concurrent change removed node_id=%d from group_id=%d", addNodeID, g.id)
+			}
+			learnerID = kv.FindReplica(g.membership, addNodeID)
+			return g.advanceChange(addNodeID, removeNodeID)
+		})
+	})
+}
+
+// advanceChange takes the next step of ChangeReplicas, and returns true if none is left.
+func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
+	addID, removeID := kv.FindReplica(g.membership, addNodeID), kv.FindReplica(g.membership, removeNodeID)
+	if removeID == g.replicaID {
+		if successor := g.findSuccessor(0); successor != nil {
+			g.startTransfer(successor)
+			return false, nil
+		}
+		if addNodeID == 0 || slices.Contains(g.membership.Voters, addID) {
+			return false, kv.NewError(pb.Code_CODE_UNAVAILABLE, "no live voter of group_id=%d can replace node_id=%d",
+				g.id, removeNodeID)
+		}
+		removeID = 0 // The added voter becomes the successor.
+	}
+	next := g.membership.CloneVT()
+	if addNodeID != 0 && addID == 0 {
+		addID = kv.NewReplicaID(next.NextReplicaNumber, addNodeID)
+		next.Learners, next.NextReplicaNumber = append(next.Learners, addID), next.NextReplicaNumber+1
+		return false, g.proposeIfLive(next, newChange(raftpb.ConfChangeAddLearnerNode, addID))
+	}
+	var changes []*raftpb.ConfChangeSingle
+	// Removing a learner is a step of its own, so that a joint change always swaps two voters.
+	if slices.Contains(next.Learners, addID) && !slices.Contains(next.Learners, removeID) {
+		if !g.findFollower(addID).isCaughtUp() {
+			return false, nil
+		}
+		next.Learners, next.Voters = deleteReplica(next.Learners, addID), append(next.Voters, addID)
+		changes = append(changes, newChange(raftpb.ConfChangeAddNode, addID))
+	}
+	if removeID != 0 {
+		next.Learners, next.Voters = deleteReplica(next.Learners, removeID), deleteReplica(next.Voters, removeID)
+		changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, removeID))
+	}
+	if len(changes) == 0 {
+		return true, nil
+	}
+	if len(changes) > 1 {
+		next.OutgoingVoters = slices.Clone(g.membership.Voters)
+	}
+	return false, g.proposeIfLive(next, changes...)
+}
+
+func (g *Group) proposeIfLive(next *pb.Membership, changes ...*raftpb.ConfChangeSingle) error {
+	if err := validateMembership(next); err != nil {
+		return err
+	}
+	if !g.newVoterSet(next).hasReachableQuorum() {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change would leave group_id=%d without a live quorum", g.id)
+	}
+	g.proposeMembership(next, changes...)
+	return nil
+}
+
+func newChange(kind raftpb.ConfChangeType, replicaID kv.ReplicaID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: &replicaID}
+}
+
+func deleteReplica(replicaIDs []kv.ReplicaID, deletedID kv.ReplicaID) []kv.ReplicaID {
+	return slices.DeleteFunc(replicaIDs, func(replicaID kv.ReplicaID) bool { return replicaID == deletedID })
+}

@@ -1,0 +1,129 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+
+	// unreachableTicks without a frame make a peer unreachable. Followers grant pre-votes from suspectTicks on, because
+	// they count ticks at different phases.
+	unreachableTicks  = 8
+	suspectTicks      = 5
+	subscriptionTicks = 20
+
+	// Each tick that finds a sync older than slowSyncDelay adds slowSyncScore, and each other tick subtracts 1. The
+	// disk is slow from slowDiskScore until slowDiskHoldTicks after the score was last that high.
+	slowSyncDelay     = 400 * time.Millisecond
+	slowSyncScore     = 10
+	slowDiskScore     = 50
+	slowDiskHoldTicks = 150
+
+	stalledSyncDelay = 2 * time.Second
+	stalledLoopTicks = 30
+)
+
+// monitor is the failure detector for the local disk, the loops and the peers.
+type monitor struct {
+	host                 *Host
+	diskScore, holdTicks int
+	loopProgress         []uint64
+	loopStalledTicks     []int
+}
+
+func (h *Host) runMonitor() {
+	m := monitor{host: h, loopProgress: make([]uint64, len(h.loops)), loopStalledTicks: make([]int, len(h.loops))}
+	for {
+		change := healthChange{isLocal: m.checkLocalHealth()}
+		for _, p := range h.listPeers() {
+			if p.advanceTick() {
+				change.nodeIDs = append(change.nodeIDs, p.nodeID)
+			}
+		}
+		for _, l := range h.loops {
+			l.postTick(change)
+		}
+		h.confirmer.decayRoundTrips()
+		h.metrics.logSize.Set(float64(h.log.GetSize()))
+		// A ticker would deliver two ticks in quick succession after a delay.
+		select {
+		case <-time.After(tickInterval):
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// healthChange names the nodes whose status or incarnation has changed.
+type healthChange struct {
+	isLocal bool
+	nodeIDs []kv.NodeID
+}
+
+// checkLocalHealth updates isDiskSlow and isStalled, and reports whether isDiskSlow changed.
+func (m *monitor) checkLocalHealth() bool {
+	h := m.host
+	syncDelay := h.log.GetSyncDelay()
+	m.holdTicks = max(m.holdTicks-1, 0)
+	if syncDelay >= slowSyncDelay {
+		m.diskScore = min(m.diskScore+slowSyncScore, slowDiskScore)
+	} else {
+		m.diskScore = max(m.diskScore-1, 0)
+	}
+	if m.diskScore == slowDiskScore {
+		m.holdTicks = slowDiskHoldTicks
+	}
+	for i, l := range h.loops {
+		// Every tick makes progress on a loop that is not blocked.
+		m.loopStalledTicks[i]++
+		if progress := l.progress.Load(); progress != m.loopProgress[i] {
+			m.loopProgress[i], m.loopStalledTicks[i] = progress, 0
+		}
+	}
+	isDiskSlow := m.holdTicks > 0
+	h.isStalled.Store(isDiskSlow && syncDelay >= stalledSyncDelay || slices.Max(m.loopStalledTicks) >= stalledLoopTicks)
+	if h.isDiskSlow.Swap(isDiskSlow) == isDiskSlow {
+		return false
+	}
+	h.logger.Warn("log disk health changed", "is_slow", isDiskSlow, "sync_delay", syncDelay)
+	return true
+}
+
+// advanceTick sends a heartbeat if the peer is monitored, and reports whether its status or incarnation has changed.
+func (p *peer) advanceTick() bool {
+	if p.subscriptionTicks.Load() > 0 {
+		p.subscriptionTicks.Add(-1)
+	}
+	if p.isMonitored() {
+		if p.silentTicks.Load() >= unreachableTicks || p.silentTicks.Add(1) >= unreachableTicks {
+			p.reportedStatus.Store(0)
+			p.resolveAddress()
+		}
+		p.sendHeartbeat()
+	} else {
+		// Silence is no evidence against a peer that has no reason to send.
+		p.silentTicks.Store(0)
+		p.reportedStatus.Store(0)
+	}
+	status, incarnation := p.getStatus(), p.incarnation.Load()
+	if (status^p.notifiedStatus)&peerUnreachable != 0 {
+		p.host.logger.Info("peer reachability changed", "peer_id", p.nodeID, "is_reachable", status&peerUnreachable == 0)
+	}
+	hasChanged := status != p.notifiedStatus || incarnation != p.notifiedIncarnation
+	p.notifiedStatus, p.notifiedIncarnation = status, incarnation
+	return hasChanged
+}
+
+// IsDiskSlow reports whether the node is refusing leadership because of its disk. It is false while no peer is healthy,
+// as when all nodes share one slow disk.
+func (h *Host) IsDiskSlow() bool {
+	return h.isDiskSlow.Load() &&
+		slices.ContainsFunc(h.listPeers(), func(p *peer) bool { return p.isMonitored() && p.getStatus() == 0 })
+}
+
+// isAvoidingLeadership reports whether healthy voters should lead in preference to this node.
+func (h *Host) isAvoidingLeadership() bool { return h.isResigning.Load() || h.isDiskSlow.Load() }

@@ -1,0 +1,173 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/wal"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// peerStatus is a set of faults. The zero value is a healthy peer.
+type peerStatus uint32
+
+const (
+	peerUnreachable peerStatus = 1 << iota // The peer is silent, or does not hear this node.
+	peerStalled
+	peerDiskSlow
+	peerResigning
+)
+
+// peer is another node.
+type peer struct {
+	host   *Host
+	nodeID kv.NodeID
+
+	route             atomic.Pointer[route]
+	groupCount        atomic.Int32  // Local groups that have a replica on the peer.
+	subscriptionTicks atomic.Int32  // Remaining ticks for which the peer has asked for heartbeats.
+	silentTicks       atomic.Int32  // Ticks since the last frame. Ticks, unlike a clock, stop while this process does.
+	reportedStatus    atomic.Uint32 // The peerStatus of the last heartbeat.
+	incarnation       atomic.Uint64
+
+	positionMutex sync.Mutex
+	position      wal.Position // The highest that the peer has sent.
+
+	confirmQueue confirmQueue // Guarded by confirmer.mutex.
+
+	// The values about which the monitor last notified the loops. Only the monitor uses them.
+	notifiedStatus      peerStatus
+	notifiedIncarnation uint64
+}
+
+type route struct {
+	address    string
+	connection *transport.Peer
+}
+
+func (h *Host) getPeer(nodeID kv.NodeID) *peer {
+	h.peerMutex.RLock()
+	p := h.peers[nodeID]
+	h.peerMutex.RUnlock()
+	if p != nil {
+		return p
+	}
+	h.peerMutex.Lock()
+	defer h.peerMutex.Unlock()
+	if h.peers[nodeID] == nil {
+		h.peers[nodeID] = &peer{host: h, nodeID: nodeID}
+	}
+	return h.peers[nodeID]
+}
+
+func (h *Host) listPeers() []*peer {
+	h.peerMutex.RLock()
+	defer h.peerMutex.RUnlock()
+	return slices.Collect(maps.Values(h.peers))
+}
+
+func (p *peer) getStatus() peerStatus {
+	if p.silentTicks.Load() >= unreachableTicks {
+		return peerUnreachable
+	}
+	return peerStatus(p.reportedStatus.Load())
+}
+
+func (p *peer) isReachable() bool { return p.getStatus()&peerUnreachable == 0 }
+
+// isMonitored reports whether this node and the peer exchange heartbeats.
+func (p *peer) isMonitored() bool { return p.groupCount.Load() > 0 || p.subscriptionTicks.Load() > 0 }
+
+func (p *peer) setAddress(address []byte) {
+	if current := p.route.Load(); len(address) > 0 && (current == nil || current.address != string(address)) {
+		connection := p.host.config.Pool.GetPeer(string(address), transport.LaneRaft)
+		p.route.Store(&route{address: string(address), connection: connection})
+	}
+}
+
+// resolveAddress replaces the address with the one that the application knows, if any.
+func (p *peer) resolveAddress() {
+	if resolve := p.host.config.ResolveAddress; resolve != nil {
+		p.setAddress([]byte(resolve(p.nodeID)))
+	}
+}
+
+// getRoute returns nil if the address is unknown.
+func (p *peer) getRoute() *route {
+	if p.route.Load() == nil {
+		p.resolveAddress()
+	}
+	return p.route.Load()
+}
+
+// sendFrame reports whether the frame was queued. It does not keep body.
+func (p *peer) sendFrame(method transport.Method, body []byte) bool {
+	h, route := p.host, p.getRoute()
+	return route != nil && h.ctx.Err() == nil && route.connection.Send(method, &frame{
+		from: h.config.NodeID, to: p.nodeID, position: h.log.GetPosition(), startSequence: h.openedPosition.Sequence,
+		address: []byte(h.config.Address), body: body,
+	}) == nil
+}
+
+// handleFrames passes the frames of method to receive, unless they are for another node or from a stale sender.
+func (h *Host) handleFrames(method transport.Method, receive func(*peer, frame) error) {
+	h.config.Server.HandleMessage(method, func(payload []byte) error {
+		var f frame
+		if err := f.UnmarshalVTUnsafe(payload); err != nil {
+			return err
+		}
+		if f.to != h.config.NodeID || f.from == h.config.NodeID || f.from == 0 || !h.isRunning() {
+			return nil
+		}
+		p := h.getPeer(f.from)
+		if !p.recordPosition(&f) {
+			// If the sender's disk was rolled back, heartbeats tell it so.
+			p.subscriptionTicks.Store(subscriptionTicks)
+			if !p.isReachable() {
+				p.setAddress(f.address)
+			}
+			return nil
+		}
+		p.setAddress(f.address)
+		if p.silentTicks.Load() != 0 {
+			p.silentTicks.Store(0)
+		}
+		return receive(p, f)
+	})
+}
+
+func (h *Host) receiveHeartbeat(p *peer, f frame) error {
+	var heartbeat pb.RaftHeartbeat
+	if err := heartbeat.UnmarshalVT(f.body); err != nil {
+		return err
+	}
+	if err := h.CheckPosition(heartbeat.ReceiverPosition); err != nil {
+		h.fail(err)
+	}
+	if heartbeat.NeedsHeartbeats {
+		p.subscriptionTicks.Store(subscriptionTicks)
+	}
+	var status peerStatus
+	for i, isSet := range []bool{
+		heartbeat.IsReceiverSilent, heartbeat.IsStalled, heartbeat.IsDiskSlow, heartbeat.IsResigning,
+	} {
+		if isSet {
+			status |= peerUnreachable << i
+		}
+	}
+	p.reportedStatus.Store(uint32(status))
+	return nil
+}
+
+func (p *peer) sendHeartbeat() {
+	body, _ := (&pb.RaftHeartbeat{
+		NeedsHeartbeats: p.groupCount.Load() > 0, IsReceiverSilent: p.silentTicks.Load() >= unreachableTicks,
+		IsStalled: p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
+		IsResigning: p.host.isResigning.Load(), ReceiverPosition: p.getPosition(),
+	}).MarshalVT()
+	p.sendFrame(methodHeartbeat, body)
+}

@@ -1,0 +1,139 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/wal"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	absentPeerTimeout     = 10 * time.Second
+	positionQueryInterval = 20 * time.Millisecond
+)
+
+func convertPosition(nodeID kv.NodeID, position wal.Position) *pb.LogPosition {
+	return &pb.LogPosition{
+		NodeId: nodeID, Incarnation: position.Incarnation, Nonce: position.Nonce, Sequence: position.Sequence,
+	}
+}
+
+// GetPosition returns the synced position of the local log.
+func (h *Host) GetPosition() *pb.LogPosition {
+	return convertPosition(h.config.NodeID, h.log.GetPosition())
+}
+
+// CheckPosition returns ErrStaleDisk if recorded proves that this node's disk was rolled back.
+func (h *Host) CheckPosition(recorded *pb.LogPosition) error {
+	if recorded.GetNodeId() != h.config.NodeID {
+		return nil
+	}
+	// Syncs of this incarnation do not make up for syncs that an earlier one lost.
+	local := h.openedPosition
+	if recorded.Incarnation > local.Incarnation {
+		local = h.log.GetPosition()
+	}
+	if recorded.Incarnation > local.Incarnation || recorded.Sequence > local.Sequence ||
+		recorded.Incarnation == local.Incarnation && recorded.Incarnation != 0 && recorded.Nonce != local.Nonce {
+		return fmt.Errorf("%w: the log has incarnation=%d nonce=%x sequence=%d, but incarnation=%d nonce=%x sequence=%d "+
+			"was recorded", ErrStaleDisk, local.Incarnation, local.Nonce, local.Sequence,
+			recorded.Incarnation, recorded.Nonce, recorded.Sequence)
+	}
+	return nil
+}
+
+// ListPeerPositions returns the highest position seen of each peer.
+func (h *Host) ListPeerPositions() []*pb.LogPosition {
+	var positions []*pb.LogPosition
+	for _, p := range h.listPeers() {
+		if position := p.getPosition(); position != nil {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// getPosition returns nil if the peer has sent no frame.
+func (p *peer) getPosition() *pb.LogPosition {
+	p.positionMutex.Lock()
+	defer p.positionMutex.Unlock()
+	if p.position.Incarnation == 0 {
+		return nil
+	}
+	return convertPosition(p.nodeID, p.position)
+}
+
+// recordPosition returns false if f is from an earlier incarnation, or from one that started on a rolled-back disk.
+func (p *peer) recordPosition(f *frame) bool {
+	p.positionMutex.Lock()
+	defer p.positionMutex.Unlock()
+	switch {
+	case f.position.Incarnation == p.position.Incarnation && f.position.Nonce == p.position.Nonce:
+		p.position.Sequence = max(p.position.Sequence, f.position.Sequence)
+	case f.position.Incarnation > p.position.Incarnation && f.startSequence >= p.position.Sequence:
+		p.position = f.position
+		p.incarnation.Store(f.position.Incarnation)
+	default:
+		return false
+	}
+	return true
+}
+
+func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest, reply *pb.RaftPositionResponse) error {
+	if request.ToNodeId != h.config.NodeID {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "address serves node_id=%d: expected node_id=%d",
+			h.config.NodeID, request.ToNodeId)
+	}
+	p := h.getPeer(request.FromNodeId)
+	p.setAddress([]byte(request.FromAddress))
+	reply.Position = p.getPosition()
+	return nil
+}
+
+// verifyDisk compares the log with recorded and with the peers' records. It also waits for a peer that refuses
+// connections, because a firewall in front of a live peer does the same.
+func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error {
+	hasStartedBefore := h.openedPosition.Incarnation != 0
+	for _, position := range recorded {
+		if err := h.CheckPosition(position); err != nil {
+			return err
+		}
+	}
+	if !hasStartedBefore {
+		return nil
+	}
+	queryContext, cancel := context.WithTimeout(ctx, absentPeerTimeout)
+	defer cancel()
+	queries, queryContext := errgroup.WithContext(queryContext)
+	for p := range h.startupPeers.Range {
+		queries.Go(func() error { return h.CheckPosition(p.(*peer).queryPosition(queryContext)) })
+	}
+	if err := queries.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// queryPosition returns this node's position as the peer remembers it, or nil if the peer has not answered when ctx ends.
+func (p *peer) queryPosition(ctx context.Context) *pb.LogPosition {
+	config := &p.host.config
+	request := &pb.RaftPositionRequest{FromNodeId: config.NodeID, ToNodeId: p.nodeID, FromAddress: config.Address}
+	var response pb.RaftPositionResponse
+	err := p.host.pollUntil(ctx, positionQueryInterval, func() (bool, error) {
+		route := p.getRoute()
+		if route != nil && route.connection.Call(ctx, methodGetPosition, request, &response, time.Second) == nil {
+			return true, nil
+		}
+		p.resolveAddress()
+		return false, nil
+	})
+	if err != nil {
+		p.host.logger.Warn("peer did not answer the log position query", "peer_id", p.nodeID, "error", err)
+	}
+	return response.Position
+}

@@ -1,0 +1,147 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// handleReady writes and sends Raft's output, and keeps the committed entries for applyCommitted.
+func (g *Group) handleReady() {
+	if !g.raft.HasReady() {
+		return
+	}
+	ready := g.raft.Ready()
+	previousTerm := g.term
+	if state := ready.HardState; state != nil {
+		// The new commit index may cover entries that Append replaces, so it must not be written before them.
+		g.term, g.vote = state.GetTerm(), state.GetVote()
+		g.log.SetHardState(g.term, g.vote, g.commit)
+		g.commit = state.GetCommit()
+		g.log.SetHardState(g.term, g.vote, g.commit)
+	}
+	if count := len(ready.Entries); count > 0 {
+		g.log.Append(ready.Entries)
+		g.lastIndex = ready.Entries[count-1].GetIndex()
+	}
+	if ready.SoftState != nil {
+		g.role, g.leaderID = ready.RaftState, ready.Lead
+	}
+	if ready.SoftState != nil || g.term != previousTerm {
+		g.handleRoleChange()
+	}
+	needsReply, needsSnapshot := g.needsReply, false
+	g.needsReply = false
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			g.handleResponses(m.Responses, needsReply)
+		case raftpb.MsgStorageApply:
+			if g.stateMachine != nil && !g.isExcluded {
+				g.applyMessages = append(g.applyMessages, m)
+			}
+		case raftpb.MsgSnap:
+			needsSnapshot = true
+		case raftpb.MsgVote:
+			// Otherwise a candidate could win, forget its term in a crash, and win the same term again.
+			g.loop.sendAfterSync(new(convertFromRaft(g.id, m)))
+		default:
+			g.sendRaftMessage(m, needsReply)
+		}
+	}
+	if needsSnapshot {
+		g.wake()
+		g.loop.postTask(g.startSnapshots)
+	}
+}
+
+// handleResponses routes the messages that Raft makes conditional on its writes.
+func (g *Group) handleResponses(responses []*raftpb.Message, needsReply bool) {
+	for _, m := range responses {
+		switch kind, isLocal := m.GetType(), m.GetTo() == g.replicaID; {
+		case kind == raftpb.MsgStorageAppendResp:
+			// The log serves entries before they are durable, and only acknowledgements count toward a quorum.
+			_ = g.raft.Step(m)
+		case kind == raftpb.MsgPreVoteResp && isLocal:
+			g.stepRaft(m)
+		case kind == raftpb.MsgPreVoteResp:
+			g.loop.sendMessage(new(convertFromRaft(g.id, m)))
+		case isLocal:
+			g.loop.syncedActions = append(g.loop.syncedActions, syncedAction{group: g, message: m})
+		case needsReply:
+			g.loop.sendAfterSync(new(convertFromRaft(g.id, m)))
+		}
+	}
+}
+
+func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
+	m := convertFromRaft(g.id, raftMessage)
+	switch m.kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if m.kind == raftpb.MsgApp && len(m.entries) == 0 && !needsReply {
+			return // It only carries the commit index, which a commit notice does more cheaply.
+		}
+		m.commit = min(m.commit, g.appliedIndex) // Invariant 3.
+		if f := g.findFollower(m.to); f != nil {
+			f.sentCommit = m.commit
+		}
+	case raftpb.MsgHeartbeatResp:
+		m.commit, m.reject = g.commit, g.stateMachine == nil
+	}
+	g.loop.sendMessage(&m)
+}
+
+// applyCommitted applies the entries of this turn's Ready, and schedules another turn if the group has more to do.
+func (g *Group) applyCommitted() {
+	if messages := g.applyMessages; len(messages) > 0 {
+		g.applyMessages = nil
+		addedGroupCount, size := g.host.addedGroupCount.Load(), 0
+		for _, m := range messages {
+			for _, entry := range m.Entries {
+				if !g.applyEntry(entry) {
+					return
+				}
+				size += len(entry.Data) + entryOverhead
+				g.hasAddedGroups = g.hasAddedGroups || g.host.addedGroupCount.Load() != addedGroupCount
+			}
+			_ = g.raft.Step(m.Responses[0])
+		}
+		g.applyMessages = resetSlice(messages)
+		g.host.appliedSize.Add(int64(size))
+		if g.isLeader() {
+			g.handleLeaderApply(g.host.addedGroupCount.Load() != addedGroupCount)
+		} else {
+			g.log.ReleaseCache(g.appliedIndex)
+		}
+	}
+	if g.raft.HasReady() {
+		g.markDirty()
+	}
+}
+
+// applyEntry returns false if the replica must not apply further entries.
+func (g *Group) applyEntry(entry *raftpb.Entry) bool {
+	if g.host.ctx.Err() != nil {
+		return false
+	}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		return g.applyMembershipChange(entry)
+	}
+	index, term := entry.GetIndex(), entry.GetTerm()
+	commands := g.loop.commands
+	for d := (decoder{data: entry.Data}); len(d.data) > 0; {
+		commands = append(commands, Command{Data: d.readBytes()})
+	}
+	if !g.checkError(g.stateMachine.ApplyCommands(index, term, commands)) {
+		return false
+	}
+	isNewTerm := term != g.appliedTerm
+	g.appliedIndex, g.appliedTerm = index, term
+	if g.role == raft.StateLeader {
+		if isNewTerm {
+			g.publishView()
+		}
+		g.completeProposals(index, term, commands)
+	}
+	g.loop.commands = resetSlice(commands)
+	return true
+}

@@ -1,0 +1,161 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// recoverGroups registers each replica of the log as uninitialized. AddGroup supplies the state machines.
+func (h *Host) recoverGroups() {
+	for _, groupID := range h.log.ListGroups() {
+		log := h.log.GetGroup(groupID)
+		if tombstone := log.GetTombstone(); tombstone != 0 {
+			h.tombstones[groupID] = tombstone
+		}
+		if replicaID := log.GetReplicaID(); replicaID != 0 {
+			g := h.newGroup(groupID, replicaID)
+			g.recoveredFirstIndex, _ = log.FirstIndex()
+			h.groups[groupID] = g
+			g.loop.postTask(g.open)
+		}
+	}
+}
+
+// AddGroup attaches stateMachine, whose data is at checkpoint, to groupID. Call it for each stored replica before
+// Start, and for a bootstrap or a split afterwards; it does not block, so ApplyCommands may call it. The term, vote
+// and log that the group already has are kept. If campaign is true, the replica starts an election at once.
+// ErrReplicaRemoved means that the caller must delete the data. ErrGroupExists means that an earlier call or a snapshot
+// has initialized the replica.
+func (h *Host) AddGroup(
+	groupID uint64, checkpoint Checkpoint, stateMachine StateMachine, campaign bool,
+) (*Group, error) {
+	replicaID := kv.FindReplica(checkpoint.Membership, h.config.NodeID)
+	h.groupMutex.Lock()
+	defer h.groupMutex.Unlock()
+	g := h.groups[groupID]
+	switch {
+	case replicaID <= h.tombstones[groupID], g != nil && replicaID < g.replicaID:
+		return nil, ErrReplicaRemoved
+	case g != nil && g.isClaimed:
+		return nil, ErrGroupExists
+	case g == nil || replicaID > g.replicaID:
+		g = h.newGroup(groupID, replicaID)
+	case g.recoveredFirstIndex > checkpoint.Index+1:
+		return nil, fmt.Errorf("%w: group_id=%d has checkpoint_index=%d, but its log starts at first_index=%d",
+			ErrStaleDisk, groupID, checkpoint.Index, g.recoveredFirstIndex)
+	}
+	if err := validateMembership(checkpoint.Membership); err != nil {
+		return nil, err
+	}
+	g.isClaimed, h.groups[groupID] = true, g
+	h.addedGroupCount.Add(1)
+	if !h.isStarted.Load() {
+		for _, member := range kv.ListReplicas(checkpoint.Membership) {
+			if member != replicaID {
+				h.startupPeers.Store(h.getPeer(kv.GetNodeID(member)), nil)
+			}
+		}
+	}
+	g.loop.postTask(func() {
+		g.open()
+		if g.isRemoved {
+			g.loop.runAfterSync(func() { g.checkError(stateMachine.Destroy()) })
+			return
+		}
+		g.initialize(checkpoint, stateMachine)
+		if campaign || len(g.voters.replicaIDs) == 1 {
+			g.campaign()
+		}
+	})
+	return g, nil
+}
+
+// registerReplica returns the replica with the given id, creating it if the group has none. It returns nil if a
+// tombstone covers the id or the group has another replica.
+func (h *Host) registerReplica(groupID uint64, replicaID kv.ReplicaID) *Group {
+	h.groupMutex.Lock()
+	defer h.groupMutex.Unlock()
+	g := h.groups[groupID]
+	if replicaID <= h.tombstones[groupID] || g != nil && g.replicaID != replicaID {
+		return nil
+	}
+	if g == nil {
+		g = h.newGroup(groupID, replicaID)
+		h.groups[groupID] = g
+	}
+	return g
+}
+
+// claimForSnapshot reports whether a snapshot may give g its first state machine. It loses to an earlier AddGroup.
+func (h *Host) claimForSnapshot(g *Group) bool {
+	h.groupMutex.Lock()
+	defer h.groupMutex.Unlock()
+	if g.isClaimed || h.groups[g.id] != g {
+		return false
+	}
+	g.isClaimed = true
+	return true
+}
+
+// findReplica returns the running replica with the given id, or nil. If mayCreate is true, a new id yields an
+// uninitialized replica, and proves that the replica with a lower id was removed.
+func (l *loop) findReplica(groupID uint64, replicaID kv.ReplicaID, mayCreate bool) *Group {
+	g := l.groups[groupID]
+	if g != nil && g.replicaID == replicaID && !g.isRemoved {
+		return g
+	}
+	if !mayCreate || g != nil && g.replicaID >= replicaID {
+		return nil
+	}
+	if g != nil {
+		g.remove()
+	}
+	if g = l.host.registerReplica(groupID, replicaID); g != nil {
+		g.open()
+	}
+	return g
+}
+
+// RemoveIfExcluded destroys the replica if membership, a committed one, is newer than its own and excludes it.
+func (g *Group) RemoveIfExcluded(membership *pb.Membership) {
+	if isRemovedFrom(membership, g.replicaID) {
+		g.loop.postTask(g.remove)
+	}
+}
+
+// remove stops the replica, writes its tombstone and then destroys its data.
+func (g *Group) remove() {
+	if g.isRemoved {
+		return
+	}
+	g.stop()
+	g.setMembership(nil)
+	if !g.hasAddedGroups {
+		g.writeTombstone()
+		return
+	}
+	// The log may hold the only durable trace of a group that one of its entries created.
+	g.host.startGoroutine(func() {
+		if g.checkError(g.host.config.Application.Flush()) {
+			g.loop.postTask(g.writeTombstone)
+		}
+	})
+}
+
+func (g *Group) writeTombstone() {
+	h := g.host
+	g.log.Remove(g.replicaID)
+	delete(g.loop.groups, g.id)
+	h.groupMutex.Lock()
+	h.tombstones[g.id] = max(h.tombstones[g.id], g.replicaID)
+	if h.groups[g.id] == g {
+		delete(h.groups, g.id)
+	}
+	h.groupMutex.Unlock()
+	h.logger.Info("removed replica", "group_id", g.id, "replica_id", g.replicaID)
+	if g.stateMachine != nil {
+		g.loop.runAfterSync(func() { g.checkError(g.stateMachine.Destroy()) })
+	}
+}

@@ -1,0 +1,223 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+var errSnapshotObsolete = errors.New("snapshot is obsolete")
+
+// incomingSnapshot is a transfer in progress. Its own goroutine uses the sink.
+type incomingSnapshot struct {
+	host       *Host
+	start      *pb.RaftSnapshotStart
+	checkpoint Checkpoint
+	ctx        context.Context // Ends with the transfer.
+	cancel     context.CancelCauseFunc
+	requests   chan *pb.RaftSnapshotRequest
+	results    chan bool // Whether the transfer is complete, for each request that succeeds.
+	group      *Group
+}
+
+func (h *Host) serveSnapshot(_ context.Context, request *pb.RaftSnapshotRequest, reply *pb.RaftSnapshotResponse) error {
+	s, err := h.findIncomingSnapshot(request)
+	if err != nil {
+		return err
+	}
+	select {
+	case s.requests <- request:
+		var isOpen bool
+		if reply.IsComplete, isOpen = <-s.results; isOpen {
+			return nil
+		}
+	case <-s.ctx.Done():
+	}
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "snapshot of group_id=%d: %v", s.start.GroupId, context.Cause(s.ctx))
+}
+
+// findIncomingSnapshot returns the transfer that request continues, or admits the one that it starts.
+func (h *Host) findIncomingSnapshot(request *pb.RaftSnapshotRequest) (*incomingSnapshot, error) {
+	t, start := h.snapshots, request.Start
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if s := t.incoming[request.TransferId]; s != nil {
+		return s, nil
+	}
+	if start == nil {
+		return nil, kv.NewError(pb.Code_CODE_NOT_FOUND, "snapshot transfer_id=%x is unknown", request.TransferId)
+	}
+	if err := h.validateSnapshotStart(start); err != nil {
+		return nil, err
+	}
+	isBusy := len(t.incoming) >= maxReceivedSnapshotCount || !h.isRunning()
+	for _, other := range t.incoming {
+		if other.start.GroupId == start.GroupId {
+			isBusy = true
+			if start.LeaderTerm >= other.start.LeaderTerm {
+				other.cancel(errSnapshotObsolete) // Its sender has given up or has been deposed.
+			}
+		}
+	}
+	if isBusy {
+		return nil, kv.NewError(pb.Code_CODE_OVERLOADED, "node_id=%d cannot admit a snapshot now", h.config.NodeID)
+	}
+	s := &incomingSnapshot{
+		host: h, start: start, checkpoint: Checkpoint{start.AppliedIndex, start.AppliedTerm, start.Membership},
+		requests: make(chan *pb.RaftSnapshotRequest), results: make(chan bool),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(h.ctx)
+	transferID := request.TransferId
+	if h.startGoroutine(func() {
+		err := s.receive()
+		t.mutex.Lock()
+		delete(t.incoming, transferID)
+		t.mutex.Unlock()
+		if err == nil {
+			s.results <- true
+		}
+		s.cancel(err)
+		close(s.results)
+	}) {
+		t.incoming[transferID] = s
+	}
+	return s, nil
+}
+
+func (h *Host) validateSnapshotStart(start *pb.RaftSnapshotStart) error {
+	if err := validateMembership(start.Membership); err != nil {
+		return err
+	}
+	if start.ToReplicaId == 0 || start.ToReplicaId != kv.FindReplica(start.Membership, h.config.NodeID) ||
+		start.FromReplicaId == start.ToReplicaId || !slices.Contains(kv.ListReplicas(start.Membership), start.FromReplicaId) ||
+		start.AppliedIndex == 0 || start.AppliedTerm == 0 || start.AppliedTerm > start.LeaderTerm ||
+		max(start.AppliedIndex, start.LeaderTerm) >= math.MaxInt64 {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "snapshot={%v} is not valid for node_id=%d", start, h.config.NodeID)
+	}
+	return nil
+}
+
+// receive returns nil once the synced log covers the checkpoint.
+func (s *incomingSnapshot) receive() error {
+	request, err := s.readRequest(0)
+	if err != nil {
+		return err
+	}
+	isNeeded := false
+	if err := s.runAndSync(func() (err error) { isNeeded, err = s.admit(); return err }); err != nil || !isNeeded {
+		return err
+	}
+	sink, err := s.host.config.Application.ReceiveSnapshot(s.start.GroupId, s.checkpoint, request.Data)
+	if err != nil {
+		return err
+	}
+	defer sink.Close()
+	for sequence := uint64(1); ; sequence++ {
+		s.results <- false
+		if request, err = s.readRequest(sequence); err != nil {
+			return err
+		}
+		if request.IsLast {
+			break
+		}
+		if err := sink.WriteChunk(request.Data); err != nil {
+			return err
+		}
+	}
+	if err := sink.Finish(); err != nil {
+		return err
+	}
+	return s.runAndSync(func() error { return s.install(sink) })
+}
+
+func (s *incomingSnapshot) readRequest(sequence uint64) (*pb.RaftSnapshotRequest, error) {
+	select {
+	case request := <-s.requests:
+		if checksum := xxhash.Sum64(request.Data); request.Sequence != sequence || request.Checksum != checksum {
+			return nil, fmt.Errorf("chunk has sequence=%d checksum=%x: expected sequence=%d checksum=%x",
+				request.Sequence, checksum, sequence, request.Checksum)
+		}
+		return request, s.host.snapshots.receiveLimiter.WaitN(s.ctx, len(request.Data))
+	case <-time.After(snapshotIdleTimeout):
+		return nil, fmt.Errorf("no chunk arrived for %v", snapshotIdleTimeout)
+	case <-s.ctx.Done():
+		return nil, context.Cause(s.ctx)
+	}
+}
+
+// runAndSync runs task on the group's loop and waits until its writes are durable. task is not running on return.
+func (s *incomingSnapshot) runAndSync(task func() error) error {
+	l, done := s.host.getLoop(s.start.GroupId), make(chan error, 1)
+	l.postTask(func() {
+		err := task()
+		l.runAfterSync(func() { done <- err })
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-l.stopped:
+		return ErrClosed
+	}
+}
+
+// admit makes the replica follow the sender, and reports whether it needs the data. The sync that follows makes the
+// replica id and a term of at least the checkpoint's durable before the checkpoint is.
+func (s *incomingSnapshot) admit() (bool, error) {
+	start := s.start
+	g := s.host.getLoop(start.GroupId).findReplica(start.GroupId, start.ToReplicaId, true)
+	if g == nil {
+		return false, ErrReplicaRemoved
+	}
+	s.group = g
+	g.handleMessage(&message{
+		kind: raftpb.MsgHeartbeat, from: start.FromReplicaId, to: g.replicaID, term: start.LeaderTerm,
+		incarnation: s.host.getPeer(kv.GetNodeID(start.FromReplicaId)).incarnation.Load(),
+	})
+	return s.checkNeed()
+}
+
+// checkNeed returns false if the replica can reach the checkpoint from its own log.
+func (s *incomingSnapshot) checkNeed() (bool, error) {
+	g := s.group
+	if g.isRemoved {
+		return false, ErrReplicaRemoved
+	}
+	g.handleReady()
+	firstIndex, _ := g.log.FirstIndex()
+	switch {
+	case g.term != s.start.LeaderTerm || g.isLeader():
+		return false, errSnapshotObsolete
+	case g.stateMachine != nil:
+		return s.checkpoint.Index > g.commit && !g.containsEntry(s.checkpoint.Index, s.checkpoint.Term), nil
+	case firstIndex > s.checkpoint.Index+1:
+		return false, errSnapshotObsolete
+	}
+	return true, nil
+}
+
+func (s *incomingSnapshot) install(sink SnapshotSink) error {
+	g := s.group
+	if isNeeded, err := s.checkNeed(); !isNeeded {
+		return err
+	}
+	if g.stateMachine == nil && !s.host.claimForSnapshot(g) {
+		return errSnapshotObsolete
+	}
+	stateMachine, err := sink.Install(g)
+	if !g.checkError(err) {
+		return err
+	}
+	g.initialize(s.checkpoint, stateMachine)
+	s.host.metrics.snapshotCount.WithLabelValues("installed").Inc()
+	s.host.logger.Info("installed snapshot", "group_id", g.id, "index", s.checkpoint.Index)
+	return nil
+}

@@ -1,0 +1,144 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxSentSnapshotCount     = 4
+	maxReceivedSnapshotCount = 6
+	snapshotBytesPerSecond   = 200 << 20 // For each direction.
+	snapshotStepTimeout      = time.Minute
+	snapshotIdleTimeout      = 10 * time.Second
+	snapshotRetryTicks       = 3
+	// splitSnapshotDelayTicks lets a follower apply the split that creates a group before it gets a snapshot.
+	splitSnapshotDelayTicks = 10
+)
+
+// snapshotTransfers bounds the snapshots that a node sends and receives.
+type snapshotTransfers struct {
+	sendSlots                   *semaphore.Weighted
+	sendLimiter, receiveLimiter *rate.Limiter
+
+	mutex    sync.Mutex
+	incoming map[uint64]*incomingSnapshot // By transfer id.
+}
+
+func newSnapshotTransfers() *snapshotTransfers {
+	return &snapshotTransfers{
+		sendSlots:      semaphore.NewWeighted(maxSentSnapshotCount),
+		sendLimiter:    rate.NewLimiter(snapshotBytesPerSecond, transport.MaxMessageSize),
+		receiveLimiter: rate.NewLimiter(snapshotBytesPerSecond, transport.MaxMessageSize),
+		incoming:       map[uint64]*incomingSnapshot{},
+	}
+}
+
+// startSnapshots starts a transfer to each follower that needs one, as far as slots are free. Ticks repeat the call.
+func (g *Group) startSnapshots() {
+	if !g.isLeader() || g.loop.tickCount < g.snapshotTick {
+		return
+	}
+	firstIndex, _ := g.log.FirstIndex()
+	for _, f := range g.leader.followers {
+		if f.snapshotIndex != 0 || g.loop.tickCount < f.snapshotTick || !f.peer.isReachable() {
+			continue
+		}
+		isPaused := f.match+1 < firstIndex && slices.Contains(g.listPausedFollowers(), f.replicaID)
+		if (isPaused || f.isUninitialized) && g.host.snapshots.sendSlots.TryAcquire(1) {
+			g.startSnapshot(f)
+		}
+	}
+}
+
+// startSnapshot releases the caller's slot when the transfer ends.
+func (g *Group) startSnapshot(f *follower) {
+	h := g.host
+	source, err := g.stateMachine.OpenSnapshot()
+	if !g.checkError(err) {
+		return
+	}
+	start := &pb.RaftSnapshotStart{
+		GroupId: g.id, FromReplicaId: g.replicaID, ToReplicaId: f.replicaID, LeaderTerm: g.term,
+		AppliedIndex: g.appliedIndex, AppliedTerm: g.appliedTerm, Membership: g.membership,
+	}
+	ctx, cancel := context.WithCancel(h.ctx)
+	f.snapshotIndex, f.stopSnapshot = g.appliedIndex, cancel
+	if !h.startGoroutine(func() {
+		err := h.sendSnapshot(ctx, f.peer, start, source)
+		cancel()
+		source.Close()
+		h.snapshots.sendSlots.Release(1)
+		g.loop.postTask(func() { g.finishSnapshot(f, err) })
+	}) {
+		source.Close()
+	}
+}
+
+func (f *follower) cancelSnapshot() {
+	if f.stopSnapshot != nil {
+		f.stopSnapshot()
+	}
+}
+
+func (g *Group) finishSnapshot(f *follower, err error) {
+	index := f.snapshotIndex
+	f.snapshotIndex, f.snapshotTick, f.stopSnapshot = 0, g.loop.tickCount+snapshotRetryTicks, nil
+	if err != nil {
+		g.host.metrics.snapshotCount.WithLabelValues("failed").Inc()
+		g.host.logger.Debug("snapshot failed", "group_id", g.id, "peer_id", f.peer.nodeID, "error", err)
+		return
+	}
+	g.host.metrics.snapshotCount.WithLabelValues("sent").Inc()
+	if g.findFollower(f.replicaID) == f {
+		f.isUninitialized = false
+		f.requestHeartbeat()
+		g.handleMessage(&message{kind: raftpb.MsgAppResp, from: f.replicaID, to: g.replicaID, term: g.term, index: index})
+		g.raft.ReportSnapshot(f.replicaID, raft.SnapshotFailure) // If the log has moved on, Raft probes again.
+	}
+}
+
+func (h *Host) sendSnapshot(ctx context.Context, p *peer, start *pb.RaftSnapshotStart, source SnapshotSource) error {
+	route := p.getRoute()
+	if route == nil {
+		return fmt.Errorf("node_id=%d has no known address", p.nodeID)
+	}
+	connection := h.config.Pool.GetPeer(route.address, transport.LaneBulk)
+	request := &pb.RaftSnapshotRequest{TransferId: rand.Uint64(), Start: start, Data: source.GetHeader()}
+	for {
+		if err := h.snapshots.sendLimiter.WaitN(ctx, len(request.Data)); err != nil {
+			return err
+		}
+		var response pb.RaftSnapshotResponse
+		request.Checksum = xxhash.Sum64(request.Data)
+		if err := connection.Call(ctx, methodSnapshot, request, &response, snapshotStepTimeout); err != nil {
+			return err
+		}
+		h.metrics.snapshotSize.Add(float64(len(request.Data)))
+		if response.IsComplete {
+			return nil
+		}
+		chunk, err := source.ReadChunk()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		request = &pb.RaftSnapshotRequest{
+			TransferId: request.TransferId, Sequence: request.Sequence + 1, Data: chunk, IsLast: err != nil,
+		}
+	}
+}

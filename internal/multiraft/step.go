@@ -1,0 +1,122 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// A node whose disk is this far behind drops appends and vote requests, which bounds its memory.
+const (
+	maxFollowerUnsyncedSize = 128 << 20
+	maxPendingSyncCount     = 50_000
+)
+
+func (l *loop) handleMessage(m *message) {
+	if m.kind == msgLeaderQuery {
+		l.answerLeaderQuery(m)
+		return
+	}
+	isAppend := m.kind == raftpb.MsgApp
+	if (isAppend || m.kind == raftpb.MsgVote) && (l.pendingSyncCount.Load() > maxPendingSyncCount ||
+		l.host.log.GetUnsyncedSize() > maxFollowerUnsyncedSize) {
+		return
+	}
+	mayCreate := isAppend || m.kind == raftpb.MsgHeartbeat || m.kind == raftpb.MsgVote || m.kind == raftpb.MsgPreVote
+	if g := l.findReplica(m.groupID, m.to, mayCreate); g != nil {
+		g.handleMessage(m)
+	}
+}
+
+func (g *Group) handleMessage(m *message) {
+	if m.kind == msgRemoved {
+		g.remove()
+		return
+	}
+	if g.rejectRemovedSender(m) {
+		return
+	}
+	needsReply := true
+	switch m.kind {
+	case msgNotLeader:
+		if m.from == g.leaderID && m.term == g.term {
+			g.forgetLeader()
+		}
+		return
+	case msgCommitNotice:
+		if m.index > max(g.lastIndex, g.receivedIndex) {
+			return
+		}
+		m.kind, needsReply = raftpb.MsgApp, false
+	case raftpb.MsgApp:
+		g.receivedIndex = m.index + uint64(len(m.entries))
+	case raftpb.MsgHeartbeat:
+		// A leader sends a commit index only as far as this replica has acknowledged.
+		if m.term >= g.term && m.commit > g.lastIndex {
+			g.checkError(fmt.Errorf("%w: acknowledged_index=%d exceeds last_index=%d", ErrStaleDisk, m.commit, g.lastIndex))
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if m.term == g.term && m.index > g.lastIndex {
+			return
+		}
+		g.recordResponse(m)
+		needsReply = m.kind == raftpb.MsgHeartbeatResp || m.reject
+	case raftpb.MsgPreVote:
+		if !g.admitPreVote(m) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.host.isResigning.Load() {
+			return
+		}
+	}
+	if (m.kind == raftpb.MsgApp || m.kind == raftpb.MsgHeartbeat) && m.term >= g.term {
+		g.election.leaderIncarnation = m.incarnation
+	}
+	g.needsReply = g.needsReply || needsReply
+	g.stepRaft(m.convertToRaft())
+}
+
+func (g *Group) stepRaft(m *raftpb.Message) {
+	_ = g.raft.Step(m) // The only error is for a response from a replica that is not a member.
+	g.markDirty()
+}
+
+func (g *Group) newMessage(kind raftpb.MessageType, to kv.ReplicaID) message {
+	return message{kind: kind, groupID: g.id, from: g.replicaID, to: to, term: g.term}
+}
+
+// rejectRemovedSender tells the sender of m if the applied membership proves its removal. The reply waits for a sync,
+// so that this replica never forgets a removal after the removed replica has stopped voting.
+func (g *Group) rejectRemovedSender(m *message) bool {
+	if slices.Contains(g.members, m.from) || !isRemovedFrom(g.membership, m.from) {
+		return false
+	}
+	g.loop.sendAfterSync(new(g.newMessage(msgRemoved, m.from)))
+	return true
+}
+
+func (g *Group) sendLeaderQuery(to kv.ReplicaID) {
+	query := g.newMessage(msgLeaderQuery, to)
+	query.commit, query.reject = g.commit, g.stateMachine == nil
+	g.loop.sendMessage(&query)
+}
+
+func (l *loop) answerLeaderQuery(query *message) {
+	g := l.groups[query.groupID]
+	if g != nil && !g.isRemoved && g.rejectRemovedSender(query) {
+		return
+	}
+	if g != nil && g.isLeader() {
+		f := g.findFollower(query.from)
+		if f != nil && (query.term != g.term || query.commit < g.appliedIndex || query.reject) {
+			f.requestHeartbeat()
+		}
+	} else if query.to>>32 != 0 {
+		l.sendMessage(&message{kind: msgNotLeader, groupID: query.groupID, from: query.to, to: query.from, term: query.term})
+	}
+}

@@ -1,0 +1,132 @@
+package multiraft
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	truncationInterval = 250 * time.Millisecond
+	// A checkpoint bounds the replay after a restart. It is due after checkpointInterval, or once a
+	// checkpointSizeDivisor-th of MaxLogSize has been applied.
+	checkpointInterval    = 30 * time.Second
+	checkpointSizeDivisor = 8
+	idleSizeDivisor       = 16      // An idle node keeps this fraction of MaxLogSize.
+	maxGroupEntryCount    = 200_000 // A group with more entries keeps half as many.
+	maxRewriteSize        = 64 << 20
+	groupsPerTask         = 128
+)
+
+// runTruncation checkpoints the state machines, and truncates the log as far as its size requires. The rest stays, so
+// that a follower can catch up without a snapshot.
+func (h *Host) runTruncation() {
+	lastTime, maxSize := time.Now(), h.config.MaxLogSize
+	var lastSize int64
+	_ = h.pollUntil(h.ctx, truncationInterval, func() (bool, error) {
+		size, appliedSize := h.log.GetSize(), h.appliedSize.Load()
+		isDue := time.Since(lastTime) >= checkpointInterval
+		retainedSize := int64(math.MaxInt64)
+		switch {
+		case size > maxSize && (isDue || size > lastSize):
+			retainedSize = maxSize / 2
+		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
+			retainedSize = maxSize / idleSizeDivisor
+		case appliedSize < maxSize/checkpointSizeDivisor && (!isDue || appliedSize == 0):
+			return false, nil
+		}
+		h.appliedSize.Add(-appliedSize)
+		err := h.truncateLog(retainedSize, size < 2*maxSize)
+		lastTime, lastSize = time.Now(), h.log.GetSize()
+		return false, err
+	})
+}
+
+// truncateLog releases what is older than the newest retainedSize bytes. If sparesFollowers is true, it keeps the
+// entries that reachable followers still need.
+func (h *Host) truncateLog(retainedSize int64, sparesFollowers bool) error {
+	pinnedIndexes := map[uint64]uint64{}
+	if retainedSize != math.MaxInt64 {
+		pinnedIndexes = h.log.ListPinningGroups(retainedSize)
+	}
+	checkpointIndexes, needsFlush := map[*Group]uint64{}, false
+	if err := h.visitGroups(func(g *Group) {
+		if g.stateMachine == nil {
+			return
+		}
+		if g.appliedIndex > g.checkpointIndex && g.checkError(g.stateMachine.WriteCheckpoint()) {
+			g.checkpointIndex, needsFlush = g.appliedIndex, true
+		}
+		checkpointIndexes[g] = g.checkpointIndex
+	}); err != nil {
+		return err
+	}
+	if needsFlush {
+		if err := h.config.Application.Flush(); err != nil {
+			h.fail(err)
+			return err
+		}
+	}
+	return h.visitGroups(func(g *Group) {
+		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], sparesFollowers)
+	})
+}
+
+// visitGroups calls visit for one running group at a time, on its loop, in tasks that are short enough not to stall it.
+func (h *Host) visitGroups(visit func(*Group)) error {
+	for _, l := range h.loops {
+		groups, err := callOnLoop(h.ctx, l, func() ([]*Group, error) { return slices.Collect(maps.Values(l.groups)), nil })
+		if err != nil {
+			return err
+		}
+		for chunk := range slices.Chunk(groups, groupsPerTask) {
+			if _, err := callOnLoop(h.ctx, l, func() (struct{}, error) {
+				for _, g := range chunk {
+					if !g.isRemoved {
+						visit(g)
+					}
+				}
+				return struct{}{}, nil
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, sparesFollowers bool) {
+	firstIndex, _ := g.log.FirstIndex()
+	index := pinnedIndex
+	if g.appliedIndex > firstIndex+maxGroupEntryCount {
+		index = max(index, g.appliedIndex-maxGroupEntryCount/2)
+	}
+	if g.isLeader() && sparesFollowers {
+		for _, f := range g.leader.followers {
+			if neededIndex := max(f.match, f.snapshotIndex); f.peer.isReachable() && neededIndex+1 >= firstIndex {
+				index = min(index, neededIndex)
+			}
+		}
+	}
+	if index = min(index, flushedIndex); index >= firstIndex {
+		g.log.Truncate(index)
+		firstIndex = index + 1
+	}
+	if pinnedIndex > g.appliedIndex && firstIndex > g.appliedIndex {
+		g.rewriteLog(firstIndex)
+	}
+}
+
+// rewriteLog copies entries that cannot be applied, for lack of a quorum or of a state machine, to the end of the
+// shared log. They would otherwise pin every later segment.
+func (g *Group) rewriteLog(firstIndex uint64) {
+	lastIndex, _ := g.log.LastIndex()
+	if lastIndex < firstIndex {
+		return
+	}
+	entries, err := g.log.Entries(firstIndex, lastIndex+1, maxRewriteSize)
+	if g.checkError(err) && uint64(len(entries)) == lastIndex+1-firstIndex {
+		g.log.Append(entries)
+	}
+}

@@ -1,8 +1,8 @@
 // Package multiraft runs many Raft groups on a few event loops over one shared log. It knows nothing of transactions.
 //
 // A state machine is durable only up to its last flushed checkpoint. Recovery applies the entries after that
-// checkpoint again, so applying must be deterministic and tolerate effects that are already on disk. A committed entry
-// may be applied before the local log has synced it.
+// checkpoint again, so applying must be deterministic and tolerate effects that are already on disk. A leader may
+// apply a committed entry before its own log has synced it.
 //
 // Invariants:
 //  1. A vote, a vote request or an acknowledgement leaves the node only after the log has synced what it attests.
@@ -106,6 +106,6 @@ type SnapshotSink interface {
 type Application interface {
 	// ReceiveSnapshot admits a snapshot, or refuses it with an error, after which the leader tries again later.
 	ReceiveSnapshot(groupID uint64, checkpoint Checkpoint, header []byte) (SnapshotSink, error)
-	// Flush makes every checkpoint written so far durable.
+	// Flush makes every checkpoint written so far durable. After an error the log is kept, and the call is repeated.
 	Flush() error
 }

@@ -26,13 +26,14 @@ const (
 // Group is the local replica of one Raft group. It is safe for concurrent use. Callbacks run exactly once, possibly
 // before the method returns, and must not block.
 type Group struct {
-	host                *Host
-	loop                *loop
-	id                  uint64
-	replicaID           kv.ReplicaID
-	recoveredFirstIndex uint64 // 0 if the replica is newer than OpenHost.
+	host      *Host
+	loop      *loop
+	id        uint64
+	replicaID kv.ReplicaID
+	recovered recoveredLog // Zero if the replica is newer than OpenHost.
 
 	view        atomic.Pointer[groupView]
+	isReplaying atomic.Bool
 	isClaimed   bool            // AddGroup or a snapshot supplies a state machine. Guarded by Host.groupMutex.
 	openRequest *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
 	queue       proposalQueue
@@ -56,7 +57,10 @@ type Group struct {
 	lastIndex          uint64
 	role               raft.StateType
 	leaderID           kv.ReplicaID
-	applyMessages      []*raftpb.Message // Committed entries that this turn applies.
+
+	applyBatches     []applyBatch
+	appendSyncNumber uint64 // The loop's sync that covers the last append.
+	isWaitingForSync bool
 
 	receivedIndex             uint64 // The end of the last append that was stepped.
 	appliedIndex, appliedTerm uint64
@@ -85,6 +89,17 @@ func (g *Group) GetTerm() uint64 { return g.view.Load().Term }
 
 // GetLeadership returns the value of the current or imminent StateMachine.SetLeadership call.
 func (g *Group) GetLeadership() Leadership { return g.view.Load().Leadership }
+
+// HasReplayedLog reports whether the replica has applied every entry that it may have applied before the restart.
+func (g *Group) HasReplayedLog() bool { return !g.isReplaying.Load() }
+
+// checkReplayEnd relies on the fact that only a leader applies entries that its log has not synced.
+func (g *Group) checkReplayEnd() {
+	if r := &g.recovered; g.isReplaying.Load() && g.stateMachine != nil {
+		mayHaveLed := r.vote == g.replicaID && (g.term != r.term || g.leaderID == 0)
+		g.isReplaying.Store(g.appliedTerm <= r.term && (mayHaveLed || g.appliedIndex < r.lastIndex))
+	}
+}
 
 func (g *Group) isLeader() bool { return g.leader != nil }
 
@@ -154,6 +169,7 @@ func (g *Group) initialize(checkpoint Checkpoint, stateMachine StateMachine) {
 	previous := g.GetLeadership()
 	leaderID, leaderIncarnation := g.leaderID, g.election.leaderIncarnation
 	g.restartRaft()
+	g.checkReplayEnd()
 	if g.GetLeadership() == previous {
 		stateMachine.SetLeadership(previous)
 	}
@@ -191,7 +207,7 @@ func (g *Group) restartRaft() {
 	if err != nil {
 		panic(err)
 	}
-	g.raft, g.applyMessages, g.role, g.leaderID = node, nil, raft.StateFollower, 0
+	g.raft, g.applyBatches, g.role, g.leaderID = node, nil, raft.StateFollower, 0
 	g.handleRoleChange()
 	g.markDirty()
 }
@@ -222,6 +238,7 @@ func (g *Group) handleRoleChange() {
 		g.host.metrics.leaderCount.Inc()
 	}
 	g.resetElectionTimer()
+	g.checkReplayEnd()
 	g.publishView()
 	if hasLostLeadership {
 		g.failProposals(previous)

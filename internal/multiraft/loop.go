@@ -44,7 +44,7 @@ type loop struct {
 	inboxMutex sync.Mutex
 	inbox      inbox
 
-	pendingSyncCount atomic.Int32
+	completedSyncCount atomic.Uint64
 
 	// Only the loop's goroutine uses the remaining fields.
 	groups      map[uint64]*Group

@@ -19,11 +19,12 @@ const (
 
 // output collects what a turn sends and what it defers until the log is synced.
 type output struct {
-	outboxes       map[kv.NodeID]*outbox
-	activeOutboxes []*outbox
-	syncedActions  []syncedAction
-	noticeTimer    *time.Timer
-	noticeDeadline time.Time // When noticeTimer fires.
+	outboxes           map[kv.NodeID]*outbox
+	activeOutboxes     []*outbox
+	syncedActions      []syncedAction
+	requestedSyncCount uint64
+	noticeTimer        *time.Timer
+	noticeDeadline     time.Time // When noticeTimer fires.
 }
 
 // outbox holds one loop's messages for one peer.
@@ -147,15 +148,15 @@ func (l *loop) requestSync() {
 	}
 	frames, actions, startTime := collected, append([]syncedAction(nil), l.syncedActions...), l.now
 	l.syncedActions = resetSlice(l.syncedActions)
-	l.pendingSyncCount.Add(1)
+	l.requestedSyncCount++
 	l.host.log.Sync(func() {
+		l.completedSyncCount.Add(1)
 		for _, f := range frames {
 			f.peer.sendFrame(methodMessages, f.body)
 		}
 		if len(actions) > 0 {
 			l.post(func(in *inbox) { in.synced = append(in.synced, actions...) })
 		}
-		l.pendingSyncCount.Add(-1)
 		l.host.metrics.syncLatency.Observe(time.Since(startTime).Seconds())
 	})
 }

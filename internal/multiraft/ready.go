@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -11,7 +13,7 @@ func (g *Group) handleReady() {
 		return
 	}
 	ready := g.raft.Ready()
-	previousTerm := g.term
+	previousTerm, previousSyncNumber := g.term, g.appendSyncNumber
 	if state := ready.HardState; state != nil {
 		// The new commit index may cover entries that Append replaces, so it must not be written before them.
 		g.term, g.vote = state.GetTerm(), state.GetVote()
@@ -21,7 +23,7 @@ func (g *Group) handleReady() {
 	}
 	if count := len(ready.Entries); count > 0 {
 		g.log.Append(ready.Entries)
-		g.lastIndex = ready.Entries[count-1].GetIndex()
+		g.lastIndex, g.appendSyncNumber = ready.Entries[count-1].GetIndex(), g.loop.requestedSyncCount+1
 	}
 	if ready.SoftState != nil {
 		g.role, g.leaderID = ready.RaftState, ready.Lead
@@ -37,7 +39,7 @@ func (g *Group) handleReady() {
 			g.handleResponses(m.Responses, needsReply)
 		case raftpb.MsgStorageApply:
 			if g.stateMachine != nil && !g.isExcluded {
-				g.applyMessages = append(g.applyMessages, m)
+				g.applyBatches = append(g.applyBatches, applyBatch{m, previousSyncNumber})
 			}
 		case raftpb.MsgSnap:
 			needsSnapshot = true
@@ -90,23 +92,36 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 	g.loop.sendMessage(&m)
 }
 
-// applyCommitted applies the entries of this turn's Ready, and schedules another turn if the group has more to do.
+// applyBatch is a run of committed entries, and the loop's sync that covers them.
+type applyBatch struct {
+	message    *raftpb.Message
+	syncNumber uint64
+}
+
+// applyCommitted applies committed entries, and schedules another turn if the group has more to do. A leader does not
+// wait for its own sync, so its latency follows the fastest quorum.
 func (g *Group) applyCommitted() {
-	if messages := g.applyMessages; len(messages) > 0 {
-		g.applyMessages = nil
-		addedGroupCount, size := g.host.addedGroupCount.Load(), 0
-		for _, m := range messages {
-			for _, entry := range m.Entries {
-				if !g.applyEntry(entry) {
-					return
-				}
-				size += len(entry.Data) + entryOverhead
-				g.hasAddedGroups = g.hasAddedGroups || g.host.addedGroupCount.Load() != addedGroupCount
-			}
-			_ = g.raft.Step(m.Responses[0])
+	addedGroupCount, size := g.host.addedGroupCount.Load(), 0
+	for len(g.applyBatches) > 0 {
+		batch := g.applyBatches[0]
+		if !g.isLeader() && batch.syncNumber > g.loop.completedSyncCount.Load() {
+			g.waitForSync()
+			break
 		}
-		g.applyMessages = resetSlice(messages)
+		g.applyBatches = slices.Delete(g.applyBatches, 0, 1)
+		for _, entry := range batch.message.Entries {
+			if !g.applyEntry(entry) {
+				g.applyBatches = nil
+				return
+			}
+			size += len(entry.Data) + entryOverhead
+			g.hasAddedGroups = g.hasAddedGroups || g.host.addedGroupCount.Load() != addedGroupCount
+		}
+		_ = g.raft.Step(batch.message.Responses[0])
+	}
+	if size > 0 {
 		g.host.appliedSize.Add(int64(size))
+		g.checkReplayEnd()
 		if g.isLeader() {
 			g.handleLeaderApply(g.host.addedGroupCount.Load() != addedGroupCount)
 		} else {
@@ -115,6 +130,16 @@ func (g *Group) applyCommitted() {
 	}
 	if g.raft.HasReady() {
 		g.markDirty()
+	}
+}
+
+func (g *Group) waitForSync() {
+	if !g.isWaitingForSync {
+		g.isWaitingForSync = true
+		g.loop.runAfterSync(func() {
+			g.isWaitingForSync = false
+			g.markDirty()
+		})
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+// recoveredLog is the state of a replica's log when the host was opened.
+type recoveredLog struct{ firstIndex, lastIndex, term, vote uint64 }
+
 // recoverGroups registers each replica of the log as uninitialized. AddGroup supplies the state machines.
 func (h *Host) recoverGroups() {
 	for _, groupID := range h.log.ListGroups() {
@@ -16,7 +19,10 @@ func (h *Host) recoverGroups() {
 		}
 		if replicaID := log.GetReplicaID(); replicaID != 0 {
 			g := h.newGroup(groupID, replicaID)
-			g.recoveredFirstIndex, _ = log.FirstIndex()
+			g.recovered.firstIndex, _ = log.FirstIndex()
+			g.recovered.lastIndex, _ = log.LastIndex()
+			g.recovered.term, g.recovered.vote, _ = log.GetHardState()
+			g.isReplaying.Store(g.recovered.lastIndex >= g.recovered.firstIndex || g.recovered.vote == replicaID)
 			h.groups[groupID] = g
 			g.loop.postTask(g.open)
 		}
@@ -42,9 +48,9 @@ func (h *Host) AddGroup(
 		return nil, ErrGroupExists
 	case g == nil || replicaID > g.replicaID:
 		g = h.newGroup(groupID, replicaID)
-	case g.recoveredFirstIndex > checkpoint.Index+1:
+	case g.recovered.firstIndex > checkpoint.Index+1:
 		return nil, fmt.Errorf("%w: group_id=%d has checkpoint_index=%d, but its log starts at first_index=%d",
-			ErrStaleDisk, groupID, checkpoint.Index, g.recoveredFirstIndex)
+			ErrStaleDisk, groupID, checkpoint.Index, g.recovered.firstIndex)
 	}
 	if err := validateMembership(checkpoint.Membership); err != nil {
 		return nil, err
@@ -138,7 +144,7 @@ func (g *Group) remove() {
 	}
 	// The log may hold the only durable trace of a group that one of its entries created.
 	g.host.startGoroutine(func() {
-		if g.checkError(g.host.config.Application.Flush()) {
+		if g.host.flushApplication() == nil {
 			g.loop.postTask(g.writeTombstone)
 		}
 	})

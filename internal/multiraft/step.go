@@ -21,7 +21,7 @@ func (l *loop) handleMessage(m *message) {
 		return
 	}
 	isAppend := m.kind == raftpb.MsgApp
-	if (isAppend || m.kind == raftpb.MsgVote) && (l.pendingSyncCount.Load() > maxPendingSyncCount ||
+	if (isAppend || m.kind == raftpb.MsgVote) && (l.requestedSyncCount-l.completedSyncCount.Load() > maxPendingSyncCount ||
 		l.host.log.GetUnsyncedSize() > maxFollowerUnsyncedSize) {
 		return
 	}

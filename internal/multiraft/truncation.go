@@ -63,13 +63,23 @@ func (h *Host) truncateLog(retainedSize int64, sparesFollowers bool) error {
 		return err
 	}
 	if needsFlush {
-		if err := h.config.Application.Flush(); err != nil {
-			h.fail(err)
+		if err := h.flushApplication(); err != nil {
 			return err
 		}
 	}
 	return h.visitGroups(func(g *Group) {
 		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], sparesFollowers)
+	})
+}
+
+// flushApplication repeats Application.Flush, which fails while the disk is full, until it succeeds or the host stops.
+func (h *Host) flushApplication() error {
+	return h.pollUntil(h.ctx, time.Second, func() (bool, error) {
+		err := h.config.Application.Flush()
+		if err != nil {
+			h.logger.Warn("flush of the checkpoints failed", "error", err)
+		}
+		return err == nil, nil
 	})
 }
 

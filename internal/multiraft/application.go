@@ -106,6 +106,6 @@ type SnapshotSink interface {
 type Application interface {
 	// ReceiveSnapshot admits a snapshot, or refuses it with an error, after which the leader tries again later.
 	ReceiveSnapshot(groupID uint64, checkpoint Checkpoint, header []byte) (SnapshotSink, error)
-	// Flush makes every checkpoint written so far durable. After an error the log is kept, and the call is repeated.
+	// Flush makes every checkpoint written so far durable. It is repeated while the disk is full.
 	Flush() error
 }

@@ -122,6 +122,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		return err
 	}
 	p.server, p.pool = server, transport.NewPool(transport.PoolConfig{Network: network})
+	p.pool.SetClusterID(1)
 	config := Config{
 		NodeID: n.id, ClusterID: 1, Address: getAddress(n.id), Directory: "log", Server: server, Pool: p.pool,
 		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delaySync)),

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/perkv/perkv/internal/fsutil"
 )
 
 const (
@@ -72,14 +74,18 @@ func (h *Host) truncateLog(retainedSize int64, sparesFollowers bool) error {
 	})
 }
 
-// flushApplication repeats Application.Flush, which fails while the disk is full, until it succeeds or the host stops.
+// flushApplication repeats Application.Flush while the disk is full. Any other error stops the node.
 func (h *Host) flushApplication() error {
 	return h.pollUntil(h.ctx, time.Second, func() (bool, error) {
 		err := h.config.Application.Flush()
-		if err != nil {
-			h.logger.Warn("flush of the checkpoints failed", "error", err)
+		if fsutil.IsOutOfSpace(err) {
+			h.logger.Warn("checkpoints cannot be flushed while the disk is full", "error", err)
+			return false, nil
 		}
-		return err == nil, nil
+		if err != nil {
+			h.fail(err)
+		}
+		return true, err
 	})
 }
 

@@ -1,20 +1,187 @@
+// Package store hosts range replicas and serves their requests.
+//
+// The leader of a range evaluates a write under the latches of its keys, replicates the resulting effects, and
+// answers after it has applied them. Hence these invariants, on which reads rely:
+//
+//  1. A serving leader has applied every write that was ever acknowledged in its range.
+//  2. An answer that replicates nothing is sent only after a quorum has confirmed, later than the request's arrival,
+//     that the replica still leads.
+//  3. An answer is discarded if the replica's view (term, bounds, data) changed while it was computed.
+//  4. No request is served between the proposal of a split and its application.
 package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// Server is one store node.
-type Server struct{}
+const joinRetryInterval = 100 * time.Millisecond
+
+// Server is one store process. It outlives the node id that it serves, which changes if the disk turns out to be old
+// or corrupt.
+type Server struct {
+	config    node.Config
+	directory *datadir.Directory
+	listener  *transport.Server
+	current   atomic.Pointer[store] // Nil while the store is not serving.
+}
 
 // NewServer locks the data directory and listens, or fails at once.
-func NewServer(config node.Config) (*Server, error) { panic("unimplemented") }
+func NewServer(config node.Config) (*Server, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Metrics == nil {
+		config.Metrics = prometheus.NewRegistry()
+	}
+	directory, err := datadir.Open(config.FS, config.DataDirectory, "store")
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{config: config, directory: directory}
+	if err := server.openListener(); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return server, nil
+}
+
+func (s *Server) openListener() (err error) {
+	s.listener, err = transport.NewServer(transport.ServerConfig{
+		Network: s.config.Network, Address: s.config.ListenAddress, TLS: s.config.ServerTLS, Logger: s.config.Logger,
+	})
+	return err
+}
 
 // Run serves until ctx ends, then hands over leadership, releases everything and returns nil.
 // It returns an error if the node cannot continue.
-func (s *Server) Run(ctx context.Context) error { panic("unimplemented") }
+func (s *Server) Run(ctx context.Context) error {
+	defer s.directory.Close()
+	for {
+		err := s.runNode(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, multiraft.ErrStaleDisk) && !errors.Is(err, mvcc.ErrCorrupt) {
+			return err
+		}
+		s.config.Logger.Error("rejoining under a new node id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
+		if err := s.directory.RetireNodeID(); err != nil {
+			return err
+		}
+		if err := s.openListener(); err != nil {
+			return err
+		}
+	}
+}
 
 // CheckHealth returns nil if the node is serving, and otherwise the reason why it is not.
-func (s *Server) CheckHealth() error { panic("unimplemented") }
+func (s *Server) CheckHealth() error {
+	current := s.current.Load()
+	if current == nil {
+		return fmt.Errorf("store is not serving: it is stopping, recovering, or waiting for meta at %v",
+			s.config.JoinAddresses)
+	}
+	return current.checkHealth()
+}
+
+// runNode serves one node id. It closes the listener, which is how it waits for that id's request handlers.
+func (s *Server) runNode(ctx context.Context) error {
+	pool := transport.NewPool(transport.PoolConfig{
+		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger,
+	})
+	defer pool.Close()
+	meta, err := s.connectToMeta(ctx, pool)
+	if err != nil {
+		s.listener.Close()
+		return err
+	}
+	defer meta.Close()
+	registration, err := s.registerStore(ctx, meta)
+	if err != nil {
+		s.listener.Close()
+		return err
+	}
+	s.listener.SetClusterID(meta.GetCluster().ClusterId)
+	pool.SetLocalServer(s.config.AdvertiseAddress, s.listener)
+
+	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings)
+	defer current.closeComponents()
+	if err := current.startComponents(ctx, registration.RecordedPosition); err != nil {
+		return err
+	}
+	s.current.Store(current)
+	defer s.current.Store(nil)
+	select {
+	case <-current.ctx.Done():
+		return context.Cause(current.ctx)
+	case <-ctx.Done():
+		s.current.Store(nil)
+		current.resignLeadership()
+		return nil
+	}
+}
+
+// connectToMeta waits for an initialized cluster.
+func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*metaclient.Client, error) {
+	for attemptCount := 0; ; attemptCount++ {
+		meta, err := metaclient.Connect(ctx, pool, s.config.JoinAddresses, s.directory.GetIdentity().ClusterID)
+		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
+			return nil, fmt.Errorf("data directory %q belongs to another cluster: correct --join or use an empty directory: %w",
+				s.config.DataDirectory, err)
+		}
+		if err == nil {
+			return meta, nil
+		}
+		if attemptCount%100 == 0 {
+			s.config.Logger.Info("waiting for meta", "cause", err)
+		}
+		if !sleepFor(ctx, joinRetryInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// registerStore announces the store to meta and records the node id that meta allocates to an empty directory.
+func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client) (*pb.RegisterStoreResponse, error) {
+	identity := s.directory.GetIdentity()
+	request := &pb.RegisterStoreRequest{
+		NodeId: identity.NodeID, Address: s.config.AdvertiseAddress, HttpAddress: s.config.HTTPAddress,
+		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken,
+	}
+	if formerCount := len(identity.FormerNodeIDs); identity.NodeID == 0 && formerCount > 0 {
+		request.ReplacedNodeId = identity.FormerNodeIDs[formerCount-1]
+	}
+	response := new(pb.RegisterStoreResponse)
+	if err := meta.Call(ctx, transport.MethodRegisterStore, request, response); err != nil {
+		return nil, fmt.Errorf("register node_id=%d: %w", identity.NodeID, err)
+	}
+	if identity.NodeID != 0 {
+		return response, nil
+	}
+	return response, s.directory.SetNodeID(meta.GetCluster().ClusterId, response.NodeId)
+}
+
+// sleepFor waits for duration and reports whether ctx is still live.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/multiraft"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func (s *store) serveChangeReplicas(ctx context.Context, request *pb.ChangeReplicasRequest, _ *pb.Empty) error {
+	view, err := s.findLeader(ctx, request.Key)
+	if err != nil {
+		return err
+	}
+	if request.AddNodeId != 0 {
+		s.addresses.getAddress(request.AddNodeId) // Starts the look-up.
+	}
+	return view.convertAdminError(view.group.ChangeReplicas(ctx, request.AddNodeId, request.RemoveNodeId))
+}
+
+func (s *store) serveTransferLeader(ctx context.Context, request *pb.TransferLeaderRequest, _ *pb.Empty) error {
+	if view := s.replicas.findByKey(request.Key); view != nil && view.leadership.LeaderNodeID == request.NodeId {
+		return nil
+	}
+	view, err := s.findLeader(ctx, request.Key)
+	if err != nil {
+		return err
+	}
+	return view.convertAdminError(view.group.TransferLeadership(ctx, request.NodeId))
+}
+
+// convertAdminError keeps the cause of a refusal, and makes an interrupted change one that the caller repeats.
+func (r *replica) convertAdminError(err error) error {
+	if errors.Is(err, context.Canceled) || errors.Is(err, multiraft.ErrOutcomeUnknown) {
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "change on node_id=%d was interrupted: %v", r.store.nodeID, err)
+	}
+	return r.convertRaftError(err)
+}

@@ -1,0 +1,186 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	heartbeatInterval    = 250 * time.Millisecond
+	minHeartbeatInterval = 5 * time.Millisecond
+	// leaderlessDelay is how long a replica has no leader before the store asks meta whether it was removed.
+	leaderlessDelay = 3 * time.Second
+	// maxReportedKeySize bounds the range bounds in one heartbeat, which must fit in a message.
+	maxReportedKeySize = 2 << 20
+)
+
+// reporter collects what the next heartbeat tells meta.
+type reporter struct {
+	wake chan struct{}
+
+	mutex        sync.Mutex
+	changed      map[*replica]struct{}
+	settledTS    kv.Timestamp
+	settledSpans []*pb.KeySpan
+
+	// Owned by sendHeartbeats.
+	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
+	reportedTerm  uint64 // The term of the directory for which every led range is reported.
+	metaPositions map[kv.NodeID]*pb.LogPosition
+}
+
+func (r *reporter) requestHeartbeat() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// markMeasured includes changed in the next periodic heartbeat.
+func (r *reporter) markMeasured(changed ...*replica) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.changed == nil {
+		r.changed = make(map[*replica]struct{})
+	}
+	for _, replica := range changed {
+		r.changed[replica] = struct{}{}
+	}
+}
+
+// markChanged reports a new leader or descriptor at once.
+func (r *reporter) markChanged(changed *replica) {
+	r.markMeasured(changed)
+	r.requestHeartbeat()
+}
+
+func (r *reporter) setSettledSpans(settledTS kv.Timestamp, spans []*pb.KeySpan) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.settledTS, r.settledSpans = settledTS, spans
+}
+
+// takeReports moves pending reports into request, and returns their replicas.
+func (r *reporter) takeReports(request *pb.StoreHeartbeatRequest) (reported []*replica) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request.SettledTs, request.SettledSpans, r.settledSpans = r.settledTS, r.settledSpans, nil
+	request.DirectoryTerm = r.directoryTerm
+	keySize := 0
+	for changed := range r.changed {
+		if keySize > maxReportedKeySize {
+			request.DirectoryTerm = r.reportedTerm
+			r.requestHeartbeat()
+			break
+		}
+		delete(r.changed, changed)
+		if view := changed.view.Load(); view.leadership.IsServing {
+			reported = append(reported, changed)
+			keySize += view.descriptor.SizeVT()
+			request.Ranges = append(request.Ranges, &pb.RangeReport{
+				Range: view.descriptor, Term: view.leadership.Term, SizeBytes: view.sizeBytes.Load(), Load: view.load.getRate(),
+			})
+		}
+	}
+	return reported
+}
+
+func (s *store) sendHeartbeats() {
+	s.reporter.metaPositions = make(map[kv.NodeID]*pb.LogPosition)
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		if err := s.sendHeartbeat(); err != nil {
+			s.stop(err)
+		}
+		if !sleepFor(s.ctx, minHeartbeatInterval) {
+			return
+		}
+		select {
+		case <-ticker.C:
+		case <-s.reporter.wake:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// sendHeartbeat returns an error only if the store must stop.
+func (s *store) sendHeartbeat() error {
+	request := &pb.StoreHeartbeatRequest{
+		NodeId: s.nodeID, Address: s.config.AdvertiseAddress, Position: s.host.GetPosition(),
+		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
+		MetaPositions: slices.Collect(maps.Values(s.reporter.metaPositions)),
+	}
+	s.describeStore(request)
+	reported := s.reporter.takeReports(request)
+	response := new(pb.StoreHeartbeatResponse)
+	err := s.meta.Call(s.getCallContext(), transport.MethodStoreHeartbeat, request, response)
+	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) || kv.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+		return fmt.Errorf("meta refused node_id=%d: %w", s.nodeID, err)
+	}
+	if err != nil {
+		s.reporter.markMeasured(reported...)
+		return nil
+	}
+	s.reporter.reportedTerm = request.DirectoryTerm
+	return s.applyHeartbeatResponse(response)
+}
+
+// describeStore sets the statistics and the leaderless ranges of request.
+func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
+	const maxLeaderlessCount = 128
+	statistics := s.statistics.summary.Load().CloneVT()
+	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
+	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
+	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
+	leaderlessSince := time.Now().Add(-leaderlessDelay)
+	for view := range s.replicas.listViews() {
+		statistics.ReplicaCount++
+		if view.leadership.IsServing {
+			statistics.LeaderCount++
+			statistics.LockCount += uint64(view.columns.GetLockCount())
+		} else if view.leadership.LeaderNodeID == 0 && view.leadershipChange.Before(leaderlessSince) &&
+			len(request.LeaderlessRanges) < maxLeaderlessCount {
+			request.LeaderlessRanges = append(request.LeaderlessRanges, view.descriptor)
+		}
+	}
+	request.Statistics = statistics
+}
+
+func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err error) {
+	// Reads must be refused before their versions can be collected.
+	s.readSafePoint.Store(max(s.readSafePoint.Load(), response.ReadSafePoint))
+	s.gcSafePoint.Store(max(s.gcSafePoint.Load(), response.GcSafePoint))
+	if response.DirectoryTerm != s.reporter.directoryTerm {
+		s.reporter.directoryTerm = response.DirectoryTerm
+		s.reporter.markMeasured(s.replicas.listReplicas()...)
+		s.reporter.requestHeartbeat()
+	}
+	for _, position := range response.MetaPositions {
+		if position.Sequence >= s.reporter.metaPositions[position.NodeId].GetSequence() {
+			s.reporter.metaPositions[position.NodeId] = position
+		}
+	}
+	for _, descriptor := range response.NewerRanges {
+		if view := s.replicas.findSameRange(descriptor); view != nil {
+			view.group.RemoveIfExcluded(descriptor.Membership)
+		}
+	}
+	for _, nodeID := range response.ReleasedNodeIds {
+		err = errors.Join(err, s.directory.DeleteFormerNode(nodeID))
+	}
+	if response.FirstRange != nil && kv.FindReplica(response.FirstRange.Membership, s.nodeID) != 0 {
+		err = errors.Join(err, s.createFirstRange(response.FirstRange))
+	}
+	return err
+}

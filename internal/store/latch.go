@@ -1,0 +1,67 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// latchTable serializes the writes of one replica by key hash. A request enqueues behind the newest holder of each of
+// its keys in one critical section, so requests are served in arrival order and cannot deadlock.
+type latchTable struct {
+	mutex  sync.Mutex
+	newest map[uint64]*latchGuard
+}
+
+// latchGuard is one request's position in the queues of its keys.
+type latchGuard struct {
+	hashes       []uint64
+	inlineHashes [4]uint64
+	released     chan struct{} // Created by the first successor.
+}
+
+// acquireLatches returns once no earlier request holds any of keys. A holder waits only for one Raft proposal and one
+// oracle call, both bounded, so the wait needs no cancellation.
+func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
+	guard := new(latchGuard)
+	guard.hashes = guard.inlineHashes[:0]
+	for _, key := range keys {
+		guard.hashes = append(guard.hashes, xxhash.Sum64(key))
+	}
+	var predecessors []chan struct{}
+	t.mutex.Lock()
+	if t.newest == nil {
+		t.newest = make(map[uint64]*latchGuard)
+	}
+	for _, hash := range guard.hashes {
+		if holder := t.newest[hash]; holder != nil && holder != guard {
+			if holder.released == nil {
+				holder.released = make(chan struct{})
+			}
+			predecessors = append(predecessors, holder.released)
+		}
+		t.newest[hash] = guard
+	}
+	t.mutex.Unlock()
+	for _, released := range predecessors {
+		<-released
+	}
+	return guard
+}
+
+func (t *latchTable) releaseLatches(guard *latchGuard) {
+	const largeRequestKeyCount = 1024
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, hash := range guard.hashes {
+		if t.newest[hash] == guard {
+			delete(t.newest, hash)
+		}
+	}
+	if len(t.newest) == 0 && len(guard.hashes) > largeRequestKeyCount {
+		t.newest = nil // A Go map never shrinks.
+	}
+	if guard.released != nil {
+		close(guard.released)
+	}
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxParallelLookups = 128
+	maxCachedOutcomes  = 4096
+)
+
+// statusQuery says what a look-up at a primary must achieve if the transaction is undecided.
+type statusQuery struct {
+	readTS           kv.Timestamp // If not 0, the transaction must not commit at or before it.
+	rollbackIfAbsent bool
+	isForced         bool // The transaction must be rolled back.
+}
+
+// transactionID includes the primary, so that a client that reuses a start timestamp cannot affect another's locks.
+type transactionID struct {
+	startTS    kv.Timestamp
+	primaryKey string
+}
+
+// statusLookup is one request to a primary. status and err are set before done is closed.
+type statusLookup struct {
+	query  statusQuery
+	done   chan struct{}
+	status *pb.CheckStatusResponse
+	err    error
+}
+
+// statusTable coalesces concurrent look-ups of one transaction and remembers recent final outcomes.
+type statusTable struct {
+	mutex    sync.Mutex
+	pending  map[transactionID]*statusLookup
+	outcomes map[transactionID]*pb.CheckStatusResponse
+}
+
+func isDecided(status *pb.CheckStatusResponse) bool {
+	return status.GetState() == pb.TransactionState_TRANSACTION_STATE_COMMITTED ||
+		status.GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK
+}
+
+// isAnswerTo reports whether the finished look-up also answers query. An undecided status holds only up to the
+// timestamp that was sent or pushed.
+func (l *statusLookup) isAnswerTo(query statusQuery) bool {
+	switch {
+	case l.err != nil, isDecided(l.status):
+		return true
+	case query.isForced:
+		return false
+	case l.status.State == pb.TransactionState_TRANSACTION_STATE_LOCKED:
+		return l.status.MinCommitTs > query.readTS
+	}
+	return !query.rollbackIfAbsent && l.query.readTS >= query.readTS
+}
+
+// getStatus asks the primary of lock, or shares the answer of another caller.
+func (s *store) getStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStatusResponse, error) {
+	table, id := &s.statuses, transactionID{lock.StartTS, string(lock.PrimaryKey)}
+	query.rollbackIfAbsent = lock.GetRemainingTTL() < 0
+	table.mutex.Lock()
+	outcome, shared := table.outcomes[id], table.pending[id]
+	lookup := &statusLookup{query: query, done: make(chan struct{})}
+	if outcome == nil && shared == nil {
+		if table.pending == nil {
+			table.pending = make(map[transactionID]*statusLookup)
+		}
+		table.pending[id] = lookup
+	}
+	table.mutex.Unlock()
+	if outcome != nil {
+		return outcome, nil
+	}
+	if shared != nil {
+		if <-shared.done; shared.isAnswerTo(query) {
+			return shared.status, shared.err
+		}
+	}
+
+	lookup.status, lookup.err = s.requestStatus(lock, query)
+	table.mutex.Lock()
+	if table.pending[id] == lookup {
+		delete(table.pending, id)
+	}
+	if isDecided(lookup.status) {
+		if table.outcomes == nil || len(table.outcomes) >= maxCachedOutcomes {
+			table.outcomes = make(map[transactionID]*pb.CheckStatusResponse)
+		}
+		table.outcomes[id] = lookup.status
+	}
+	table.mutex.Unlock()
+	close(lookup.done)
+	return lookup.status, lookup.err
+}
+
+func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStatusResponse, error) {
+	s.statistics.statusLookups.Inc()
+	request := &pb.CheckStatusRequest{
+		PrimaryKey: lock.PrimaryKey, StartTs: lock.StartTS, ReadTs: query.readTS,
+		RollbackIfAbsent: query.rollbackIfAbsent, ForceRollback: query.isForced,
+	}
+	status := new(pb.CheckStatusResponse)
+	err := s.router.CallKey(s.getCallContext(), lock.PrimaryKey, transport.MethodCheckStatus, request, status)
+	if err != nil {
+		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
+			lock.Key, lock.PrimaryKey, err)
+	}
+	return status, nil
+}
+
+// settleLocks looks up each transaction of locks, which are in one local range, and removes the locks of those that
+// are decided. It returns the statuses that it learnt, by start timestamp, even if it fails for others.
+func (s *store) settleLocks(locks []*mvcc.Lock, query statusQuery) (map[kv.Timestamp]*pb.CheckStatusResponse, error) {
+	transactions := groupLocks(locks)
+	results := make([]*pb.CheckStatusResponse, len(transactions))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxParallelLookups)
+	for i, transactionLocks := range transactions {
+		lookups.Go(func() (err error) {
+			results[i], err = s.getStatus(transactionLocks[0], query)
+			return err
+		})
+	}
+	lookupError := lookups.Wait()
+
+	statuses := make(map[kv.Timestamp]*pb.CheckStatusResponse, len(transactions))
+	request := new(pb.ResolveLocksRequest)
+	for i, status := range results {
+		if status == nil {
+			continue
+		}
+		startTS := transactions[i][0].StartTS
+		statuses[startTS] = status
+		if !isDecided(status) {
+			continue
+		}
+		resolution := &pb.LockResolution{StartTs: startTS, CommitTs: status.CommitTs}
+		for _, lock := range transactions[i] {
+			resolution.Keys = append(resolution.Keys, lock.Key)
+		}
+		request.Resolutions = append(request.Resolutions, resolution)
+	}
+	if len(request.Resolutions) > 0 {
+		err := s.serveResolveLocks(s.getCallContext(), request, nil)
+		if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+			err = s.newInterruptedError() // The request that met the locks has had no effect of its own.
+		}
+		if err != nil {
+			return statuses, err
+		}
+	}
+	return statuses, lookupError
+}
+
+// groupLocks partitions locks by transaction.
+func groupLocks(locks []*mvcc.Lock) (transactions [][]*mvcc.Lock) {
+	compareTransactions := func(a, b *mvcc.Lock) int {
+		return cmp.Or(cmp.Compare(a.StartTS, b.StartTS), bytes.Compare(a.PrimaryKey, b.PrimaryKey))
+	}
+	for _, lock := range slices.SortedFunc(slices.Values(locks), compareTransactions) {
+		if last := len(transactions) - 1; last >= 0 && compareTransactions(transactions[last][0], lock) == 0 {
+			transactions[last] = append(transactions[last], lock)
+		} else {
+			transactions = append(transactions, []*mvcc.Lock{lock})
+		}
+	}
+	return transactions
+}

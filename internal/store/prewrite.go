@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	defaultPrewriteWait = 500 * time.Millisecond
+	maxPrewriteSize     = kv.MaxValueSize + 2<<20
+)
+
+func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, response *pb.PrewriteResponse) error {
+	keys, valueSize, err := validatePrewrite(request)
+	if err != nil {
+		return err
+	}
+	var deadline time.Time
+	for {
+		var lock *mvcc.Lock
+		var lockView *rangeView
+		effectSize := valueSize + len(request.PrimaryKey) + 8*len(request.BatchIds)
+		err := s.executeWrite(ctx, keys, effectSize, func(view *rangeView, effects *mvcc.Effects) (err error) {
+			if err := s.admitPrewrite(request); err != nil {
+				return err
+			}
+			view.recordWrite(keys)
+			response.CommitTs, lock, err = view.columns.EvaluatePrewrite(effects, request, s.meta.GetHighestTimestamp()+1)
+			if response.CommitTs != 0 {
+				return err
+			}
+			// Garbage collection may have removed the records that would have refused this request.
+			if tooOld := s.checkSafePoint(getOldestTimestamp(request)); tooOld != nil {
+				return tooOld
+			}
+			if lock != nil {
+				lockView, err = view, errLockFound
+			}
+			return err
+		})
+		if !errors.Is(err, errLockFound) {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(defaultPrewriteWait)
+			if request.MaxWaitMs != 0 {
+				deadline = time.Now().Add(time.Duration(request.MaxWaitMs) * time.Millisecond)
+			}
+		}
+		if err := lockView.settleLockForWrite(ctx, lock, keys, request.StartTs, deadline); err != nil {
+			return err
+		}
+	}
+}
+
+func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {
+	oldest := request.StartTs
+	for _, batchID := range request.BatchIds {
+		oldest = min(oldest, batchID)
+	}
+	return oldest
+}
+
+// admitPrewrite refuses new locks while the store is short of disk space, compaction capacity or lock memory.
+// Requests that remove locks are never refused.
+func (s *store) admitPrewrite(request *pb.PrewriteRequest) error {
+	isGrowing := func(mutation *pb.Mutation) bool { return mutation.Kind != pb.MutationKind_MUTATION_KIND_DELETE }
+	switch lockSize := s.engine.GetLockSize(); {
+	case s.isDiskFull.Load() && slices.ContainsFunc(request.Mutations, isGrowing):
+		return s.newDiskFullError()
+	case s.engine.IsBacklogged():
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "store %s is behind on flushes and compactions: retry later",
+			s.config.AdvertiseAddress)
+	case lockSize > s.config.MemoryLimit/4:
+		return kv.NewError(pb.Code_CODE_OVERLOADED,
+			"locks on store %s use %d bytes, over a quarter of --memory-limit: retry later or use smaller transactions",
+			s.config.AdvertiseAddress, lockSize)
+	}
+	return nil
+}
+
+// validatePrewrite returns the keys of request and the total size of its values.
+func validatePrewrite(request *pb.PrewriteRequest) (keys [][]byte, valueSize int, err error) {
+	if request.StartTs == 0 {
+		return nil, 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "start_ts is 0: expected an oracle timestamp")
+	}
+	if err := kv.ValidateKey(request.PrimaryKey); err != nil {
+		return nil, 0, err
+	}
+	keys = make([][]byte, len(request.Mutations))
+	keySize := 0
+	for i, mutation := range request.Mutations {
+		if mutation.Kind < 0 || mutation.Kind > pb.MutationKind_MUTATION_KIND_CHECK {
+			return nil, 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "mutation %d has unknown kind %d", i, mutation.Kind)
+		}
+		if err := kv.ValidateValue(mutation.Value); err != nil {
+			return nil, 0, err
+		}
+		keys[i] = mutation.Key
+		keySize += len(mutation.Key)
+		valueSize += len(mutation.Value)
+	}
+	if keySize+valueSize > maxPrewriteSize {
+		return nil, 0, kv.NewError(pb.Code_CODE_TOO_LARGE, "prewrite request has %d bytes: the limit is %d bytes",
+			keySize+valueSize, maxPrewriteSize)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	for i := 1; i < len(keys); i++ {
+		if bytes.Equal(keys[i-1], keys[i]) {
+			return nil, 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "key=%q has two mutations: expected one", keys[i])
+		}
+	}
+	return keys, valueSize, nil
+}

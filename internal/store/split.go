@@ -1,0 +1,136 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// maxSplitKeyCount bounds the ranges that one split command creates.
+const maxSplitKeyCount = 256
+
+func (s *store) serveSplitRange(ctx context.Context, request *pb.SplitRangeRequest, _ *pb.Empty) error {
+	if err := validateKeys(request.Keys); err != nil {
+		return err
+	}
+	if !slices.IsSortedFunc(request.Keys, bytes.Compare) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "split keys are not in ascending order")
+	}
+	// Splitting from the right keeps the remaining keys in the range that this store leads.
+	keys := slices.CompactFunc(slices.Clone(request.Keys), bytes.Equal)
+	for len(keys) > 0 {
+		view, err := s.findLeader(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		firstIndex := max(len(keys)-maxSplitKeyCount, 0)
+		if err := view.splitRange(keys[firstIndex:]); err == nil {
+			keys = keys[:firstIndex]
+		} else if !errors.Is(err, errViewChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitRange makes each of keys, which are distinct, ascending and inside the range, the start of a range.
+func (v *rangeView) splitRange(keys [][]byte) error {
+	if bytes.Equal(keys[0], v.descriptor.StartKey) {
+		keys = keys[1:]
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	request, allocated := &pb.AllocateRangeIdsRequest{Count: uint32(len(keys))}, new(pb.AllocateRangeIdsResponse)
+	if err := v.store.meta.Call(v.store.getCallContext(), transport.MethodAllocateRangeIDs, request, allocated); err != nil {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "cannot allocate range ids: %v", err)
+	}
+	command := &pb.SplitCommand{Keys: keys}
+	for i := range keys {
+		command.RangeIds = append(command.RangeIds, allocated.FirstRangeId+uint64(i))
+	}
+
+	// Followers can apply the split, elect a leader for a new range and accept writes there before this replica has
+	// applied it, so requests wait from now on.
+	splitDone, isOwner := make(chan struct{}), false
+	v.updateView(func(view *rangeView) {
+		if isOwner = view.splitDone == nil; isOwner {
+			view.splitDone = splitDone
+		}
+	})
+	if !isOwner {
+		return errViewChanged
+	}
+	defer close(splitDone)
+	defer v.updateView(func(view *rangeView) { view.splitDone = nil })
+	return v.proposeMessage(commandSplit, command)
+}
+
+func (r *replica) applySplit(command *pb.SplitCommand) error {
+	view := r.view.Load()
+	parent, version := view.descriptor, view.descriptor.Version+uint64(len(command.Keys))
+	boundaries := append(slices.Clone(command.Keys), parent.EndKey)
+	left := parent.CloneVT()
+	left.EndKey, left.Version = boundaries[0], version
+	right := make([]*pb.RangeState, len(command.Keys))
+	for i, rangeID := range command.RangeIds {
+		right[i] = newInitialState(&pb.RangeDescriptor{
+			RangeId: rangeID, StartKey: boundaries[i], EndKey: boundaries[i+1], Version: version,
+			Membership: parent.Membership,
+		})
+	}
+	r.requestSizeEstimate()
+	return r.store.replicas.update(func() error {
+		r.updateView(func(view *rangeView) { view.descriptor = left })
+		ranges, err := r.columns.Split(r.getState(), right)
+		if err != nil {
+			return err
+		}
+		return r.store.addReplicas(ranges, view.leadership.IsServing)
+	})
+}
+
+// startSplit splits the range in the background at the key that findKey returns, unless that is nil.
+func (v *rangeView) startSplit(reason string, findKey func() ([]byte, error)) {
+	if v.isSplitting.Swap(true) {
+		return
+	}
+	v.store.tasks.Go(func() {
+		defer v.isSplitting.Store(false)
+		key, err := findKey()
+		if v.store.checkEngineError(err) != nil || key == nil || !kv.ContainsKey(v.descriptor, key) {
+			return
+		}
+		if err := v.splitRange([][]byte{key}); err != nil {
+			v.requestSizeEstimate()
+			return
+		}
+		v.store.logger.Info("range split", "range_id", v.descriptor.RangeId, "reason", reason)
+	})
+}
+
+// requestSizeEstimate makes the next measureRanges estimate the size.
+func (r *replica) requestSizeEstimate() { r.writtenBytes.Store(r.store.settings.RangeSizeBytes) }
+
+// checkSize estimates the size of a led range after enough writes, and splits the range if it is too large.
+// It reports whether the estimate changed.
+func (v *rangeView) checkSize() bool {
+	maxSize := v.store.settings.RangeSizeBytes
+	if v.writtenBytes.Load() < maxSize/32 {
+		return false
+	}
+	v.writtenBytes.Store(0)
+	size, err := v.columns.EstimateSize()
+	if v.store.checkEngineError(err) != nil {
+		return false
+	}
+	if size > maxSize {
+		v.startSplit("size", v.columns.FindSplitKey)
+	}
+	return v.sizeBytes.Swap(size) != size
+}

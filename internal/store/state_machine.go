@@ -1,0 +1,158 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A replicated command is a kind byte, the range version under which it was evaluated as a uvarint, and a payload.
+const (
+	commandEffects  byte = 1 // mvcc.Effects.
+	commandSplit    byte = 2 // pb.SplitCommand.
+	commandChecksum byte = 3 // pb.ChecksumCommand.
+)
+
+// errViewChanged reports that an operation had no effect, or that its result is void, because the replica's view
+// changed. The operation starts again from findLeader.
+var errViewChanged = errors.New("range changed during the request")
+
+// newCommand returns a command header, with room for payloadSize more bytes.
+func (v *rangeView) newCommand(kind byte, payloadSize int) []byte {
+	command := append(make([]byte, 0, 1+binary.MaxVarintLen64+payloadSize), kind)
+	return binary.AppendUvarint(command, v.descriptor.Version)
+}
+
+func (v *rangeView) proposeMessage(kind byte, payload transport.Message) error {
+	size := payload.SizeVT()
+	command := v.newCommand(kind, size)
+	command = command[:len(command)+size]
+	if _, err := payload.MarshalToSizedBufferVT(command); err != nil {
+		return err
+	}
+	return v.proposeCommand(command)
+}
+
+// ApplyCommands implements multiraft.StateMachine.
+//
+// A command that follows a split in the same entry was evaluated before the split and is rejected, so the checkpoint
+// that the split writes covers the whole entry.
+func (r *replica) ApplyCommands(index, term uint64, commands []multiraft.Command) error {
+	r.appliedIndex, r.appliedTerm = index, term
+	writtenBytes := 0
+	for i := range commands {
+		data := commands[i].Data
+		version, versionSize := binary.Uvarint(data[min(1, len(data)):])
+		if versionSize <= 0 {
+			return fmt.Errorf("command at index=%d has no header", index)
+		}
+		if version != r.view.Load().descriptor.Version {
+			commands[i].Result = errViewChanged
+			continue
+		}
+		kind, payload := data[0], data[1+versionSize:]
+		if kind == commandEffects {
+			r.effects = append(r.effects, payload)
+			writtenBytes += len(payload)
+			continue
+		}
+		if err := r.applyEffects(); err != nil {
+			return err
+		}
+		if err := r.applyRangeCommand(kind, payload); err != nil {
+			return fmt.Errorf("apply command kind=%d at index=%d: %w", kind, index, err)
+		}
+	}
+	r.writtenBytes.Add(uint64(writtenBytes))
+	return r.applyEffects()
+}
+
+func (r *replica) applyEffects() error {
+	if len(r.effects) == 0 {
+		return nil
+	}
+	err := r.columns.Apply(r.effects)
+	clear(r.effects)
+	r.effects = r.effects[:0]
+	return err
+}
+
+func (r *replica) applyRangeCommand(kind byte, payload []byte) error {
+	switch kind {
+	case commandSplit:
+		command := new(pb.SplitCommand)
+		if err := command.UnmarshalVT(payload); err != nil {
+			return err
+		}
+		return r.applySplit(command)
+	case commandChecksum:
+		command := new(pb.ChecksumCommand)
+		if err := command.UnmarshalVT(payload); err != nil {
+			return err
+		}
+		r.startChecksum(command)
+		return nil
+	}
+	return errors.New("unknown command kind: the log was written by a newer version")
+}
+
+// ApplyMembership implements multiraft.StateMachine.
+func (r *replica) ApplyMembership(index, term uint64, membership *pb.Membership) error {
+	r.appliedIndex, r.appliedTerm = index, term
+	r.updateView(func(view *rangeView) {
+		view.descriptor = view.descriptor.CloneVT()
+		view.descriptor.Membership = membership
+	})
+	return nil
+}
+
+// SetLeadership implements multiraft.StateMachine.
+func (r *replica) SetLeadership(leadership multiraft.Leadership) {
+	if leadership.IsServing {
+		// Keep-alives are not replicated, so a new leader restarts every TTL.
+		r.columns.ListLocks(1, func(lock *mvcc.Lock) bool {
+			lock.KeepAlive(0)
+			return false
+		})
+	}
+	r.updateView(func(view *rangeView) {
+		if leadership.LeaderNodeID != view.leadership.LeaderNodeID {
+			view.leadershipChange = time.Now()
+		}
+		view.leadership = leadership
+	})
+}
+
+func (r *replica) getState() *pb.RangeState {
+	return &pb.RangeState{Range: r.view.Load().descriptor, AppliedIndex: r.appliedIndex, AppliedTerm: r.appliedTerm}
+}
+
+// WriteCheckpoint implements multiraft.StateMachine.
+func (r *replica) WriteCheckpoint() error { return r.columns.WriteCheckpoint(r.getState()) }
+
+// OpenSnapshot implements multiraft.StateMachine.
+func (r *replica) OpenSnapshot() (multiraft.SnapshotSource, error) {
+	source, err := r.columns.OpenSnapshot(r.getState())
+	if err != nil {
+		return nil, err
+	}
+	return source, nil
+}
+
+// Destroy implements multiraft.StateMachine. The span stays occupied until its data is gone.
+func (r *replica) Destroy() error {
+	r.stopServing()
+	if err := r.columns.Destroy(); err != nil {
+		return err
+	}
+	return r.store.replicas.update(func() error {
+		r.store.replicas.deleteReplica(r)
+		return nil
+	})
+}

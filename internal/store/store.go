@@ -1,0 +1,250 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	resignTimeout = 5 * time.Second
+	// redirectPeriod is how long a stopping store keeps answering with the new leaders.
+	redirectPeriod = 100 * time.Millisecond
+	// callTimeout is the least time that getCallContext leaves for a call to another node.
+	callTimeout = time.Second
+)
+
+// store is the running state of one node id.
+type store struct {
+	config    node.Config
+	logger    *slog.Logger
+	nodeID    kv.NodeID
+	settings  *pb.ClusterSettings
+	directory *datadir.Directory
+	listener  *transport.Server
+	pool      *transport.Pool
+	meta      *metaclient.Client
+	router    *routing.Router
+	engine    *mvcc.Engine
+	host      *multiraft.Host
+
+	ctx         context.Context // Ends when the store stops. Its cause is the failure, if any.
+	stop        context.CancelCauseFunc
+	tasks       sync.WaitGroup
+	callContext atomic.Pointer[context.Context]
+	waiters     sync.Pool // Of *waiter.
+
+	replicas   replicaIndex
+	addresses  *addressBook
+	statuses   statusTable
+	reporter   reporter
+	checksums  checksumTable
+	statistics *statistics
+	metrics    *scopedRegisterer
+
+	readSafePoint, gcSafePoint atomic.Uint64
+	availableBytes             atomic.Uint64
+	isDiskFull, isStopping     atomic.Bool
+}
+
+func newStore(config node.Config, directory *datadir.Directory, listener *transport.Server, pool *transport.Pool,
+	meta *metaclient.Client, settings *pb.ClusterSettings,
+) *store {
+	s := &store{
+		config: config, nodeID: directory.GetIdentity().NodeID, settings: settings, directory: directory,
+		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta),
+		addresses: newAddressBook(meta), metrics: &scopedRegisterer{Registerer: config.Metrics},
+	}
+	s.logger = config.Logger.With("node_id", s.nodeID)
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.waiters.New = newWaiter
+	s.reporter.wake = make(chan struct{}, 1)
+	s.statistics = newStatistics(s.metrics)
+	s.renewCallContext()
+	return s
+}
+
+// startComponents recovers the replicas, compares the disk with recorded, and begins to serve.
+func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) error {
+	clusterID, memoryLimit := s.directory.GetIdentity().ClusterID, s.config.MemoryLimit
+	s.tasks.Go(func() { s.addresses.refreshAddresses(s.ctx) })
+	s.runPeriodically(callTimeout, s.renewCallContext)
+	s.checkDiskSpace()
+
+	var ranges []*mvcc.Range
+	var err error
+	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
+		FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
+		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+	})
+	if err != nil {
+		return err
+	}
+	s.host, err = multiraft.OpenHost(multiraft.Config{
+		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
+		FS: s.config.FS, Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
+		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
+		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
+		LogCacheSize: min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.replicas.update(func() error { return s.addReplicas(ranges, false) }); err != nil {
+		return err
+	}
+	if err := s.host.Start(ctx, recorded); err != nil {
+		return err
+	}
+	s.registerHandlers()
+	s.tasks.Go(s.sendHeartbeats)
+	s.runPeriodically(time.Second, s.checkDiskSpace)
+	s.runPeriodically(sweepInterval, s.sweepExpiredLocks)
+	s.runPeriodically(safePointInterval, s.settleOldLocks)
+	s.runPeriodically(safePointInterval, s.collectGarbage)
+	s.runPeriodically(loadInterval, s.measureRanges)
+	s.logger.Info("store is serving", "address", s.config.AdvertiseAddress, "replica_count", len(ranges))
+	return nil
+}
+
+func (s *store) registerHandlers() {
+	transport.Handle(s.listener, transport.MethodGet,
+		transport.Handler[pb.GetRequest, pb.GetResponse]{Serve: s.serveGet, ServeInline: s.serveCachedGet})
+	registerHandler(s, transport.MethodScan, s.serveScan)
+	registerHandler(s, transport.MethodPrewrite, s.servePrewrite)
+	registerHandler(s, transport.MethodCommit, s.serveCommit)
+	registerHandler(s, transport.MethodRollback, s.serveRollback)
+	registerHandler(s, transport.MethodResolveLocks, s.serveResolveLocks)
+	registerHandler(s, transport.MethodCheckStatus, s.serveCheckStatus)
+	registerHandler(s, transport.MethodKeepAlive, s.serveKeepAlive)
+	registerHandler(s, transport.MethodResolveBatch, s.serveResolveBatch)
+	registerHandler(s, transport.MethodSplitRange, s.serveSplitRange)
+	registerHandler(s, transport.MethodChangeReplicas, s.serveChangeReplicas)
+	registerHandler(s, transport.MethodTransferLeader, s.serveTransferLeader)
+	registerHandler(s, transport.MethodCheckRange, s.serveCheckRange)
+	registerHandler(s, transport.MethodGetChecksum, s.serveGetChecksum)
+}
+
+func registerHandler[Request, Response any, RequestPointer transport.MessagePointer[Request],
+	ResponsePointer transport.MessagePointer[Response],
+](s *store, method transport.Method, serve func(context.Context, *Request, *Response) error) {
+	transport.Handle[Request, Response, RequestPointer, ResponsePointer](
+		s.listener, method, transport.Handler[Request, Response]{Serve: serve})
+}
+
+// resignLeadership moves every led range elsewhere before a graceful stop.
+func (s *store) resignLeadership() {
+	s.isStopping.Store(true)
+	s.reporter.requestHeartbeat()
+	ctx, cancel := context.WithTimeout(s.ctx, resignTimeout)
+	defer cancel()
+	s.host.ResignLeadership(ctx)
+	sleepFor(ctx, redirectPeriod)
+}
+
+// closeComponents releases whatever startComponents has opened.
+func (s *store) closeComponents() {
+	s.stop(errors.New("store is stopping"))
+	var err error
+	if s.host != nil {
+		err = s.host.Close() // Ends the waits of the handlers.
+	}
+	s.listener.Close()
+	s.tasks.Wait()
+	s.router.Close()
+	if s.engine != nil {
+		err = errors.Join(err, s.engine.Close())
+	}
+	s.metrics.unregisterAll()
+	if err != nil {
+		s.logger.Warn("closing the store failed", "error", err)
+	}
+}
+
+// Flush implements multiraft.Application.
+func (s *store) Flush() error { return s.engine.Flush() }
+
+// runPeriodically calls task with pauses of interval until the store stops.
+func (s *store) runPeriodically(interval time.Duration, task func()) {
+	s.tasks.Go(func() {
+		for sleepFor(s.ctx, interval) {
+			task()
+		}
+	})
+}
+
+// getCallContext returns a context that ends in one to two callTimeouts. Requests share it to avoid a timer each.
+func (s *store) getCallContext() context.Context { return *s.callContext.Load() }
+
+func (s *store) renewCallContext() {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
+	context.AfterFunc(ctx, cancel)
+	s.callContext.Store(&ctx)
+}
+
+// getSafePoint returns the lowest timestamp at which this store's data is complete. Read it after the data: garbage
+// collection raises it before it deletes anything.
+func (s *store) getSafePoint() kv.Timestamp {
+	return max(s.readSafePoint.Load(), s.engine.GetSafePoint())
+}
+
+func (s *store) checkSafePoint(ts kv.Timestamp) error {
+	safePoint := s.getSafePoint()
+	if ts >= safePoint {
+		return nil
+	}
+	err := kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
+		"timestamp %d is below the safe point %d: use a newer snapshot, or create a hold in advance", ts, safePoint)
+	err.Timestamp = safePoint
+	return err
+}
+
+// checkEngineError stops the store if err, which package mvcc returned, is a disk failure.
+func (s *store) checkEngineError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, isAnswer := errors.AsType[*pb.Error](err); isAnswer {
+		return err
+	}
+	s.stop(fmt.Errorf("storage engine failed: %w", err))
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "storage engine of node_id=%d failed: %v", s.nodeID, err)
+}
+
+func (s *store) checkDiskSpace() {
+	availableBytes, isFull := s.directory.CheckSpace()
+	s.availableBytes.Store(availableBytes)
+	if s.isDiskFull.Swap(isFull) != isFull {
+		s.logger.Warn("disk space state changed", "is_full", isFull, "available_bytes", availableBytes)
+	}
+}
+
+func (s *store) newDiskFullError() error {
+	return kv.NewError(pb.Code_CODE_DISK_FULL, "disk of store %s has only %d bytes available: free space or add stores",
+		s.config.AdvertiseAddress, s.availableBytes.Load())
+}
+
+func (s *store) checkHealth() error {
+	switch {
+	case s.isDiskFull.Load():
+		return s.newDiskFullError()
+	case s.host.IsDiskSlow():
+		return errors.New("log syncs are slow: the store refuses leadership")
+	}
+	return nil
+}

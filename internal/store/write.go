@@ -1,0 +1,191 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// errLockFound ends an evaluation that met a foreign lock. It is not an answer, so it needs no confirmation.
+var errLockFound = errors.New("key has a foreign lock")
+
+// evaluator computes the effects of a request while its keys are latched. It may run again after a split.
+type evaluator func(view *rangeView, effects *mvcc.Effects) error
+
+// executeWrite evaluates a request on the local leader of keys and replicates its effects, which take about
+// effectSize bytes besides the keys.
+func (s *store) executeWrite(ctx context.Context, keys [][]byte, effectSize int, evaluate evaluator) error {
+	if err := validateKeys(keys); err != nil {
+		return err
+	}
+	const effectOverhead = 24
+	for _, key := range keys {
+		effectSize += len(key) + effectOverhead
+	}
+	for {
+		view, err := s.findLeader(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		if err := view.executeLatched(keys, effectSize, evaluate); err != errViewChanged { //nolint:errorlint // Never wrapped.
+			return err
+		}
+	}
+}
+
+func (v *rangeView) executeLatched(keys [][]byte, effectSize int, evaluate evaluator) error {
+	guard := v.latches.acquireLatches(keys)
+	effects := &mvcc.Effects{Data: v.newCommand(commandEffects, effectSize)}
+	headerSize := len(effects.Data)
+	err := errViewChanged
+	if v.isCurrent() {
+		err = evaluate(v, effects)
+	}
+	if !v.isCurrent() {
+		err = errViewChanged
+	}
+	if err == nil && len(effects.Data) > headerSize {
+		startTime := time.Now()
+		err = v.proposeCommand(effects.Data)
+		v.latches.releaseLatches(guard)
+		v.store.statistics.recordReplication(time.Since(startTime))
+		return err
+	}
+	v.latches.releaseLatches(guard)
+	// A conflict only aborts the caller's attempt, which is always safe. Every other answer is a read.
+	if errors.Is(err, errViewChanged) || errors.Is(err, errLockFound) || kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
+		return err
+	}
+	if confirmationError := v.confirmLeadership(); confirmationError != nil {
+		return confirmationError
+	}
+	return v.store.checkEngineError(err)
+}
+
+func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, response *pb.CommitResponse) error {
+	sample := s.statistics.commits.startSample()
+	defer sample.finishSample()
+	return s.executeWrite(ctx, request.Keys, 0, func(view *rangeView, effects *mvcc.Effects) (err error) {
+		commitTS := request.CommitTs
+		if lock := view.columns.GetLock(request.Keys[0]); lock == nil || lock.StartTS != request.StartTs {
+			commitTS = max(commitTS, request.StartTs+1) // The outcome is on record, so the value is not used.
+		} else if commitTS < lock.MinCommitTS {
+			// No reader can push the lock while it is latched, so this timestamp stays valid.
+			if commitTS, err = s.fetchCommitTS(lock); err != nil {
+				return err
+			}
+		}
+		response.CommitTs, err = view.columns.EvaluateCommit(effects, request.Keys, request.StartTs, commitTS)
+		if kv.HasCode(err, pb.Code_CODE_ROLLED_BACK) {
+			if tooOld := s.checkSafePoint(request.StartTs); tooOld != nil {
+				return tooOld // The commit record may have been collected.
+			}
+		}
+		return err
+	})
+}
+
+func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
+	commitTS, err := s.meta.GetTimestamp(s.getCallContext())
+	if err != nil {
+		return 0, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot fetch a commit timestamp: %v", s.nodeID, err)
+	}
+	if commitTS < lock.MinCommitTS {
+		return 0, kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "start_ts=%d is ahead of the oracle, which is at %d",
+			lock.StartTS, commitTS)
+	}
+	return commitTS, nil
+}
+
+func (s *store) serveRollback(ctx context.Context, request *pb.RollbackRequest, _ *pb.Empty) error {
+	err := s.executeWrite(ctx, request.Keys, 0, func(view *rangeView, effects *mvcc.Effects) error {
+		return view.columns.EvaluateRollback(effects, request.Keys, request.StartTs)
+	})
+	if err != nil {
+		return err
+	}
+	return s.checkSafePoint(request.StartTs) // Below it, success would not prove that the transaction never committed.
+}
+
+func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksRequest, _ *pb.Empty) error {
+	var keys [][]byte
+	for _, resolution := range request.Resolutions {
+		if resolution.CommitTs != 0 && resolution.CommitTs <= resolution.StartTs {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "commit_ts=%d: expected it to exceed start_ts=%d",
+				resolution.CommitTs, resolution.StartTs)
+		}
+		keys = append(keys, resolution.Keys...)
+	}
+	return s.executeWrite(ctx, keys, 0, func(view *rangeView, effects *mvcc.Effects) error {
+		for _, resolution := range request.Resolutions {
+			if err := view.columns.EvaluateResolution(effects, resolution); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) error {
+	if request.ReadTs != 0 { // A push past the oracle would prevent the commit.
+		if err := s.meta.ValidateTimestamp(s.getCallContext(), request.ReadTs); kv.HasCode(err, pb.Code_CODE_FUTURE_TIMESTAMP) {
+			return err
+		} else if err != nil {
+			return s.newInterruptedError()
+		}
+	}
+	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, 0, func(view *rangeView, effects *mvcc.Effects) error {
+		response.Reset()
+		pushTS := max(request.ReadTs, s.meta.GetHighestTimestamp()) + 1
+		return view.columns.EvaluateStatus(effects, request, pushTS, response)
+	})
+	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
+		request.StartTs < s.getSafePoint()
+	return err
+}
+
+// serveKeepAlive changes only a timer, so it needs no latch and no confirmation.
+func (s *store) serveKeepAlive(ctx context.Context, request *pb.KeepAliveRequest, _ *pb.Empty) error {
+	view, err := s.findLeader(ctx, request.PrimaryKey)
+	if err != nil {
+		return err
+	}
+	lock := view.columns.GetLock(request.PrimaryKey)
+	if lock == nil || lock.StartTS != request.StartTs {
+		return kv.NewError(pb.Code_CODE_NOT_FOUND, "primary_key=%q has no lock with start_ts=%d",
+			request.PrimaryKey, request.StartTs)
+	}
+	lock.KeepAlive(time.Duration(request.LockTtlMs) * time.Millisecond)
+	return nil
+}
+
+func (s *store) serveResolveBatch(ctx context.Context, request *pb.ResolveBatchRequest, response *pb.ResolveBatchResponse) error {
+	for {
+		var lock *mvcc.Lock
+		var lockView *rangeView
+		err := s.executeWrite(ctx, [][]byte{request.AnchorKey}, 0, func(view *rangeView, effects *mvcc.Effects) (err error) {
+			response.Reset()
+			if lock, err = view.columns.EvaluateBatchResolution(effects, request, response); lock != nil {
+				lockView, err = view, errLockFound
+			}
+			return err
+		})
+		if errors.Is(err, errLockFound) {
+			// The group that lists the batch is undecided: give it time to commit, then decide it.
+			if !lockView.waitForRelease(ctx, lock, lock.GetRemainingTTL()) {
+				if _, err := s.settleLocks([]*mvcc.Lock{lock}, statusQuery{isForced: true}); err != nil {
+					return err
+				}
+			}
+			continue
+		}
+		if err == nil && response.CommitTs == 0 {
+			return s.checkSafePoint(request.BatchId)
+		}
+		return err
+	}
+}

@@ -21,7 +21,7 @@ func (s *store) serveChangeReplicas(ctx context.Context, request *pb.ChangeRepli
 }
 
 func (s *store) serveTransferLeader(ctx context.Context, request *pb.TransferLeaderRequest, _ *pb.Empty) error {
-	if view := s.replicas.findByKey(request.Key); view != nil && view.leadership.LeaderNodeID == request.NodeId {
+	if view := s.replicas.findByKey(request.Key); view != nil && view.leadership.IsServing && request.NodeId == s.nodeID {
 		return nil
 	}
 	view, err := s.findLeader(ctx, request.Key)

@@ -3,9 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +33,6 @@ type reporter struct {
 	// Owned by sendHeartbeats.
 	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
 	reportedTerm  uint64 // The term of the directory for which every led range is reported.
-	metaPositions map[kv.NodeID]*pb.LogPosition
 }
 
 func (r *reporter) requestHeartbeat() {
@@ -95,7 +92,6 @@ func (r *reporter) takeReports(request *pb.StoreHeartbeatRequest) (reported []*r
 }
 
 func (s *store) sendHeartbeats() {
-	s.reporter.metaPositions = make(map[kv.NodeID]*pb.LogPosition)
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for {
@@ -119,7 +115,7 @@ func (s *store) sendHeartbeat() error {
 	request := &pb.StoreHeartbeatRequest{
 		NodeId: s.nodeID, Address: s.config.AdvertiseAddress, Position: s.host.GetPosition(),
 		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
-		MetaPositions: slices.Collect(maps.Values(s.reporter.metaPositions)),
+		MetaPositions: s.metaPositions.listPositions(),
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
@@ -166,11 +162,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 		s.reporter.markMeasured(s.replicas.listReplicas()...)
 		s.reporter.requestHeartbeat()
 	}
-	for _, position := range response.MetaPositions {
-		if position.Sequence >= s.reporter.metaPositions[position.NodeId].GetSequence() {
-			s.reporter.metaPositions[position.NodeId] = position
-		}
-	}
+	s.metaPositions.mergePositions(response.MetaPositions)
 	for _, descriptor := range response.NewerRanges {
 		if view := s.replicas.findSameRange(descriptor); view != nil {
 			view.group.RemoveIfExcluded(descriptor.Membership)

@@ -30,7 +30,11 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const joinRetryInterval = 100 * time.Millisecond
+const (
+	joinRetryInterval = 100 * time.Millisecond
+	// removedMarkerFile keeps a store that `node remove` has drained from rejoining when its supervisor restarts it.
+	removedMarkerFile = "removed"
+)
 
 // Server is one store process. It outlives the node id that it serves, which changes if the disk turns out to be old
 // or corrupt.
@@ -99,27 +103,30 @@ func (s *Server) CheckHealth() error {
 	return current.checkHealth()
 }
 
-// runNode serves one node id. It closes the listener, which is how it waits for that id's request handlers.
+// runNode serves one node id and closes the listener.
 func (s *Server) runNode(ctx context.Context) error {
+	defer s.listener.Close()
+	positions, err := loadMetaPositions(s.directory)
+	if err != nil {
+		return err
+	}
 	pool := transport.NewPool(transport.PoolConfig{
 		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger,
 	})
 	defer pool.Close()
 	meta, err := s.connectToMeta(ctx, pool)
 	if err != nil {
-		s.listener.Close()
 		return err
 	}
 	defer meta.Close()
-	registration, err := s.registerStore(ctx, meta)
+	registration, err := s.registerStore(ctx, meta, positions)
 	if err != nil {
-		s.listener.Close()
 		return err
 	}
 	s.listener.SetClusterID(meta.GetCluster().ClusterId)
 	pool.SetLocalServer(s.config.AdvertiseAddress, s.listener)
 
-	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings)
+	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings, positions)
 	defer current.closeComponents()
 	if err := current.startComponents(ctx, registration.RecordedPosition); err != nil {
 		return err
@@ -128,7 +135,11 @@ func (s *Server) runNode(ctx context.Context) error {
 	defer s.current.Store(nil)
 	select {
 	case <-current.ctx.Done():
-		return context.Cause(current.ctx)
+		err := context.Cause(current.ctx)
+		if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
+			err = errors.Join(err, s.directory.WriteFile(removedMarkerFile, nil))
+		}
+		return err
 	case <-ctx.Done():
 		s.current.Store(nil)
 		current.resignLeadership()
@@ -157,17 +168,26 @@ func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*meta
 }
 
 // registerStore announces the store to meta and records the node id that meta allocates to an empty directory.
-func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client) (*pb.RegisterStoreResponse, error) {
+func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, positions *metaPositions) (
+	*pb.RegisterStoreResponse, error,
+) {
 	identity := s.directory.GetIdentity()
 	request := &pb.RegisterStoreRequest{
 		NodeId: identity.NodeID, Address: s.config.AdvertiseAddress, HttpAddress: s.config.HTTPAddress,
-		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken,
+		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken, MetaPositions: positions.listPositions(),
 	}
 	if formerCount := len(identity.FormerNodeIDs); identity.NodeID == 0 && formerCount > 0 {
 		request.ReplacedNodeId = identity.FormerNodeIDs[formerCount-1]
 	}
 	response := new(pb.RegisterStoreResponse)
-	if err := meta.Call(ctx, transport.MethodRegisterStore, request, response); err != nil {
+	err := meta.Call(ctx, transport.MethodRegisterStore, request, response)
+	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
+		if _, markerError := s.directory.ReadFile(removedMarkerFile); markerError != nil {
+			// The id was retired while this directory was not in use, so the directory is an old copy.
+			err = fmt.Errorf("%w: %v", multiraft.ErrStaleDisk, err)
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("register node_id=%d: %w", identity.NodeID, err)
 	}
 	if identity.NodeID != 0 {

@@ -49,13 +49,14 @@ type store struct {
 	callContext atomic.Pointer[context.Context]
 	waiters     sync.Pool // Of *waiter.
 
-	replicas   replicaIndex
-	addresses  *addressBook
-	statuses   statusTable
-	reporter   reporter
-	checksums  checksumTable
-	statistics *statistics
-	metrics    *scopedRegisterer
+	replicas      replicaIndex
+	addresses     *addressBook
+	metaPositions *metaPositions
+	statuses      statusTable
+	reporter      reporter
+	checksums     checksumTable
+	statistics    *statistics
+	metrics       *scopedRegisterer
 
 	readSafePoint, gcSafePoint atomic.Uint64
 	availableBytes             atomic.Uint64
@@ -63,12 +64,12 @@ type store struct {
 }
 
 func newStore(config node.Config, directory *datadir.Directory, listener *transport.Server, pool *transport.Pool,
-	meta *metaclient.Client, settings *pb.ClusterSettings,
+	meta *metaclient.Client, settings *pb.ClusterSettings, positions *metaPositions,
 ) *store {
 	s := &store{
 		config: config, nodeID: directory.GetIdentity().NodeID, settings: settings, directory: directory,
 		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta),
-		addresses: newAddressBook(meta), metrics: &scopedRegisterer{Registerer: config.Metrics},
+		addresses: newAddressBook(meta), metaPositions: positions, metrics: &scopedRegisterer{Registerer: config.Metrics},
 	}
 	s.logger = config.Logger.With("node_id", s.nodeID)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
@@ -114,6 +115,11 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.registerHandlers()
 	s.tasks.Go(s.sendHeartbeats)
 	s.runPeriodically(time.Second, s.checkDiskSpace)
+	s.runPeriodically(metaPositionsSaveInterval, func() {
+		if err := s.metaPositions.savePositions(); err != nil {
+			s.stop(err)
+		}
+	})
 	s.runPeriodically(sweepInterval, s.sweepExpiredLocks)
 	s.runPeriodically(safePointInterval, s.settleOldLocks)
 	s.runPeriodically(safePointInterval, s.collectGarbage)
@@ -164,7 +170,7 @@ func (s *store) closeComponents() {
 	if s.host != nil {
 		err = s.host.Close() // Ends the waits of the handlers.
 	}
-	s.listener.Close()
+	s.listener.Close() // Waits for the handlers.
 	s.tasks.Wait()
 	s.router.Close()
 	if s.engine != nil {

@@ -727,6 +727,50 @@ func (x *Error) GetLeaderAddress() string {
 	return ""
 }
 
+type LogPositions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*LogPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPositions) Reset() {
+	*x = LogPositions{}
+	mi := &file_perkvpb_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPositions) ProtoMessage() {}
+
+func (x *LogPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPositions.ProtoReflect.Descriptor instead.
+func (*LogPositions) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogPositions) GetPositions() []*LogPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 var File_perkvpb_common_proto protoreflect.FileDescriptor
 
 const file_perkvpb_common_proto_rawDesc = "" +
@@ -777,7 +821,9 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x121\n" +
 	"\x06routes\x18\x05 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\x12%\n" +
-	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress*\xa1\x04\n" +
+	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\"H\n" +
+	"\fLogPositions\x128\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -817,7 +863,7 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_perkvpb_common_proto_goTypes = []any{
 	(Code)(0),               // 0: perkv.cluster.Code
 	(*Empty)(nil),           // 1: perkv.cluster.Empty
@@ -829,6 +875,7 @@ var file_perkvpb_common_proto_goTypes = []any{
 	(*LogPosition)(nil),     // 7: perkv.cluster.LogPosition
 	(*ClusterSettings)(nil), // 8: perkv.cluster.ClusterSettings
 	(*Error)(nil),           // 9: perkv.cluster.Error
+	(*LogPositions)(nil),    // 10: perkv.cluster.LogPositions
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	2, // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
@@ -836,11 +883,12 @@ var file_perkvpb_common_proto_depIdxs = []int32{
 	5, // 2: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
 	0, // 3: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
 	4, // 4: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -854,7 +902,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -18,16 +17,19 @@ const (
 )
 
 func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, response *pb.PrewriteResponse) error {
-	keys, valueSize, err := validatePrewrite(request)
-	if err != nil {
-		return err
+	keys, size := make([][]byte, len(request.Mutations)), 0
+	for i, mutation := range request.Mutations {
+		keys[i] = mutation.Key
+		size += len(mutation.Key) + len(mutation.Value)
+	}
+	if size > maxPrewriteSize {
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "prewrite request has %d bytes: the limit is %d bytes", size, maxPrewriteSize)
 	}
 	var deadline time.Time
 	for {
 		var lock *mvcc.Lock
 		var lockView *rangeView
-		effectSize := valueSize + len(request.PrimaryKey) + 8*len(request.BatchIds)
-		err := s.executeWrite(ctx, keys, effectSize, func(view *rangeView, effects *mvcc.Effects) (err error) {
+		err := s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 			if err := s.admitPrewrite(request); err != nil {
 				return err
 			}
@@ -84,38 +86,4 @@ func (s *store) admitPrewrite(request *pb.PrewriteRequest) error {
 			s.config.AdvertiseAddress, lockSize)
 	}
 	return nil
-}
-
-// validatePrewrite returns the keys of request and the total size of its values.
-func validatePrewrite(request *pb.PrewriteRequest) (keys [][]byte, valueSize int, err error) {
-	if request.StartTs == 0 {
-		return nil, 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "start_ts is 0: expected an oracle timestamp")
-	}
-	if err := kv.ValidateKey(request.PrimaryKey); err != nil {
-		return nil, 0, err
-	}
-	keys = make([][]byte, len(request.Mutations))
-	keySize := 0
-	for i, mutation := range request.Mutations {
-		if mutation.Kind < 0 || mutation.Kind > pb.MutationKind_MUTATION_KIND_CHECK {
-			return nil, 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "mutation %d has unknown kind %d", i, mutation.Kind)
-		}
-		if err := kv.ValidateValue(mutation.Value); err != nil {
-			return nil, 0, err
-		}
-		keys[i] = mutation.Key
-		keySize += len(mutation.Key)
-		valueSize += len(mutation.Value)
-	}
-	if keySize+valueSize > maxPrewriteSize {
-		return nil, 0, kv.NewError(pb.Code_CODE_TOO_LARGE, "prewrite request has %d bytes: the limit is %d bytes",
-			keySize+valueSize, maxPrewriteSize)
-	}
-	slices.SortFunc(keys, bytes.Compare)
-	for i := 1; i < len(keys); i++ {
-		if bytes.Equal(keys[i-1], keys[i]) {
-			return nil, 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "key=%q has two mutations: expected one", keys[i])
-		}
-	}
-	return keys, valueSize, nil
 }

@@ -228,6 +228,9 @@ func (s *store) checkEngineError(err error) error {
 	if _, isAnswer := errors.AsType[*pb.Error](err); isAnswer {
 		return err
 	}
+	if errors.Is(err, mvcc.ErrDiskFull) {
+		return s.newDiskFullError()
+	}
 	s.stop(fmt.Errorf("storage engine failed: %w", err))
 	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "storage engine of node_id=%d failed: %v", s.nodeID, err)
 }

@@ -13,33 +13,31 @@ import (
 // errLockFound ends an evaluation that met a foreign lock. It is not an answer, so it needs no confirmation.
 var errLockFound = errors.New("key has a foreign lock")
 
+// smallEffectSize is the initial capacity of a command. It fits a commit of a few short keys.
+const smallEffectSize = 100
+
 // evaluator computes the effects of a request while its keys are latched. It may run again after a split.
 type evaluator func(view *rangeView, effects *mvcc.Effects) error
 
-// executeWrite evaluates a request on the local leader of keys and replicates its effects, which take about
-// effectSize bytes besides the keys.
-func (s *store) executeWrite(ctx context.Context, keys [][]byte, effectSize int, evaluate evaluator) error {
+// executeWrite evaluates a request on the local leader of keys and replicates its effects.
+func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evaluator) error {
 	if err := validateKeys(keys); err != nil {
 		return err
-	}
-	const effectOverhead = 24
-	for _, key := range keys {
-		effectSize += len(key) + effectOverhead
 	}
 	for {
 		view, err := s.findLeader(ctx, keys...)
 		if err != nil {
 			return err
 		}
-		if err := view.executeLatched(keys, effectSize, evaluate); err != errViewChanged { //nolint:errorlint // Never wrapped.
+		if err := view.executeLatched(keys, evaluate); err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
 		}
 	}
 }
 
-func (v *rangeView) executeLatched(keys [][]byte, effectSize int, evaluate evaluator) error {
+func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 	guard := v.latches.acquireLatches(keys)
-	effects := &mvcc.Effects{Data: v.newCommand(commandEffects, effectSize)}
+	effects := &mvcc.Effects{Data: v.newCommand(commandEffects, smallEffectSize)}
 	headerSize := len(effects.Data)
 	err := errViewChanged
 	if v.isCurrent() {
@@ -69,17 +67,19 @@ func (v *rangeView) executeLatched(keys [][]byte, effectSize int, evaluate evalu
 func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, response *pb.CommitResponse) error {
 	sample := s.statistics.commits.startSample()
 	defer sample.finishSample()
-	return s.executeWrite(ctx, request.Keys, 0, func(view *rangeView, effects *mvcc.Effects) (err error) {
+	return s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 		commitTS := request.CommitTs
-		if lock := view.columns.GetLock(request.Keys[0]); lock == nil || lock.StartTS != request.StartTs {
-			commitTS = max(commitTS, request.StartTs+1) // The outcome is on record, so the value is not used.
-		} else if commitTS < lock.MinCommitTS {
+		lock := view.columns.GetLock(request.Keys[0])
+		if lock != nil && lock.StartTS == request.StartTs && commitTS < lock.MinCommitTS {
 			// No reader can push the lock while it is latched, so this timestamp stays valid.
 			if commitTS, err = s.fetchCommitTS(lock); err != nil {
 				return err
 			}
 		}
 		response.CommitTs, err = view.columns.EvaluateCommit(effects, request.Keys, request.StartTs, commitTS)
+		if errors.Is(err, mvcc.ErrCommitTSExpired) {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "commit_ts=%d of start_ts=%d: %v", commitTS, request.StartTs, err)
+		}
 		if kv.HasCode(err, pb.Code_CODE_ROLLED_BACK) {
 			if tooOld := s.checkSafePoint(request.StartTs); tooOld != nil {
 				return tooOld // The commit record may have been collected.
@@ -102,7 +102,7 @@ func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
 }
 
 func (s *store) serveRollback(ctx context.Context, request *pb.RollbackRequest, _ *pb.Empty) error {
-	err := s.executeWrite(ctx, request.Keys, 0, func(view *rangeView, effects *mvcc.Effects) error {
+	err := s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) error {
 		return view.columns.EvaluateRollback(effects, request.Keys, request.StartTs)
 	})
 	if err != nil {
@@ -120,7 +120,7 @@ func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksR
 		}
 		keys = append(keys, resolution.Keys...)
 	}
-	return s.executeWrite(ctx, keys, 0, func(view *rangeView, effects *mvcc.Effects) error {
+	return s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) error {
 		for _, resolution := range request.Resolutions {
 			if err := view.columns.EvaluateResolution(effects, resolution); err != nil {
 				return err
@@ -138,7 +138,7 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 			return s.newInterruptedError()
 		}
 	}
-	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, 0, func(view *rangeView, effects *mvcc.Effects) error {
+	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, func(view *rangeView, effects *mvcc.Effects) error {
 		response.Reset()
 		pushTS := max(request.ReadTs, s.meta.GetHighestTimestamp()) + 1
 		return view.columns.EvaluateStatus(effects, request, pushTS, response)
@@ -167,7 +167,7 @@ func (s *store) serveResolveBatch(ctx context.Context, request *pb.ResolveBatchR
 	for {
 		var lock *mvcc.Lock
 		var lockView *rangeView
-		err := s.executeWrite(ctx, [][]byte{request.AnchorKey}, 0, func(view *rangeView, effects *mvcc.Effects) (err error) {
+		err := s.executeWrite(ctx, [][]byte{request.AnchorKey}, func(view *rangeView, effects *mvcc.Effects) (err error) {
 			response.Reset()
 			if lock, err = view.columns.EvaluateBatchResolution(effects, request, response); lock != nil {
 				lockView, err = view, errLockFound

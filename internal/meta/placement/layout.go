@@ -150,7 +150,7 @@ func (b *layoutBuilder) isUseful(group []kv.NodeID, nodeID kv.NodeID) bool {
 	return len(group) < b.replicaCount && b.countInZone(group, nodeID) < b.zoneLimit
 }
 
-// dissolveGroup adds the stores of group to pool. They join one group if they can, since they still share ranges.
+// dissolveGroup adds the stores of group to pool. They stay together if they can, since they still share ranges.
 func (b *layoutBuilder) dissolveGroup(group, pool []kv.NodeID, origins map[kv.NodeID]kv.NodeID) []kv.NodeID {
 	for _, nodeID := range group {
 		origins[nodeID] = group[0]
@@ -224,16 +224,12 @@ func (b *layoutBuilder) distributeStores(groups [][]kv.NodeID, pool []kv.NodeID,
 			groupIndexes[nodeID] = index
 		}
 	}
-	sizeLimit := b.groupSize
-	if len(pool) < b.replicaCount {
-		sizeLimit = 2*b.replicaCount - 1
-	}
 	for _, nodeID := range pool {
 		bestIndex, found := groupIndexes[origins[nodeID]]
-		if !found || len(groups[bestIndex]) >= sizeLimit || b.getPeerCount(groups[bestIndex], nodeID) > peerLimit {
+		if !found || len(groups[bestIndex]) >= b.groupSize {
 			bestCost := -1
 			for _, index := range b.random.Perm(len(groups)) {
-				cost := len(groups[index])<<20 + b.getPeerCount(groups[index], 0)<<1
+				cost := len(groups[index])<<20 + b.getPeerCount(groups[index])<<1
 				if b.hasPeer(groups[index], nodeID) {
 					cost++
 				}
@@ -246,11 +242,10 @@ func (b *layoutBuilder) distributeStores(groups [][]kv.NodeID, pool []kv.NodeID,
 	}
 }
 
-// getPeerCount returns the highest number of peers that a store of group, or nodeID, has once nodeID is added.
-func (b *layoutBuilder) getPeerCount(group []kv.NodeID, nodeID kv.NodeID) int {
-	peerCount := len(b.peers[nodeID])
+// getPeerCount returns the highest number of peers that a store of group has in the other layers.
+func (b *layoutBuilder) getPeerCount(group []kv.NodeID) (peerCount int) {
 	for _, member := range group {
 		peerCount = max(peerCount, len(b.peers[member]))
 	}
-	return peerCount + len(group)
+	return peerCount
 }

@@ -21,7 +21,7 @@ const (
 )
 
 func (p *planner) isBalanceable(state *rangeState) bool {
-	return !state.isBusy && len(state.Descriptor.Membership.Learners) == 0 &&
+	return !state.isBusy && !state.hasLearner &&
 		(p.isScattering || p.cluster.Now.Sub(state.LeaderChangeTime) >= leaderCooldown)
 }
 

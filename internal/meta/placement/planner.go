@@ -21,6 +21,9 @@ const (
 	transferBudget = 64
 	// maxActionCount bounds the replica actions in the cluster, and separately the leader transfers.
 	maxActionCount = 1024
+	// Balancing moves no range into a group that holds groupRangeFactor times the mean, so that a store's ranges are
+	// spread over several of its groups.
+	groupRangeFactor = 2
 	// minMeanRangeSize keeps the sizes of nearly empty ranges from outweighing their number.
 	minMeanRangeSize = 16 << 20
 	// Scores that differ by less than these fractions of the mean are balanced.
@@ -44,6 +47,7 @@ type rangeState struct {
 	leader        kv.NodeID
 	replicaWeight float64
 	leaderWeight  float64
+	hasLearner    bool
 	isBusy        bool // No action may start.
 }
 
@@ -60,6 +64,8 @@ type planner struct {
 	stores                    []storeState // By node id. Index 0 stands for every unlisted store.
 	groups                    [][]kv.NodeID
 	groupScores               []float64 // The lowest sum of replica scores of a voter set in each group.
+	groupRangeCounts          []int     // While balancing: the ranges in each group.
+	groupRangeLimit           int
 	meanReplicaScore          float64
 	leaderTolerance           float64
 	isScattering              bool
@@ -77,14 +83,14 @@ func Plan(cluster *Cluster) []Action {
 	p.repairRanges(copysets)
 	p.evictLeaders(ranges)
 	if len(cluster.ScatterSpans) == 0 {
-		p.balanceReplicas(copysets, replicaTolerance)
+		p.balanceReplicas(ranges, copysets, replicaTolerance)
 		p.balanceLeaders(ranges)
 	}
 	for _, span := range cluster.ScatterSpans {
 		p.isScattering = true
 		scattered := selectSpan(ranges, span)
 		p.computeScores(scattered)
-		p.balanceReplicas(listCopysets(scattered), scatterTolerance)
+		p.balanceReplicas(scattered, listCopysets(scattered), scatterTolerance)
 		p.balanceLeaders(scattered)
 	}
 	return p.actions
@@ -108,7 +114,7 @@ func newPlanner(cluster *Cluster) *planner {
 			p.groups = append(p.groups, group.NodeIds)
 		}
 	}
-	p.groupScores = make([]float64, len(p.groups))
+	p.groupScores, p.groupRangeCounts = make([]float64, len(p.groups)), make([]int, len(p.groups))
 	for _, action := range cluster.InFlight {
 		p.chargeBudgets(action)
 	}
@@ -131,6 +137,7 @@ func (p *planner) newRangeStates() []rangeState {
 		if isInFlight {
 			state.voters, state.leader = action.Voters, action.Leader
 		}
+		state.hasLearner = len(entry.Descriptor.Membership.Learners) > 0
 		state.isBusy = isInFlight || !entry.IsConfirmed() || !p.getStore(entry.Leader).IsUp ||
 			len(entry.Descriptor.Membership.OutgoingVoters) > 0 || p.cluster.Deferred[entry.Descriptor.RangeId]
 	}
@@ -161,6 +168,8 @@ func (p *planner) computeScores(ranges []rangeState) {
 	}
 	p.meanReplicaScore = (rangeCount + sizeWeight*totalSize) * float64(p.replicaCount) / storeCount
 	p.leaderTolerance = (leaderCountTolerance*rangeCount + leaderLoadTolerance*loadWeight*totalLoad) / storeCount
+	clear(p.groupRangeCounts)
+	p.groupRangeLimit = groupRangeFactor*len(ranges)/max(len(p.groups), 1) + 1
 	for index := range p.groups {
 		p.updateGroupScore(index)
 	}

@@ -27,8 +27,8 @@ type voterQuery struct {
 	current   []kv.NodeID // Stores that need no copy. Their scores are lowered by discount.
 	discount  float64
 	zoneLimit int
-	// skipsBusyStores excludes the stores that cannot receive a snapshot now.
-	skipsBusyStores bool
+	// isOptional excludes the stores that cannot receive a snapshot now, and other groups that hold many ranges.
+	isOptional bool
 }
 
 // selectVoters returns the voter set in nodeIDs with the lowest sum of scores, and that sum, or nil and infinity.
@@ -37,7 +37,7 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 	p.candidates, p.selectedNodes = p.candidates[:0], p.selectedNodes[:0]
 	for _, nodeID := range nodeIDs {
 		store := p.getStore(nodeID)
-		isAvailable := store.AcceptsReplicas && (!query.skipsBusyStores || p.hasCopyBudget(nodeID, ReasonBalance))
+		isAvailable := store.AcceptsReplicas && (!query.isOptional || p.hasCopyBudget(nodeID, ReasonBalance))
 		if !store.IsLeaving && (isAvailable || slices.Contains(query.current, nodeID)) {
 			p.candidates = append(p.candidates, nodeID)
 		}
@@ -63,14 +63,21 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 
 func (p *planner) updateGroupScore(groupIndex int) {
 	_, p.groupScores[groupIndex] = p.selectVoters(p.groups[groupIndex],
-		voterQuery{zoneLimit: p.zoneLimit, skipsBusyStores: true})
+		voterQuery{zoneLimit: p.zoneLimit, isOptional: true})
 }
 
 // selectGroupVoters applies selectVoters to the groups of query.current and to the group with the lowest score, and
 // returns the sorted set with the lowest score. Across groups, the discount counts for at most maxDiscount.
 func (p *planner) selectGroupVoters(query voterQuery, maxDiscount float64) (best []kv.NodeID, bestScore float64) {
 	bestScore = math.Inf(1)
+	currentGroup := p.findGroup(query.current)
+	isExcluded := func(groupIndex int) bool {
+		return query.isOptional && groupIndex != currentGroup && p.groupRangeCounts[groupIndex] >= p.groupRangeLimit
+	}
 	considerGroup := func(groupIndex int) {
+		if isExcluded(groupIndex) {
+			return
+		}
 		voters, score := p.selectVoters(p.groups[groupIndex], query)
 		for _, nodeID := range voters {
 			if slices.Contains(query.current, nodeID) {
@@ -86,17 +93,37 @@ func (p *planner) selectGroupVoters(query voterQuery, maxDiscount float64) (best
 			considerGroup(groupIndex)
 		}
 	}
-	if len(p.groups) > 0 {
-		lowestIndex := 0
-		for index, score := range p.groupScores {
-			if score < p.groupScores[lowestIndex] {
-				lowestIndex = index
-			}
+	lowestIndex, lowestScore := -1, math.Inf(1)
+	for index, score := range p.groupScores {
+		if score < lowestScore && !isExcluded(index) {
+			lowestIndex, lowestScore = index, score
 		}
+	}
+	if lowestIndex >= 0 {
 		considerGroup(lowestIndex)
 	}
 	slices.Sort(best)
 	return best, bestScore
+}
+
+// findGroup returns the index of the first group that contains voters, or -1.
+func (p *planner) findGroup(voters []kv.NodeID) int {
+	if len(voters) == 0 {
+		return -1
+	}
+	for _, groupIndex := range p.getStore(voters[0]).groups {
+		isOutside := func(nodeID kv.NodeID) bool { return !slices.Contains(p.getStore(nodeID).groups, groupIndex) }
+		if !slices.ContainsFunc(voters, isOutside) {
+			return groupIndex
+		}
+	}
+	return -1
+}
+
+func (p *planner) addGroupRanges(voters []kv.NodeID, rangeCount int) {
+	if groupIndex := p.findGroup(voters); groupIndex >= 0 {
+		p.groupRangeCounts[groupIndex] += rangeCount
+	}
 }
 
 // diagnoseVoters returns the most urgent reason to change voters, and how many of them are up.
@@ -119,10 +146,7 @@ func (p *planner) diagnoseVoters(voters []kv.NodeID) (reason Reason, upCount int
 			reason = min(reason, ReasonConform)
 		}
 	}
-	isInGroup := slices.ContainsFunc(p.getStore(voters[0]).groups, func(groupIndex int) bool {
-		return !slices.ContainsFunc(voters, func(id kv.NodeID) bool { return !slices.Contains(p.getStore(id).groups, groupIndex) })
-	})
-	if len(voters) > p.replicaCount || !isInGroup {
+	if len(voters) > p.replicaCount || p.findGroup(voters) < 0 {
 		reason = min(reason, ReasonConform)
 	}
 	return reason, upCount
@@ -151,13 +175,12 @@ func (p *planner) repairRanges(copysets []*copyset) {
 		}
 		skippedCount := 0
 		for _, state := range set.ranges {
-			hasLearner := len(state.Descriptor.Membership.Learners) > 0
 			switch {
 			case p.copyCount >= maxActionCount:
 				return
-			case set.reason > ReasonRepair && hasLearner && !p.hasLeftoverLearner(state):
+			case set.reason > ReasonRepair && state.hasLearner && !p.hasLeftoverLearner(state):
 			case set.reason == reasonNone:
-				if hasLearner && p.hasCopyBudget(state.leader, ReasonConform) {
+				if state.hasLearner && p.hasCopyBudget(state.leader, ReasonConform) {
 					p.addAction(state, ReasonConform, state.voters, state.leader)
 				}
 			case skippedCount < maxSkippedCount && p.hasCopyBudget(state.leader, set.reason):
@@ -198,7 +221,16 @@ func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 
 // balanceReplicas moves ranges from the copysets with the highest scores, one range of each copyset in turn. A move
 // must lower the score of each swapped replica by more than the range's weight plus tolerance, on average.
-func (p *planner) balanceReplicas(copysets []*copyset, tolerance float64) {
+func (p *planner) balanceReplicas(ranges []rangeState, copysets []*copyset, tolerance float64) {
+	for index := range ranges {
+		if ranges[index].isBusy {
+			p.addGroupRanges(ranges[index].voters, 1)
+		}
+	}
+	for _, set := range copysets {
+		set.ranges = slices.DeleteFunc(set.ranges, func(state *rangeState) bool { return state.isBusy })
+		p.addGroupRanges(set.voters, len(set.ranges))
+	}
 	copysets = slices.DeleteFunc(copysets, func(set *copyset) bool {
 		reason, upCount := p.diagnoseVoters(set.voters)
 		return reason != reasonNone || upCount < len(set.voters)
@@ -227,12 +259,33 @@ func (p *planner) moveRange(set *copyset, tolerance float64) bool {
 	}
 	discount := state.replicaWeight + tolerance*p.meanReplicaScore
 	voters, score := p.selectGroupVoters(
-		voterQuery{current: set.voters, discount: discount, zoneLimit: p.zoneLimit, skipsBusyStores: true}, discount)
+		voterQuery{current: set.voters, discount: discount, zoneLimit: p.zoneLimit, isOptional: true}, discount)
 	if score+minGain >= p.sumReplicaScores(set.voters)-discount*float64(len(set.voters)) {
 		return false
 	}
+	if len(p.groups) == 1 {
+		voters = p.selectSingleSwap(set.voters, voters)
+	}
+	p.addGroupRanges(set.voters, -1)
+	p.addGroupRanges(voters, 1)
 	p.addAction(state, ReasonBalance, voters, p.selectLeader(state, voters))
 	return true
+}
+
+// selectSingleSwap returns current after the best one of the swaps that lead to target. Moving whole voter sets would
+// divide a small cluster into sets that share no range, and leader transfers could not move load between those.
+func (p *planner) selectSingleSwap(current, target []kv.NodeID) []kv.NodeID {
+	best, bestGain := target, 0.0
+	for _, removed := range subtractNodes(current, target) {
+		kept := subtractNodes(current, []kv.NodeID{removed})
+		for _, added := range subtractNodes(target, current) {
+			gain := p.stores[removed].replicaScore - p.stores[added].replicaScore
+			if gain > bestGain && p.countInZone(kept, added) < p.zoneLimit {
+				best, bestGain = slices.Sorted(slices.Values(append(kept, added))), gain
+			}
+		}
+	}
+	return best
 }
 
 // takeMovableRange removes a range from set and returns it. The choice is pseudo-random, which separates neighbours.

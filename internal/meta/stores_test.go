@@ -1,0 +1,200 @@
+package meta
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func getStoreState(status *pb.GetStatusResponse, nodeID kv.NodeID) string {
+	index := slices.IndexFunc(status.Stores, func(store *pb.NodeStatus) bool { return store.NodeId == nodeID })
+	if index < 0 {
+		return "absent"
+	}
+	return status.Stores[index].State
+}
+
+func TestFirstRangeIsCreatedOnceEnoughStoresAreUp(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.initialize(nil)
+		stores := c.addStores("a", "b")
+		time.Sleep(time.Second)
+		if problems := c.getStatus().Problems; len(problems) != 1 || !strings.Contains(problems[0], "2 stores are ready") {
+			c.Errorf("problems=%q, expected the missing store", problems)
+		}
+		located := &pb.LocateRangesResponse{}
+		c.requireCode(c.callLeader(transport.MethodLocateRanges, &pb.LocateRangesRequest{}, located), pb.Code_CODE_UNAVAILABLE)
+		c.addStores("c", "c")
+		for range 3 {
+			time.Sleep(150 * time.Millisecond)
+			c.failOver()
+		}
+		c.waitForStatus("the range is reported", 5*time.Second, (*pb.GetStatusResponse).GetIsDirectoryComplete)
+		c.requireSuccess(c.callLeader(transport.MethodLocateRanges, &pb.LocateRangesRequest{Key: []byte("k")}, located))
+		time.Sleep(time.Second)
+		response, _ := stores[0].getResult()
+		c.ranges.stopStores()
+		if route := located.Routes[0]; len(c.ranges.firstRanges) != 1 || response.FirstRange != nil || len(route.Nodes) != 3 {
+			c.Errorf("first ranges=%v, route=%v: expected one range, no longer sent", c.ranges.firstRanges, route)
+		}
+	})
+}
+
+func TestFailoverKeepsStoreStatesAndRepairDelay(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		stores := c.startServing(&pb.ClusterSettings{StoreRepairDelayMs: 20_000}, "a", "b", "c")
+		c.ranges.splitRange(12)
+		c.addStores("c")
+		time.Sleep(5 * time.Second)
+		stores[2].stop()
+		stopTime := time.Now()
+		time.Sleep(4 * time.Second)
+		for status := c.getStatus(); status.UnderReplicatedRangeCount > 0; status = c.getStatus() {
+			if status.RangeCount != 12 || getStoreState(status, stores[0].nodeID) != "up" ||
+				getStoreState(status, stores[2].nodeID) != "down" || time.Since(stopTime) > time.Minute {
+				c.Fatalf("status=%v after %s", status, time.Since(stopTime))
+			}
+			time.Sleep(3 * time.Second)
+			c.failOver()
+		}
+		if time.Since(stopTime) < 20*time.Second {
+			c.Errorf("repaired after %s, expected the repair delay", time.Since(stopTime))
+		}
+	})
+}
+
+func TestRegistrationIsIdempotentAndRefusesCopies(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		store := c.startServing(nil, "a", "b", "c")[0]
+		time.Sleep(time.Second)
+		response := &pb.RegisterStoreResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore,
+			&pb.RegisterStoreRequest{Address: store.address, Zone: "a", RegistrationToken: 1}, response))
+		moved := &pb.RegisterStoreRequest{NodeId: store.nodeID, Address: "other:1", Zone: "a"}
+		c.requireCode(c.callLeader(transport.MethodRegisterStore, moved, nil), pb.Code_CODE_INVALID_ARGUMENT)
+		for _, heartbeat := range []*pb.StoreHeartbeatRequest{
+			{NodeId: store.nodeID, Address: moved.Address}, {NodeId: 99}, {NodeId: 1, Address: c.members[0].address},
+			{NodeId: store.nodeID, Address: store.address, Ranges: []*pb.RangeReport{{}}},
+		} {
+			c.requireCode(c.callLeader(transport.MethodStoreHeartbeat, heartbeat, nil), pb.Code_CODE_INVALID_ARGUMENT)
+		}
+		if response.NodeId != store.nodeID {
+			c.Fatalf("a retry gave node_id=%d, expected %d", response.NodeId, store.nodeID)
+		}
+		store.stop()
+		time.Sleep(2 * tickInterval)
+		c.restartMembers()
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore, moved, response))
+		if sequence := response.RecordedPosition.GetSequence(); sequence+1 < store.sequence {
+			c.Errorf("recorded sequence=%d, expected that of the last heartbeat, %d", sequence, store.sequence)
+		}
+	})
+}
+
+func TestReplacedStoreIsRepairedAtOnceAndReleased(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		old := c.startServing(nil, "a", "b", "c")[0]
+		c.ranges.splitRange(20)
+		old.stop()
+		successor := c.addStore(old.host, "a", old.nodeID)
+		c.requireCode(c.callLeader(transport.MethodStoreHeartbeat,
+			&pb.StoreHeartbeatRequest{NodeId: old.nodeID, Address: old.address}, nil), pb.Code_CODE_NODE_REMOVED)
+		c.requireCode(c.callLeader(transport.MethodRegisterStore,
+			&pb.RegisterStoreRequest{NodeId: old.nodeID, Address: old.address}, nil), pb.Code_CODE_NODE_REMOVED)
+		c.waitUntil("the former id is released", 10*time.Second, func() bool {
+			response, _ := successor.getResult()
+			return slices.Contains(response.GetReleasedNodeIds(), old.nodeID)
+		})
+		if status := c.getStatus(); status.UnderReplicatedRangeCount != 0 || len(status.Stores) != 3 || len(status.Problems) > 0 {
+			c.Errorf("status=%v, expected 3 stores and no problem", status)
+		}
+	})
+}
+
+func TestRemovedStoreIsDrainedFirst(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		store := c.startServing(nil, "a", "b", "c")[0]
+		c.ranges.splitRange(50)
+		request := &pb.RemoveNodeRequest{NodeId: store.nodeID}
+		c.requireCode(c.callLeader(transport.MethodRemoveNode, request, nil), pb.Code_CODE_INVALID_ARGUMENT)
+		c.addStores("a")
+		c.requireSuccess(c.callLeader(transport.MethodRemoveNode, request, nil))
+		c.failOver()
+		c.waitForStatus("the store is removed", 20*time.Second, func(status *pb.GetStatusResponse) bool {
+			if status.UnderReplicatedRangeCount > 0 {
+				c.Fatalf("status=%v during the drain", status)
+			}
+			return getStoreState(status, store.nodeID) == "absent"
+		})
+		time.Sleep(time.Second)
+		_, err := store.getResult()
+		c.requireCode(err, pb.Code_CODE_NODE_REMOVED)
+		c.requireSuccess(c.callLeader(transport.MethodRemoveNode, request, nil))
+	})
+}
+
+func TestScatterEndsWithEvenCounts(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.startServing(nil, slices.Repeat([]string{"a", "b", "c"}, 6)...)
+		c.ranges.splitRange(720)
+		startTime := time.Now()
+		c.waitUntil("the scatter ends", 30*time.Second, func() bool {
+			response := &pb.ScatterRangesResponse{}
+			c.requireSuccess(c.callLeader(transport.MethodScatterRanges, &pb.ScatterRangesRequest{}, response))
+			return response.PendingCount == 0
+		})
+		c.Logf("the scatter took %s", time.Since(startTime))
+		for _, store := range c.getStatus().Stores {
+			if s := store.Statistics; s.ReplicaCount < 114 || s.ReplicaCount > 126 || s.LeaderCount < 37 || s.LeaderCount > 43 {
+				c.Errorf("store %d has %v, expected about 120 replicas and 40 leaders", store.NodeId, s)
+			}
+		}
+	})
+}
+
+func TestLeadersOfHotRangesSeparateWithinOneSecond(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.startServing(nil, "a", "b", "c")
+		c.ranges.splitRange(30)
+		time.Sleep(5 * time.Second)
+		c.ranges.mutex.Lock()
+		hotCount, leader := 0, c.ranges.ranges[0].leader
+		for _, r := range c.ranges.ranges {
+			if r.leader == leader && hotCount < 3 {
+				r.RangeReport, hotCount = &pb.RangeReport{Range: r.Range, Term: r.Term, Load: 50_000}, hotCount+1
+			}
+		}
+		c.ranges.mutex.Unlock()
+		time.Sleep(time.Second)
+		hottest, leaders := c.getStatus().HottestRanges, map[kv.NodeID]bool{}
+		for _, hot := range hottest {
+			leaders[hot.Route.LeaderNodeId] = true
+		}
+		if len(hottest) != 3 || len(leaders) != 3 {
+			c.Errorf("hottest ranges=%v, expected 3 with distinct leaders", hottest)
+		}
+	})
+}
+
+func TestLeaderlessReplicaLearnsNewerDescriptor(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		store := c.startServing(nil, "a", "b", "c")[0]
+		c.ranges.splitRange(2)
+		time.Sleep(time.Second)
+		old := &pb.RangeDescriptor{RangeId: 1, Version: 1, Membership: kv.NewMembership(store.nodeID)}
+		response := &pb.StoreHeartbeatResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodStoreHeartbeat, &pb.StoreHeartbeatRequest{
+			NodeId: store.nodeID, Address: store.address, LeaderlessRanges: []*pb.RangeDescriptor{old},
+		}, response))
+		listed := &pb.ListRangesResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodListRanges, &pb.ListRangesRequest{}, listed))
+		if len(response.NewerRanges) != 1 || response.NewerRanges[0].Version != 2 || len(listed.Ranges) != 2 {
+			c.Errorf("newer_ranges=%v, ranges=%v: expected the descriptors after the split", response.NewerRanges, listed)
+		}
+	})
+}

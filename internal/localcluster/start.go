@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,6 +29,7 @@ const (
 	probeKey             = "\x00perkv/start-probe"
 	probeTimeout         = 3 * time.Second
 	directoryLockTimeout = 5 * time.Second
+	exitReportDelay      = 100 * time.Millisecond
 	quotedLogLineCount   = 3
 	quotedPanicLineSize  = 500
 )
@@ -113,48 +115,63 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 			return err
 		}
 	}
-	if err := s.waitForNodes(ctx, s.cluster.Nodes, true); err != nil {
+	err = s.waitForNodes(ctx, s.cluster.Nodes, func() error {
+		if err := s.probeCluster(ctx); err != nil {
+			return fmt.Errorf("probe the cluster (logs are in %s): %w", s.cluster.Directory, err)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
-	}
-	if err := admin.WaitUntil(ctx, func() error { return s.probeCluster(ctx) }); err != nil {
-		return fmt.Errorf("wait for the cluster to serve (logs are in %s): %w", s.cluster.Directory, err)
 	}
 	return s.cluster.saveManifest()
 }
 
 func (s *starter) initCluster(ctx context.Context, settings *pb.ClusterSettings) error {
 	metaNodes := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node *Node) bool { return node.Role != RoleMeta })
-	if err := s.waitForNodes(ctx, metaNodes, false); err != nil {
+	if err := s.waitForNodes(ctx, metaNodes, nil); err != nil {
 		return err
 	}
 	clusterID, err := admin.InitCluster(ctx, s.cluster.Endpoints, s.tlsConfig, settings)
 	if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) { // An earlier start was killed; probeCluster records the id.
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("initialize the cluster: %w", err)
+		time.Sleep(exitReportDelay) // A member that exits breaks its connections first, and its log has the cause.
+		return cmp.Or(s.ensureAllRunning(metaNodes), fmt.Errorf("initialize the cluster: %w", err))
 	}
 	s.cluster.ClusterID = admin.FormatClusterID(clusterID)
 	return s.cluster.saveManifest()
 }
 
 // waitForNodes starts each node that is down, at most once, and waits until all of them answer on their HTTP address.
+// If probe is not nil, they must also be healthy and probe must succeed.
 // It looks for down nodes in every round, because a process that was just killed keeps its lock for a moment.
-func (s *starter) waitForNodes(ctx context.Context, nodes []*Node, requireHealthy bool) error {
+func (s *starter) waitForNodes(ctx context.Context, nodes []*Node, probe func() error) error {
 	var fatalErr error
 	err := admin.WaitUntil(ctx, func() error {
-		for _, node := range nodes {
-			if fatalErr = s.ensureRunning(node); fatalErr != nil {
-				return nil
-			}
+		if fatalErr = s.ensureAllRunning(nodes); fatalErr != nil {
+			return nil
 		}
 		for _, node := range nodes {
-			if err := s.checkNode(ctx, node, requireHealthy); err != nil {
+			if err := s.checkNode(ctx, node, probe != nil); err != nil {
 				return fmt.Errorf("%s is not ready (see %s): %w", node.Name, node.LogFile, err)
 			}
 		}
-		return nil
+		if probe == nil {
+			return nil
+		}
+		return probe()
 	})
 	return errors.Join(err, fatalErr)
+}
+
+func (s *starter) ensureAllRunning(nodes []*Node) error {
+	for _, node := range nodes {
+		if err := s.ensureRunning(node); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *starter) checkNode(ctx context.Context, node *Node, requireHealthy bool) error {

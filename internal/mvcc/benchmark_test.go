@@ -51,6 +51,8 @@ func newWalletBenchmark(b *testing.B) *walletBenchmark {
 			}
 		}
 	}
+	_, err := w.FindSplitKey() // Loads the block cache.
+	requireNoError(b, err)
 	return w
 }
 

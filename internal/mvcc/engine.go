@@ -186,14 +186,18 @@ func (e *Engine) compareIdentity(version, clusterID uint64) error {
 	return nil
 }
 
-// Close closes the engine without flushing. No other call may be running.
+// Close closes the engine without flushing. No other call may be running. It does not repeat a reported failure.
 func (e *Engine) Close() error {
 	for _, collector := range e.collectors {
 		e.config.Metrics.Unregister(collector)
 	}
 	e.cancel()
 	e.background.Wait()
-	return classifyError(e.db.Close())
+	hasFailed := e.health.getFailure() != nil
+	if err := e.db.Close(); !hasFailed {
+		return classifyError(err)
+	}
+	return nil
 }
 
 // Flush makes every earlier write durable. It returns ErrDiskFull instead of waiting for disk space.

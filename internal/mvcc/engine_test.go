@@ -5,6 +5,10 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 func TestEngineRunsInsideAndOutsideSimulations(t *testing.T) {
@@ -28,5 +32,36 @@ func TestEngineRunsInsideAndOutsideSimulations(t *testing.T) {
 	for range 2 {
 		synctest.Test(t, run)
 		run(t)
+	}
+}
+
+func TestOpenRefusesForeignData(t *testing.T) {
+	f := newFixture(t)
+	expectRefusal := func(config Config, expected string) {
+		t.Helper()
+		if _, _, err := OpenEngine(config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("error is %v: expected %q", err, expected)
+		}
+	}
+	config := newConfig(f.memory.CrashClone(vfs.CrashCloneCfg{}))
+	config.ClusterID++
+	expectRefusal(config, "belongs to cluster 0000000000000007")
+	config.MemoryLimit = 1
+	expectRefusal(config, "memory limit is 1 bytes")
+	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 2, testClusterID), pebble.NoSync))
+	requireNoError(t, f.engine.Flush())
+	expectRefusal(newConfig(f.memory.CrashClone(vfs.CrashCloneCfg{})), "format version is 2")
+}
+
+func TestMetricsFollowEngineLifetime(t *testing.T) {
+	registry, config := prometheus.NewRegistry(), newConfig(vfs.NewMem())
+	config.Metrics = registry
+	engine, _, err := OpenEngine(config)
+	requireNoError(t, err)
+	whileOpen, err := registry.Gather()
+	requireNoError(t, err)
+	requireNoError(t, engine.Close())
+	if afterClose, _ := registry.Gather(); len(whileOpen) == 0 || len(afterClose) != 0 {
+		t.Fatalf("%d metrics while open and %d after Close", len(whileOpen), len(afterClose))
 	}
 }

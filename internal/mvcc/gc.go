@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 	maxDueTimestampCount = 16
 	garbageBatchSize     = 64 << 10
-	// minCompactionSize is the size of deleted records from which a pass may compact the range.
+	// minCompactionSize is the size of deleted records from which a manual compaction may follow.
 	minCompactionSize = 128 << 10
 )
 
@@ -73,7 +74,10 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint kv.Timestamp) erro
 	} else if err != nil {
 		return err
 	}
-	return pass.compactRange(ctx)
+	if pass.deletedSize < max(minCompactionSize, pass.statistics.versions.size/2) {
+		return nil
+	}
+	return r.engine.compactSpan(ctx, pass.span)
 }
 
 // garbagePass deletes the garbage in one captured state of a range.
@@ -210,17 +214,13 @@ func (p *garbagePass) commitBatch(minSize int) error {
 	return r.engine.commitBatch(batch)
 }
 
-// compactRange returns the space of a range that was mostly garbage. Without further writes, Pebble would not.
-func (p *garbagePass) compactRange(ctx context.Context) error {
-	if p.deletedSize < max(minCompactionSize, p.statistics.versions.size/2) {
-		return nil
-	}
-	e := p.r.engine
+// compactSpan returns the space of a span that was mostly deleted. Without further writes, Pebble might not.
+func (e *Engine) compactSpan(ctx context.Context, span *pb.KeySpan) error {
 	if err := e.Flush(); err != nil {
 		return err
 	}
 	for _, column := range []byte(recordColumns) {
-		lower, upper := getColumnBounds(column, p.span.StartKey, p.span.EndKey)
+		lower, upper := getColumnBounds(column, span.StartKey, span.EndKey)
 		if err := e.db.Compact(ctx, lower, upper, false); err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
 			return classifyError(err)
 		}

@@ -126,6 +126,8 @@ func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
 	case <-h.failed:
 	case <-flushDiskFull:
 		return ErrDiskFull
+	case <-h.lifetime.Done():
+		return h.lifetime.Err()
 	}
 	return h.getFailure()
 }

@@ -42,7 +42,8 @@ func newPebbleOptions(config Config, health *healthMonitor) *pebble.Options {
 			BlockSize:      4 << 10,
 			IndexBlockSize: 256 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
-			Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+			// Pebble supports MinLZ only with columnar blocks.
+			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 		// A table has one filter block, so larger tables would make a miss in the block cache expensive.
 		options.TargetFileSizes[level] = min(max(memTableSize/8, 2<<20)<<level, 32<<20)
@@ -51,6 +52,10 @@ func newPebbleOptions(config Config, health *healthMonitor) *pebble.Options {
 	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableSize)
 	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
 	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(config.MemoryLimit/minMemoryLimit))
+	// Old versions are short, so moving their values to separate blocks would save nothing and cost a block read.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	// Without the write-ahead log, an ingestion that is queued as a memtable is not durable when it returns.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Row blocks are cheaper to write, but their writer takes channels from a process-wide pool, and a channel

@@ -168,8 +168,20 @@ func (r *Range) Destroy() error {
 		_ = batch.DeleteRange(lower, upper, nil) // See setKey.
 	}
 	r.locks.removeLocksFrom(nil)
-	defer r.engine.hasUnflushedLayout.Store(true)
-	return r.engine.commitBatch(batch)
+	e := r.engine
+	if err := e.commitBatch(batch); err != nil {
+		return err
+	}
+	e.hasUnflushedLayout.Store(true)
+	// Pebble drops the tables that lie inside the span by itself. The others matter only on a store with little data.
+	if r.getStatistics().versions.size >= max(minCompactionSize, int64(e.GetDiskSize()/4)) {
+		e.background.Go(func() {
+			if err := e.compactSpan(e.lifetime, span); err != nil && e.lifetime.Err() == nil {
+				e.config.Logger.Warn("cannot compact a destroyed range", "range_id", r.getRangeID(), "error", err)
+			}
+		})
+	}
+	return nil
 }
 
 // setKey adds a write to batch. Only an indexed batch can refuse one.

@@ -151,8 +151,9 @@ func (s *SnapshotSink) beginTable(lower []byte) error {
 	// Syncing in steps keeps one large sync from delaying those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	s.paths, s.tableLower = append(s.paths, path), lower
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
-		e.options.MakeWriterOptions(len(e.options.Levels)-1, e.db.TableFormat()))
+	options := e.options.MakeWriterOptions(len(e.options.Levels)-1, e.db.TableFormat())
+	options.DisableValueBlocks = true // As in newPebbleOptions.
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil
 }
 

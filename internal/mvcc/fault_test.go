@@ -1,0 +1,286 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// hookedFixture calls hook before each file system operation, which fails if the hook does.
+type hookedFixture struct {
+	*fixture
+	hook    atomic.Pointer[func(errorfs.Op) error]
+	failure atomic.Pointer[error]
+}
+
+func newHookedFixture(t *testing.T) *hookedFixture {
+	h, memory := &hookedFixture{}, vfs.NewCrashableMem()
+	config := newConfig(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if hook := h.hook.Load(); hook != nil {
+			return (*hook)(operation)
+		}
+		return nil
+	})))
+	config.OnFailure = func(err error) { h.failure.Store(&err) }
+	h.fixture = newFixtureWithConfig(t, config)
+	h.memory, h.hasLog = memory, true
+	return h
+}
+
+func (h *hookedFixture) setHook(hook func(errorfs.Op) error) { h.hook.Store(&hook) }
+
+// listCrashImages returns what a power loss leaves before each sync, link, rename or removal in run, and after run.
+func (h *hookedFixture) listCrashImages(run func()) (images []*vfs.MemFS) {
+	var mutex sync.Mutex
+	addImages := func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, percent := range []int{50, 0} {
+			random := rand.New(rand.NewPCG(uint64(len(images)), 0))
+			images = append(images, h.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+		}
+	}
+	h.setHook(func(operation errorfs.Op) error {
+		switch operation.Kind {
+		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpLink, errorfs.OpRename, errorfs.OpRemove:
+			addImages()
+		}
+		return nil
+	})
+	run()
+	h.hook.Store(nil)
+	addImages()
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Clone(images)
+}
+
+// writeKeys commits count keys, with values of up to 300 bytes, and locks one more.
+func (f *fixture) writeKeys(prefix string, count int, firstTS uint64) {
+	for index := range count {
+		f.write(firstTS+2*uint64(index), newPut(fmt.Sprint(prefix, index), strings.Repeat("v", index*7%300)))
+	}
+	f.prewrite(newPrewrite(firstTS+2*uint64(count), newPut(prefix+"locked", strings.Repeat("v", 300))))
+}
+
+func TestRF4PowerLossDuringSnapshotLeavesOldOrNewState(t *testing.T) {
+	sender, receiver := newFixture(t), newHookedFixture(t)
+	sender.writeKeys("new", 100, 1000)
+	left := newState(1, "", "p", 777)
+	_, err := sender.Split(left, []*pb.RangeState{newState(2, "p", "", 0)})
+	requireNoError(t, err)
+	receiver.writeKeys("old", 50, 10)
+	receiver.flushCheckpoint()
+	receiver.writeKeys("unflushed", 50, 200)
+	oldChecksum, newChecksum := getChecksum(t, receiver.Range, 0), getChecksum(t, sender.Range, 0)
+	header, chunks := readSnapshot(t, sender.Range, left)
+	images := receiver.listCrashImages(func() {
+		_, err := installSnapshot(receiver.engine, header, chunks, receiver.Range)
+		requireNoError(t, err)
+	})
+	oldCount := 0
+	for index, image := range images {
+		recovered := openFixture(t, image)
+		expectedChecksum, expectedCount := newChecksum, 100
+		if appliedIndex := recovered.GetLoadedState().AppliedIndex; appliedIndex != left.AppliedIndex {
+			requireNoError(t, recovered.Apply(receiver.log[appliedIndex:]))
+			expectedChecksum = oldChecksum
+			if oldCount++; index == len(images)-1 {
+				t.Fatal("the snapshot is not durable when Install returns")
+			}
+		}
+		staged, err := image.List(recovered.engine.getStagingDirectory())
+		if checksum, count := getChecksum(t, recovered.Range, 0), countRecords(t, recovered.engine, columnWrite); err != nil ||
+			checksum != expectedChecksum || count != expectedCount || len(staged) > 0 {
+			t.Fatalf("image %d: state=%v version_count=%d staged=%v err=%v", index, recovered.GetLoadedState(), count, staged, err)
+		}
+	}
+	if oldCount < 10 {
+		t.Fatalf("only %d of %d images have the old state", oldCount, len(images))
+	}
+}
+
+func TestRF4DamagedSnapshotIsRejected(t *testing.T) {
+	sender, receiver := newFixture(t), newFixture(t)
+	sender.writeKeys("key", 5000, 10)
+	receiver.write(10, newPut("old", "1"))
+	header, chunks := readSnapshot(t, sender.Range, sender.getState())
+	expectRejection := func(header []byte, chunks [][]byte) {
+		t.Helper()
+		if _, err := installSnapshot(receiver.engine, header, chunks, receiver.Range); err == nil {
+			t.Fatal("a damaged snapshot was installed")
+		}
+	}
+	flipBit := func(data []byte, offset int) []byte {
+		data = slices.Clone(data)
+		data[offset] ^= 1
+		return data
+	}
+	for offset := range header {
+		expectRejection(flipBit(header, offset), chunks)
+		expectRejection(header[:offset], chunks)
+	}
+	for index, chunk := range chunks {
+		expectRejection(header, slices.Concat(chunks[:index], chunks[index+1:]))
+		expectRejection(header, slices.Concat(chunks[:index+1], chunks[index:]))
+		expectRejection(header, slices.Concat(chunks[:index], [][]byte{flipBit(chunk, len(chunk)/2)}, chunks[index+1:]))
+	}
+	receiver.expectValue("old", 20, "1")
+	if staged, err := receiver.memory.List(receiver.engine.getStagingDirectory()); len(staged) > 0 || err != nil {
+		t.Fatalf("staged files remain: %v (%v)", staged, err)
+	}
+	_, err := installSnapshot(receiver.engine, header, chunks, receiver.Range)
+	requireNoError(t, err)
+}
+
+func TestST1ReplayAfterPowerLossConverges(t *testing.T) {
+	f := newHookedFixture(t)
+	images := f.listCrashImages(func() {
+		for round := range uint64(6) {
+			f.writeKeys(fmt.Sprint(round, "/"), 1500, 10+round*4000)
+			if round%2 == 0 {
+				requireNoError(t, f.WriteCheckpoint(f.getState()))
+			}
+		}
+	})
+	expected, appliedIndexes := getChecksum(t, f.Range, 0), map[uint64]bool{}
+	for index, image := range images {
+		recovered := openFixture(t, image)
+		appliedIndex := recovered.GetLoadedState().AppliedIndex
+		appliedIndexes[appliedIndex] = true
+		if requireNoError(t, recovered.Apply(f.log[appliedIndex:])); getChecksum(t, recovered.Range, 0) != expected {
+			t.Fatalf("image %d differs after replay from index %d", index, appliedIndex)
+		}
+	}
+	if len(appliedIndexes) < 2 {
+		t.Fatalf("no background flush made a checkpoint durable: %v", appliedIndexes)
+	}
+}
+
+func TestST1ChecksumRevealsAlteredRecords(t *testing.T) {
+	f := newFixture(t)
+	f.write(10, newPut("short", "1"), newPut("long", strings.Repeat("v", 300)))
+	f.prewrite(newPrewrite(20, newPut("locked", strings.Repeat("v", 300))))
+	f.rollback(30, "short")
+	checksums := map[uint64]bool{getChecksum(t, f.Range, 0): true}
+	for _, recordKey := range [][]byte{
+		appendRecordKey(nil, columnData, []byte("long"), 9), appendRecordKey(nil, columnData, []byte("locked"), 20),
+		appendRecordKey(nil, columnRollback, []byte("short"), 30), appendRecordKey(nil, columnWrite, []byte("short"), 10),
+	} {
+		requireNoError(t, f.engine.db.Set(recordKey, []byte{kindShortPut, 1, '2'}, pebble.NoSync))
+		checksum := getChecksum(t, f.Range, 0)
+		if checksums[checksum] {
+			t.Fatalf("altering %q did not change the checksum", recordKey)
+		}
+		checksums[checksum] = true
+	}
+	requireNoError(t, f.CollectGarbage(t.Context(), 15))
+	if _, err := f.OpenChecksum(14)(t.Context()); err == nil {
+		t.Fatal("a checksum below the engine's safe point succeeded")
+	}
+}
+
+func TestST3FailedManifestSyncStopsEngine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHookedFixture(t)
+		f.write(10, newPut("a", "1"))
+		var syncCount atomic.Int32
+		f.setHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "MANIFEST") && syncCount.Add(1) == 1 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		flushErr := f.engine.Flush()
+		time.Sleep(10 * time.Second)
+		if flushErr == nil || f.failure.Load() == nil || f.WriteCheckpoint(f.getState()) == nil || syncCount.Load() != 1 {
+			t.Fatalf("flush_error=%v failure=%v sync_count=%d", flushErr, f.failure.Load(), syncCount.Load())
+		}
+		// The record whose sync failed may have reached the disk.
+		image := f.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		openFixture(t, image).expectValue("a", 10, "1")
+		f.crashAndReplay().expectValue("a", 10, "1")
+		f.hook.Store(nil)
+	})
+}
+
+func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHookedFixture(t)
+		f.write(10, newPut("a", "1"))
+		var createCount atomic.Int32
+		f.setHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate {
+				createCount.Add(1)
+			} else if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		for round := range uint64(20) {
+			if err := f.engine.Flush(); !errors.Is(err, ErrDiskFull) || !f.engine.IsBacklogged() {
+				t.Fatalf("flush_error=%v is_backlogged=%v", err, f.engine.IsBacklogged())
+			}
+			f.write(20+2*round, newPut("b", "2"))
+		}
+		f.expectValue("a", 10, "1")
+		f.hook.Store(nil)
+		time.Sleep(5 * time.Second)
+		if f.engine.IsBacklogged() || f.failure.Load() != nil || createCount.Load() > 25 {
+			t.Fatalf("is_backlogged=%v failure=%v attempts=%d", f.engine.IsBacklogged(), f.failure.Load(), createCount.Load())
+		}
+		f.flushCheckpoint()
+		f.crashAndReplay().expectValue("b", 100, "2")
+	})
+}
+
+func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
+	f := newFixture(t)
+	f.writeKeys("key", 500, 10)
+	f.flushCheckpoint()
+	for name, damage := range map[string]func(image *vfs.MemFS, path string) error{
+		"missing": (*vfs.MemFS).Remove,
+		"empty": func(image *vfs.MemFS, path string) error {
+			file, err := image.Create(path, vfs.WriteCategoryUnspecified)
+			return errors.Join(err, file.Close())
+		},
+		"flipped bit": func(image *vfs.MemFS, path string) error {
+			data, err := image.UnsafeGetFileDataBuffer(path)
+			if len(data) > 0 {
+				data[len(data)/2] ^= 1
+			}
+			return err
+		},
+	} {
+		image := f.memory.CrashClone(vfs.CrashCloneCfg{})
+		fileNames, err := image.List("engine")
+		requireNoError(t, err)
+		for _, fileName := range fileNames { // A running compaction hides which tables are live.
+			if strings.HasSuffix(fileName, ".sst") {
+				requireNoError(t, damage(image, "engine/"+fileName))
+			}
+		}
+		engine, ranges, err := OpenEngine(newConfig(image))
+		if err == nil {
+			_, err = ranges[0].OpenChecksum(0)(t.Context())
+			requireNoError(t, engine.Close())
+		}
+		if !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s table: error is %v: expected ErrCorrupt", name, err)
+		}
+	}
+}

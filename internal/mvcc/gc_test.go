@@ -1,0 +1,255 @@
+package mvcc
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// writeVersions commits count versions of key, at firstTS and every second timestamp after it.
+func (f *fixture) writeVersions(key string, count int, firstTS uint64, getValue func(index int) string) {
+	for index := range count {
+		f.write(firstTS+2*uint64(index), newPut(key, getValue(index)))
+	}
+}
+
+func getIndexValue(index int) string { return fmt.Sprint(index) }
+
+// visitVersionsWithHook runs the write column's part of a pass, and calls hook after each committed batch.
+func visitVersionsWithHook(t *testing.T, pass *garbagePass, hook func()) (err error) {
+	defer closeIterator(pass.iterator, &err)
+	requireNoError(t, pass.r.engine.raiseSafePoint(pass.safePoint))
+	return pass.visitColumn(t.Context(), columnWrite, func(recordKey, value []byte, isNewKey bool) error {
+		hadBatch := pass.batch != nil
+		err := pass.visitVersion(recordKey, value, isNewKey)
+		if hadBatch && pass.batch == nil {
+			hook()
+		}
+		return err
+	})
+}
+
+func TestGC2PowerLossAfterEachBatchRevivesNothing(t *testing.T) {
+	f := newFixture(t)
+	deletedKey, longValue := strings.Repeat("a", 500), strings.Repeat("v", 300)
+	f.writeVersions(deletedKey, 500, 10, func(int) string { return longValue })
+	f.write(2000, newDelete(deletedKey), newPut("b", longValue))
+	f.rollback(2001, "b")
+	f.rollback(2002, "b")
+	f.flushCheckpoint()
+	checkState := func(f *fixture) {
+		f.expectValue(deletedKey, 3000, absentValue)
+		f.expectValue("b", 3000, longValue)
+		versionCount, valueCount := countRecords(t, f.engine, columnWrite), countRecords(t, f.engine, columnData)
+		if f.engine.GetSafePoint() != 3000 || versionCount-valueCount > 1 {
+			t.Fatalf("safe_point=%d version_count=%d value_count=%d", f.engine.GetSafePoint(), versionCount, valueCount)
+		}
+	}
+	pass, err := f.beginPass(3000)
+	requireNoError(t, err)
+	batchCount := 0
+	requireNoError(t, visitVersionsWithHook(t, pass, func() {
+		batchCount++
+		requireNoError(t, f.engine.Flush())
+		recovered := f.crashAndReplay()
+		checkState(recovered)
+		requireNoError(t, recovered.CollectGarbage(t.Context(), 3000))
+		checkState(recovered)
+		if count := countRecords(t, recovered.engine, columnWrite) + countRecords(t, recovered.engine, columnRollback); count != 1 {
+			t.Fatalf("%d records remain: expected 1", count)
+		}
+	}))
+	if batchCount < 5 {
+		t.Fatalf("the pass had %d batches: expected at least 5", batchCount)
+	}
+}
+
+func TestGC2PassStopsAtSnapshotInstallAndSplit(t *testing.T) {
+	f := newFixture(t)
+	f.writeVersions("z", 10, 10, getIndexValue)
+	header, chunks := readSnapshot(t, f.Range, f.getState())
+	for _, changeSpan := range []func(*fixture) error{
+		func(f *fixture) error {
+			_, err := installSnapshot(f.engine, header, chunks, f.Range)
+			return err
+		},
+		func(f *fixture) error {
+			_, err := f.Split(newState(1, "", "m", 0), []*pb.RangeState{newState(2, "m", "", 0)})
+			return err
+		},
+	} {
+		replica := f.crashAndReplay()
+		pass, err := replica.beginPass(100)
+		requireNoError(t, err)
+		requireNoError(t, changeSpan(replica))
+		if err := pass.deleteGarbage(t.Context()); err == nil || countRecords(t, replica.engine, columnWrite) != 10 {
+			t.Fatalf("the pass deleted records of a span that it no longer owns: err=%v", err)
+		}
+	}
+}
+
+func TestGC2PassDuringReplayRevivesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.write(5, newPut("other", "1"))
+	f.flushCheckpoint()
+	f.write(10, newPut("a", "1"))
+	f.write(20, newDelete("a"))
+	// An interrupted pass has deleted the put and left the marker.
+	requireNoError(t, f.engine.db.Delete(appendRecordKey(nil, columnWrite, []byte("a"), 10), pebble.NoSync))
+	requireNoError(t, f.engine.Flush())
+	recovered := openFixture(t, f.memory.CrashClone(vfs.CrashCloneCfg{}))
+	pass, err := recovered.beginPass(30)
+	requireNoError(t, err)
+	requireNoError(t, recovered.Apply(f.log[recovered.GetLoadedState().AppliedIndex:]))
+	recovered.endPass(pass, pass.deleteGarbage(t.Context()) == nil)
+	recovered.expectValue("a", 30, absentValue)
+	requireNoError(t, recovered.CollectGarbage(t.Context(), 30))
+	if count := countRecords(t, recovered.engine, columnWrite); count != 1 {
+		t.Fatalf("%d versions remain: expected 1", count)
+	}
+}
+
+func TestPassWaitsUntilLargeRangeHasEnoughGarbage(t *testing.T) {
+	f := newFixture(t)
+	var mutations []*pb.Mutation
+	for index := range 8 * smallVersionCount {
+		mutations = append(mutations, newPut(fmt.Sprint(index), "1"))
+	}
+	expectCollected := func(safePoint, expected uint64) {
+		t.Helper()
+		requireNoError(t, f.CollectGarbage(t.Context(), safePoint))
+		if actual := f.engine.collectedCount.Load(); actual != expected {
+			t.Fatalf("%d records are collected at safe point %d: expected %d", actual, safePoint, expected)
+		}
+	}
+	f.write(10, mutations...)
+	expectCollected(10, 0)
+	if expectCollected(15, 0); f.engine.GetSafePoint() != 10 {
+		t.Fatal("a range without garbage was read again")
+	}
+	f.write(20, mutations[0])
+	f.write(30, mutations[:2*smallVersionCount]...)
+	f.write(40, mutations[0])
+	f.write(50, mutations[0])
+	expectCollected(29, 0)
+	expectCollected(30, 1+2*smallVersionCount)
+	expectCollected(49, 1+2*smallVersionCount)
+	expectCollected(50, 3+2*smallVersionCount) // The range is idle.
+}
+
+// countVisitedRecords returns the number of records that iterator has moved over, tombstones included.
+func countVisitedRecords(iterator *pebble.Iterator) int {
+	if iterator == nil {
+		return 0
+	}
+	return int(iterator.Stats().InternalStats.PointCount)
+}
+
+// expectBoundedWork checks that a read, a prewrite and both scans across key visit few records at timestamp.
+func (f *fixture) expectBoundedWork(key string, timestamp uint64) {
+	f.t.Helper()
+	reader := f.engine.acquireReader()
+	defer reader.release()
+	_, err := reader.findVersion([]byte(key), timestamp, &byteArena{})
+	requireNoError(f.t, err)
+	_, err = f.loadState(reader, []byte(key), timestamp, timestamp, true)
+	requireNoError(f.t, err)
+	visitedCounts := []int{countVisitedRecords(reader.iterator)}
+	for _, scan := range []func(*scanner) error{(*scanner).scanForward, (*scanner).scanBackward} {
+		captured, err := f.capture()
+		requireNoError(f.t, err)
+		s := &scanner{engine: f.engine, request: &pb.ScanRequest{}, response: &pb.ScanResponse{}, readTS: timestamp,
+			iterator: captured.iterator, reader: reader}
+		requireNoError(f.t, scan(s))
+		visitedCounts = append(visitedCounts, countVisitedRecords(captured.iterator))
+		requireNoError(f.t, captured.iterator.Close())
+	}
+	if max(visitedCounts[0], visitedCounts[1], visitedCounts[2]) > 200 || visitedCounts[1] == 0 {
+		f.t.Fatalf("point operations, forward and reverse scan visited %v records at %d", visitedCounts, timestamp)
+	}
+}
+
+func TestOP1ManyVersionsOfOneKey(t *testing.T) {
+	const versionCount = 100_000
+	const lastTS = 10 + 2*versionCount
+	f := newFixture(t)
+	f.hasLog = false
+	f.write(5, newPut("a", "1"), newPut("z", "1"))
+	f.writeVersions("hot", versionCount, 10, getIndexValue)
+	for _, timestamp := range []uint64{7, 13, versionCount, lastTS} {
+		f.expectBoundedWork("hot", timestamp)
+	}
+	rows, _ := scanRows(t, f.Range, &pb.ScanRequest{IsReverse: true}, ReadOptions{ReadTS: 1011})
+	if fmt.Sprint(rows) != "[z=1 hot=500 a=1]" {
+		t.Fatalf("reverse scan returned %v", rows)
+	}
+	parts, err := f.Split(newState(1, "", "b", 0), []*pb.RangeState{newState(2, "b", "y", 0), newState(3, "y", "", 0)})
+	requireNoError(t, err)
+	f.Range = parts[0]
+	if splitKey, err := f.FindSplitKey(); splitKey != nil || err != nil {
+		t.Fatalf("a range with one key has split key %q (%v)", splitKey, err)
+	}
+	requireNoError(t, f.CollectGarbage(t.Context(), lastTS))
+	f.expectBoundedWork("hot", lastTS)
+	f.expectValue("hot", lastTS, getIndexValue(versionCount-1))
+}
+
+func TestOP1SpaceReturnsWithoutFurtherWrites(t *testing.T) {
+	for name, removeData := range map[string]func(*fixture) error{
+		"garbage collection": func(f *fixture) error { return f.CollectGarbage(f.t.Context(), 1<<20) },
+		"range removal":      (*fixture).Destroy,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, random := newFixture(t), rand.NewChaCha8([32]byte{})
+			f.writeVersions("hot", 20_000, 10, func(index int) string {
+				value := make([]byte, 200+index%100)
+				_, _ = random.Read(value)
+				return string(value)
+			})
+			f.flushCheckpoint()
+			time.Sleep(time.Minute)
+			sizeBefore := f.engine.GetDiskSize()
+			requireNoError(t, removeData(f))
+			time.Sleep(time.Minute)
+			if sizeAfter := f.engine.GetDiskSize(); sizeBefore < 4<<20 || sizeAfter > sizeBefore/10 {
+				t.Errorf("%s changed the disk size from %d to %d bytes", name, sizeBefore, sizeAfter)
+			}
+		})
+	}
+}
+
+func TestOP2PastLocksLeaveNoTombstones(t *testing.T) {
+	f := newFixture(t)
+	f.hasLog = false
+	f.write(5, newPut("key", "1"))
+	for round := range uint64(200) {
+		var mutations []*pb.Mutation
+		for index := range 500 {
+			mutations = append(mutations, newPut(fmt.Sprint("key", round, "/", index), "1"))
+		}
+		f.prewrite(newPrewrite(10+round, mutations...))
+		requireNoError(t, f.WriteCheckpoint(f.getState()))
+		var effects Effects
+		requireNoError(t, f.EvaluateRollback(&effects, listKeys(mutations), 10+round))
+		f.applyEffects(&effects)
+		requireNoError(t, f.WriteCheckpoint(f.getState()))
+	}
+	f.expectBoundedWork("key", 1000)
+	requireNoError(t, f.engine.Flush())
+	statistics, err := f.engine.db.ScanStatistics(t.Context(), []byte{columnCheckpoint}, []byte{columnCheckpoint + 1},
+		pebble.ScanStatisticsOptions{})
+	requireNoError(t, err)
+	kindCounts := statistics.Accumulated.LatestKindsCount
+	if count := kindCounts[pebble.InternalKeyKindDelete] + kindCounts[pebble.InternalKeyKindRangeDelete]; count > 1 ||
+		f.GetLockCount() != 0 || f.engine.GetLockSize() != 0 {
+		t.Fatalf("tombstone_count=%d lock_count=%d lock_size=%d", count, f.GetLockCount(), f.engine.GetLockSize())
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -219,6 +220,33 @@ func TestStoresRevealOldDisksOfAllMembers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The old member and a peer that missed the newest entries would form a majority, and no heartbeat reaches either.
+func TestMemberAsksStoresBeforeItVotes(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.startServing(nil, "a", "b", "c")
+		time.Sleep(time.Minute) // The checkpoints now list the stores.
+		leader, followers := c.findMembers()
+		followers[0].crash()
+		time.Sleep(time.Second)
+		oldDisk, oldID := followers[1].copyDisk(), followers[1].getNodeID()
+		time.Sleep(5 * time.Second)
+		c.network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodStoreHeartbeat}
+		})
+		leader.crash()
+		followers[1].crash()
+		followers[1].disk = oldDisk
+		followers[0].start()
+		followers[1].start()
+		time.Sleep(20 * time.Second)
+		if followers[1].getNodeID() == oldID || followers[0].server.CheckHealth() == nil {
+			c.Fatal("the member with the old disk kept its id, or a leader was elected with its vote")
+		}
+		leader.start()
+		c.waitForVoters(3)
+	})
 }
 
 func TestIntactDisksKeepTheirIDsThroughPowerLosses(t *testing.T) {

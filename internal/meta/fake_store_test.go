@@ -78,6 +78,14 @@ func (c *testCluster) addStore(host, zone string, formerIDs ...kv.NodeID) *fakeS
 		transport.Handler[pb.ChangeReplicasRequest, pb.Empty]{Serve: s.changeReplicas})
 	transport.Handle(server, transport.MethodTransferLeader,
 		transport.Handler[pb.TransferLeaderRequest, pb.Empty]{Serve: s.transferLeader})
+	transport.Handle(server, transport.MethodGetMetaPositions, transport.Handler[pb.Empty, pb.LogPositions]{
+		Serve: func(_ context.Context, _ *pb.Empty, response *pb.LogPositions) error {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			response.Positions = slices.Collect(maps.Values(s.metaPositions))
+			return nil
+		},
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var heartbeats sync.WaitGroup
 	s.mutex.Lock()
@@ -120,6 +128,10 @@ func (f *fakeRanges) electOther(r *fakeRange) {
 			return
 		}
 	}
+}
+
+func (f *fakeRanges) isRunning(nodeID kv.NodeID) bool {
+	return slices.ContainsFunc(f.stores, func(s *fakeStore) bool { return s.nodeID == nodeID && s.stopRunning != nil })
 }
 
 func (r *fakeRange) setLeader(nodeID kv.NodeID) {
@@ -235,8 +247,8 @@ func (s *fakeStore) changeReplicas(_ context.Context, request *pb.ChangeReplicas
 
 func (s *fakeStore) transferLeader(_ context.Context, request *pb.TransferLeaderRequest, _ *pb.Empty) error {
 	return s.updateLedRange(request.Key, func(r *fakeRange) error {
-		if kv.FindReplica(r.Range.Membership, request.NodeId) == 0 {
-			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "not a voter")
+		if kv.FindReplica(r.Range.Membership, request.NodeId) == 0 || !s.isRunning(request.NodeId) {
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "not a running voter")
 		}
 		r.setLeader(request.NodeId)
 		return nil

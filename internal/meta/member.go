@@ -23,12 +23,8 @@ const (
 	minLogSegmentSize = 256 << 10
 	maxLogSegmentSize = 4 << 20
 	logSegmentCount   = 4
-	// Without a leader to ask, a restarted member waits up to storeContactTimeout for a request from a store, and
-	// storeContactPeriod longer for the other stores.
-	storeContactTimeout = 1500 * time.Millisecond
-	storeContactPeriod  = 300 * time.Millisecond
-	watchInterval       = time.Second
-	resignTimeout       = 2 * time.Second
+	watchInterval     = time.Second
+	resignTimeout     = 2 * time.Second
 )
 
 // member is the node under one id.
@@ -133,20 +129,8 @@ func (m *member) openHost() (err error) {
 
 // serve checks the disk, starts Raft, and then watches the member's record at its peers until ctx ends.
 func (m *member) serve(ctx context.Context, isNew bool) error {
-	for deadline := time.Now().Add(storeContactTimeout); ; {
-		hasLeader, err := m.consultPeers(ctx)
-		if err != nil {
-			return err
-		}
-		if m.hasStoreContact.Load() && time.Until(deadline) > storeContactPeriod {
-			deadline = time.Now().Add(storeContactPeriod)
-		}
-		if isNew || hasLeader || !time.Now().Before(deadline) {
-			break
-		}
-		if err := placement.Sleep(ctx, probeInterval); err != nil {
-			return err
-		}
+	if err := m.verifyDisk(ctx, isNew); err != nil {
+		return err
 	}
 	if err := m.host.Start(ctx); err != nil {
 		return err
@@ -194,53 +178,6 @@ func (m *member) checkRecord(record *pb.NodeRecord) error {
 		return fmt.Errorf("%w: meta member node_id=%d was replaced", multiraft.ErrStaleDisk, m.nodeID)
 	}
 	return nil
-}
-
-// checkPositions stops the member if one of positions proves that its disk was rolled back.
-func (m *member) checkPositions(positions []*pb.LogPosition) error {
-	for _, position := range positions {
-		if position.NodeId != m.nodeID {
-			continue
-		}
-		if err := m.host.CheckPosition(position); err != nil {
-			m.stop(err)
-			m.leader.Store(nil)
-			return err
-		}
-	}
-	return nil
-}
-
-func (m *member) receiveStorePositions(positions []*pb.LogPosition) error {
-	if err := m.checkPositions(positions); err != nil {
-		return err
-	}
-	m.hasStoreContact.Store(true)
-	current := m.machine.getState()
-	m.positionMutex.Lock()
-	defer m.positionMutex.Unlock()
-	for _, position := range positions {
-		if current.GetNode(position.NodeId).GetIsMeta() && state.IsPositionAhead(position, m.storePositions[position.NodeId]) {
-			m.storePositions[position.NodeId] = position
-		}
-	}
-	return nil
-}
-
-// listKnownPositions returns what the replicated state, the stores and the host remember of the meta member nodeID.
-func (m *member) listKnownPositions(nodeID kv.NodeID) []*pb.LogPosition {
-	positions := append(m.host.ListPeerPositions(), m.machine.getState().GetPosition(nodeID))
-	m.positionMutex.Lock()
-	defer m.positionMutex.Unlock()
-	return slices.DeleteFunc(append(positions, m.storePositions[nodeID]),
-		func(position *pb.LogPosition) bool { return position == nil || position.NodeId != nodeID })
-}
-
-// listMemberPositions returns the newest known position of each meta member that is not retired.
-func (m *member) listMemberPositions() []*pb.LogPosition {
-	current := m.machine.getState()
-	return slices.DeleteFunc(append(m.host.ListPeerPositions(), m.host.GetPosition()),
-		func(position *pb.LogPosition) bool { return state.IsRetired(current.GetNode(position.NodeId)) })
 }
 
 // deleteFormerData deletes the data of retired ids once the group has a quorum without them.

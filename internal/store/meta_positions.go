@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -42,6 +43,11 @@ func loadMetaPositions(directory *datadir.Directory) (*metaPositions, error) {
 }
 
 func (m *metaPositions) listPositions() []*pb.LogPosition { return m.current.Load().Positions }
+
+func (m *metaPositions) servePositions(_ context.Context, _ *pb.Empty, response *pb.LogPositions) error {
+	response.Positions = m.listPositions()
+	return nil
+}
 
 // mergePositions keeps the higher position of each member. One goroutine calls it.
 func (m *metaPositions) mergePositions(received []*pb.LogPosition) {

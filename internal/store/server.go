@@ -110,6 +110,10 @@ func (s *Server) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A restarting meta member asks before any leader can register this store.
+	s.listener.SetClusterID(s.directory.GetIdentity().ClusterID)
+	transport.Handle(s.listener, transport.MethodGetMetaPositions,
+		transport.Handler[pb.Empty, pb.LogPositions]{Serve: positions.servePositions})
 	pool := transport.NewPool(transport.PoolConfig{
 		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger,
 	})

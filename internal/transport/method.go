@@ -19,6 +19,8 @@ const (
 	MethodTransferLeader Method = 12 // TransferLeaderRequest, Empty.
 	MethodCheckRange     Method = 13 // CheckRangeRequest, CheckRangeResponse.
 	MethodGetChecksum    Method = 14 // GetChecksumRequest, ReplicaChecksum.
+
+	MethodGetMetaPositions Method = 31 // Empty, LogPositions: what the store remembers of the meta members' logs.
 )
 
 // Methods of batches and reservations, which stores serve.

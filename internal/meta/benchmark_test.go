@@ -1,0 +1,157 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// loopbackGroup is three meta members on TCP and the real disk, in the benchmark's process.
+type loopbackGroup struct {
+	*testing.B
+	cluster pb.GetClusterResponse
+}
+
+func (g *loopbackGroup) requireSuccess(err error) {
+	g.Helper()
+	if err != nil {
+		g.Fatal(err)
+	}
+}
+
+// memberNetwork dials only the meta members, so every placement action fails.
+type memberNetwork struct {
+	transport.TCPNetwork
+	addresses []string
+}
+
+func (n memberNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if !slices.Contains(n.addresses, address) {
+		return nil, fmt.Errorf("address %q is a simulated store", address)
+	}
+	return n.TCPNetwork.Dial(ctx, address)
+}
+
+func startLoopbackGroup(b *testing.B) *loopbackGroup {
+	g, addresses := &loopbackGroup{B: b}, make([]string, 3)
+	for index := range addresses {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		g.requireSuccess(err)
+		addresses[index] = listener.Addr().String()
+		g.requireSuccess(listener.Close())
+	}
+	var members sync.WaitGroup
+	for _, address := range addresses {
+		server, err := NewServer(node.Config{
+			FS: vfs.Default, Network: memberNetwork{addresses: addresses}, DataDirectory: b.TempDir(),
+			ListenAddress: address, JoinAddresses: addresses, MemoryLimit: 1 << 30,
+		})
+		g.requireSuccess(err)
+		members.Go(func() { _ = server.Run(b.Context()) })
+	}
+	b.Cleanup(members.Wait)
+	g.requireSuccess(g.connect(addresses[0]).Call(b.Context(), transport.MethodInit, &pb.InitRequest{}, &g.cluster, 0))
+	return g
+}
+
+func (g *loopbackGroup) connect(address string) *transport.Peer {
+	pool := transport.NewPool(transport.PoolConfig{})
+	g.Cleanup(pool.Close)
+	pool.SetClusterID(g.cluster.ClusterId)
+	return pool.GetPeer(address, transport.LaneRequest)
+}
+
+// startStores sends heartbeats for 1,000 stores with 150 ranges each. Every heartbeat reports a tenth of them.
+func (g *loopbackGroup) startStores() {
+	const storeCount, rangesPerStore, reportsPerHeartbeat = 1000, 150, 15
+	var stores sync.WaitGroup
+	g.Cleanup(stores.Wait)
+	peer := g.connect(g.cluster.LeaderAddress)
+	for index := range storeCount {
+		address, response := fmt.Sprint("store", index), &pb.RegisterStoreResponse{}
+		g.requireSuccess(peer.Call(g.Context(), transport.MethodRegisterStore, &pb.RegisterStoreRequest{
+			Address: address, Zone: fmt.Sprint(index % 3), RegistrationToken: uint64(index + 1),
+		}, response, 0))
+		firstID := response.NodeId - kv.NodeID(index)
+		membership := kv.NewMembership(response.NodeId,
+			firstID+kv.NodeID(index+1)%storeCount, firstID+kv.NodeID(index+2)%storeCount)
+		request := &pb.StoreHeartbeatRequest{NodeId: response.NodeId, Address: address, Position: &pb.LogPosition{}}
+		var reports []*pb.RangeReport
+		for rangeID := uint64(index*rangesPerStore + 1); len(reports) < rangesPerStore; rangeID++ {
+			reports = append(reports, &pb.RangeReport{Term: 6, SizeBytes: 200 << 20, Load: 100, Range: &pb.RangeDescriptor{
+				RangeId: rangeID, StartKey: fmt.Appendf(nil, "%08d", rangeID), EndKey: fmt.Appendf(nil, "%08d", rangeID+1),
+				Version: 9, Membership: membership,
+			}})
+		}
+		stores.Go(func() {
+			for ; g.Context().Err() == nil; time.Sleep(250 * time.Millisecond) {
+				request.Position.Sequence++
+				request.Ranges = reports[int(request.Position.Sequence)*reportsPerHeartbeat%rangesPerStore:][:reportsPerHeartbeat]
+				_ = peer.Call(g.Context(), transport.MethodStoreHeartbeat, request, &pb.StoreHeartbeatResponse{}, 0)
+			}
+		})
+	}
+	status := &pb.GetStatusResponse{}
+	for status.RangeCount < storeCount*rangesPerStore {
+		time.Sleep(500 * time.Millisecond)
+		g.requireSuccess(peer.Call(g.Context(), transport.MethodGetStatus, &pb.Empty{}, status, 0))
+	}
+}
+
+// measureOracle sends one request at a time on each of connectionCount connections.
+func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount int) {
+	const timestampsPerRequest = 100
+	peers, latencies := make([]*transport.Peer, connectionCount), make([]time.Duration, b.N)
+	for index := range peers {
+		peers[index] = g.connect(g.cluster.LeaderAddress)
+	}
+	var clients sync.WaitGroup
+	var requestCount atomic.Int64
+	b.ResetTimer()
+	for _, peer := range peers {
+		clients.Go(func() {
+			request, response := &pb.GetTimestampsRequest{Count: timestampsPerRequest}, &pb.GetTimestampsResponse{}
+			for index := requestCount.Add(1) - 1; index < int64(b.N); index = requestCount.Add(1) - 1 {
+				startTime, previousTS := time.Now(), response.LastTs
+				err := peer.Call(context.Background(), transport.MethodGetTimestamps, request, response, 0)
+				if latencies[index] = time.Since(startTime); err != nil || response.LastTs < previousTS+timestampsPerRequest {
+					b.Errorf("last_ts=%d after %d, error=%v", response.LastTs, previousTS, err)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "requests/s")
+	b.ReportMetric(timestampsPerRequest*float64(b.N)/b.Elapsed().Seconds(), "timestamps/s")
+	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")
+	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
+}
+
+func BenchmarkOracle(b *testing.B) {
+	g := startLoopbackGroup(b)
+	for _, rangeCount := range []int{0, 150_000} {
+		if rangeCount > 0 {
+			g.startStores()
+		}
+		for _, connectionCount := range []int{1, 100} {
+			b.Run(fmt.Sprintf("ranges=%d/connections=%d", rangeCount, connectionCount), func(b *testing.B) {
+				g.measureOracle(b, connectionCount)
+			})
+		}
+	}
+}

@@ -177,6 +177,7 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 		return 0, fmt.Errorf("--max-procs is %d: expected 0 (all cores) to 4096", f.MaxProcs)
 	}
 	runtime.GOMAXPROCS(f.MaxProcs) // 0 changes nothing.
+	process.AdviseHugePages(memoryLimit)
 	debug.SetMemoryLimit(memoryLimit)
 	process.SetHeapFloor(min(memoryLimit/4, maxHeapFloor))
 	return memoryLimit, nil

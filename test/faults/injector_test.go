@@ -1,0 +1,273 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/history"
+)
+
+const (
+	maxFaultDuration = 3 * time.Second
+	maxFaultInterval = 1500 * time.Millisecond
+	// oldDiskAge is far above the interval at which log positions are reported.
+	oldDiskAge     = 2 * time.Second
+	adminTimeout   = 2 * time.Second
+	maxChangeDelay = 300 * time.Millisecond
+)
+
+// injector draws and applies faults. The seed fixes the draws, but not which node leads when a fault begins.
+type injector struct {
+	*cluster
+	random      *rand.Rand
+	recorder    *history.Recorder
+	pending     []faultKind // Each kind runs once before any kind runs again.
+	faultCounts map[string]int
+	// lostDiskRoles limits a round to one lost disk for each role, so that no group loses a majority.
+	lostDiskRoles map[string]bool
+	hadOldDisk    map[*node]bool
+
+	splitCount, moveCount, transferCount atomic.Int64
+}
+
+// faultKind begins a fault that involves target. begin returns the function that ends it, or nil if it does not apply.
+type faultKind struct {
+	name  string
+	begin func(i *injector, target *node) (end func())
+}
+
+var faultKinds = []faultKind{
+	{"SIGKILL", (*injector).killNode},
+	{"SIGSTOP", (*injector).pauseNode},
+	{"SIGTERM", func(_ *injector, n *node) func() { n.stopProcess(syscall.SIGTERM); return n.startProcess }},
+	{"SIGKILL during recovery", (*injector).killRepeatedly},
+	{"SIGKILL of all nodes", func(i *injector, _ *node) func() { return i.killNodes(i.nodes, history.KindOracleOutage) }},
+	{"SIGKILL of a majority", (*injector).killMajority},
+	{"empty disk", (*injector).wipeDisk},
+	{"old disk", (*injector).restoreOldDisk},
+	{"isolation", func(i *injector, n *node) func() { i.network.isolateNode(n); return i.network.healPartition }},
+	{"one-way partition", (*injector).blockOneDirection},
+	{"two-sided partition", (*injector).splitNetwork},
+	{"random blocked links", (*injector).blockRandomLinks},
+}
+
+// overlappingKinds may begin while another fault lasts. They start no node that they did not stop.
+var overlappingKinds = faultKinds[:2]
+
+func (i *injector) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(i.random.Int64N(int64(limit)))
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// injectFaults returns after ctx ends, with every node started and the network healed.
+func (i *injector) injectFaults(ctx context.Context) {
+	i.lostDiskRoles = map[string]bool{}
+	for sleepFor(ctx, i.drawDuration(maxFaultInterval)) && !i.t.Failed() {
+		if len(i.pending) == 0 {
+			for _, index := range i.random.Perm(len(faultKinds)) {
+				i.pending = append(i.pending, faultKinds[index])
+			}
+		}
+		endFault := i.beginFault(i.pending[0], i.drawTarget(ctx))
+		i.pending = i.pending[1:]
+		sleepFor(ctx, i.drawDuration(maxFaultDuration))
+		other := i.nodes[i.random.IntN(len(i.nodes))]
+		if kind := overlappingKinds[i.random.IntN(2)]; i.random.IntN(3) == 0 && other.process.Load() != nil {
+			endOther := i.beginFault(kind, other)
+			sleepFor(ctx, i.drawDuration(maxFaultDuration/2))
+			endFault()
+			endFault = endOther
+			sleepFor(ctx, i.drawDuration(maxFaultDuration/2))
+		}
+		endFault()
+	}
+}
+
+func (i *injector) beginFault(kind faultKind, target *node) (end func()) {
+	record := history.Record{Kind: history.KindFault, InvokeTime: i.recorder.GetTime(), Error: kind.name + ": " + target.name}
+	endFault := kind.begin(i, target)
+	if endFault == nil {
+		return func() {}
+	}
+	i.faultCounts[kind.name]++
+	i.t.Logf("%s begin %s", time.Now().Format("15:04:05.000"), record.Error)
+	return func() {
+		endFault()
+		i.recorder.Append(record)
+		i.t.Logf("%s end %s", time.Now().Format("15:04:05.000"), record.Error)
+	}
+}
+
+// drawTarget returns the oracle leader for a quarter of the faults, and any node for the rest.
+func (i *injector) drawTarget(ctx context.Context) *node {
+	target := i.nodes[i.random.IntN(len(i.nodes))]
+	if i.random.IntN(4) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		defer cancel()
+		if status, err := i.session.GetStatus(ctx); err == nil {
+			return i.findNode(status.OracleLeaderAddress)
+		}
+	}
+	return target
+}
+
+func (i *injector) killNode(n *node) func() {
+	n.stopProcess(syscall.SIGKILL)
+	return n.startProcess
+}
+
+func (i *injector) pauseNode(n *node) func() {
+	n.sendSignal(syscall.SIGSTOP)
+	return func() { n.sendSignal(syscall.SIGCONT) }
+}
+
+func (i *injector) killRepeatedly(n *node) func() {
+	for range 3 {
+		i.killNode(n)()
+		time.Sleep(i.drawDuration(300 * time.Millisecond))
+	}
+	return i.killNode(n)
+}
+
+// killMajority leaves one node of target's role, so that no group of that role has a majority.
+func (i *injector) killMajority(target *node) func() {
+	nodes, outageKind := i.listStores(), history.KindRangeOutage
+	if target.role == roleMeta {
+		nodes, outageKind = i.listMetaMembers(), history.KindOracleOutage
+	}
+	return i.killNodes(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == target }), outageKind)
+}
+
+// killNodes records an outage, during which the history checker accepts no successful call.
+func (i *injector) killNodes(nodes []*node, outageKind history.Kind) func() {
+	var group sync.WaitGroup
+	for _, n := range nodes {
+		group.Go(func() { n.stopProcess(syscall.SIGKILL) })
+	}
+	group.Wait()
+	outage := history.Record{Kind: outageKind, InvokeTime: i.recorder.GetTime(), Scan: &history.Scan{}}
+	return func() {
+		i.recorder.Append(outage)
+		for _, n := range nodes {
+			n.startProcess()
+		}
+	}
+}
+
+func (i *injector) wipeDisk(n *node) func() {
+	if i.lostDiskRoles[n.role] {
+		return nil
+	}
+	i.lostDiskRoles[n.role] = true
+	n.stopProcess(syscall.SIGKILL)
+	requireNoError(i.t, "remove the data directory", os.RemoveAll(n.getDataDirectory()))
+	return n.startProcess
+}
+
+// restoreOldDisk copies the data directory, lets the node run, and then replaces the directory with the copy.
+func (i *injector) restoreOldDisk(n *node) func() {
+	if i.lostDiskRoles[n.role] {
+		return nil
+	}
+	copyDirectory := n.getDataDirectory() + ".copy"
+	n.stopProcess(syscall.SIGKILL)
+	requireNoError(i.t, "copy the data directory", os.CopyFS(copyDirectory, os.DirFS(n.getDataDirectory())))
+	n.startProcess()
+	time.Sleep(oldDiskAge)
+	i.hadOldDisk[n] = true
+	endFault := i.wipeDisk(n)
+	requireNoError(i.t, "restore the data directory", os.Rename(copyDirectory, n.getDataDirectory()))
+	return endFault
+}
+
+func (i *injector) blockOneDirection(n *node) func() {
+	isOutbound := i.random.IntN(2) == 0
+	i.network.blockLinks(func(source, destination *node) bool {
+		return isOutbound && source == n || !isOutbound && destination == n
+	})
+	return i.network.healPartition
+}
+
+// splitNetwork divides the nodes into two sides, both of which the clients reach.
+func (i *injector) splitNetwork(target *node) func() {
+	isOnFirstSide := map[*node]bool{}
+	for _, n := range i.nodes {
+		isOnFirstSide[n] = n == target || i.random.IntN(3) == 0
+	}
+	i.network.blockLinks(func(source, destination *node) bool {
+		return source != nil && destination != nil && isOnFirstSide[source] != isOnFirstSide[destination]
+	})
+	return i.network.healPartition
+}
+
+func (i *injector) blockRandomLinks(*node) func() {
+	isBlocked, hosts := map[[2]*node]bool{}, slices.Concat(i.nodes, []*node{nil})
+	for _, source := range hosts {
+		for _, destination := range hosts {
+			isBlocked[[2]*node{source, destination}] = i.random.IntN(6) == 0
+		}
+	}
+	i.network.blockLinks(func(source, destination *node) bool { return isBlocked[[2]*node{source, destination}] })
+	return i.network.healPartition
+}
+
+// changeRanges splits ranges, moves replicas and transfers leadership until ctx ends. Faults make many attempts fail.
+func (i *injector) changeRanges(ctx context.Context, random *rand.Rand, drawKey func(*rand.Rand) []byte) {
+	for sleepFor(ctx, time.Duration(random.Int64N(int64(maxChangeDelay)))) {
+		changeContext, cancel := context.WithTimeout(ctx, adminTimeout)
+		if counter, err := i.changeRange(changeContext, random, drawKey(random)); err == nil {
+			counter.Add(1)
+		}
+		cancel()
+	}
+}
+
+func (i *injector) changeRange(ctx context.Context, random *rand.Rand, key []byte) (*atomic.Int64, error) {
+	status, err := i.session.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ranges, err := i.session.ListRanges(ctx)
+	index := slices.IndexFunc(ranges, func(r admin.Range) bool { return r.EndKey == "" || string(key) < r.EndKey })
+	if index < 0 {
+		return nil, fmt.Errorf("no range holds key %q: %w", key, err)
+	}
+	voterIDs := ranges[index].VoterNodeIDs
+	voterID := voterIDs[random.IntN(len(voterIDs))]
+	spareStores := slices.DeleteFunc(status.Stores, func(store admin.Node) bool {
+		return store.State != admin.StateUp || slices.Contains(voterIDs, store.NodeID)
+	})
+	switch choice := random.IntN(10); {
+	case choice == 0:
+		return &i.splitCount, i.session.SplitRange(ctx, key)
+	case choice < 5 && len(spareStores) > 0:
+		return &i.moveCount, i.session.MoveReplica(ctx, key, voterID, spareStores[random.IntN(len(spareStores))].NodeID)
+	default:
+		return &i.transferCount, i.session.TransferLeader(ctx, key, voterID)
+	}
+}
+
+func (i *injector) formatCounts() string {
+	text := fmt.Sprintf("splits=%d moves=%d leader_transfers=%d blocked_deliveries=%d",
+		i.splitCount.Load(), i.moveCount.Load(), i.transferCount.Load(), i.network.blockedCount.Load())
+	for _, name := range slices.Sorted(maps.Keys(i.faultCounts)) {
+		text += fmt.Sprintf(" %q=%d", name, i.faultCounts[name])
+	}
+	return text
+}

@@ -1,0 +1,105 @@
+package faults
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const blockPollInterval = 5 * time.Millisecond
+
+// proxyNetwork puts a TCP proxy in front of every node. A blocked link delivers no bytes and no close, and delivers
+// both once it heals, as TCP does after packet loss. A nil *node stands for the clients.
+type proxyNetwork struct {
+	cluster      *cluster
+	ctx          context.Context
+	isBlocked    atomic.Pointer[func(source, destination *node) bool] // Nil without a partition.
+	blockedCount atomic.Int64                                         // Deliveries that a partition delayed.
+}
+
+// startProxy returns the address of a new proxy for n.
+func (p *proxyNetwork) startProxy(n *node) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(p.ctx, func() { listener.Close() })
+	p.cluster.tasks.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			p.cluster.tasks.Go(func() { p.forwardConnection(connection, n) })
+		}
+	})
+	return listener.Addr().String(), nil
+}
+
+func (p *proxyNetwork) forwardConnection(inbound net.Conn, callee *node) {
+	defer inbound.Close()
+	running := callee.process.Load()
+	if running == nil {
+		return
+	}
+	outbound, err := net.Dial("tcp", running.listenAddress)
+	if err != nil {
+		return
+	}
+	closeBoth := func() {
+		inbound.Close()
+		outbound.Close()
+	}
+	defer context.AfterFunc(p.ctx, closeBoth)()
+	caller := p.findCaller(inbound)
+	p.cluster.tasks.Go(func() {
+		p.copyStream(inbound, outbound, caller, callee)
+		closeBoth()
+	})
+	p.copyStream(outbound, inbound, callee, caller)
+	closeBoth()
+}
+
+func (p *proxyNetwork) findCaller(inbound net.Conn) *node {
+	socket := findSocket(inbound)
+	for _, n := range p.cluster.nodes {
+		if running := n.process.Load(); socket != "" && running != nil && slices.Contains(listSockets(running.Pid), socket) {
+			return n
+		}
+	}
+	return nil
+}
+
+func (p *proxyNetwork) copyStream(reader, writer net.Conn, source, destination *node) {
+	buffer := make([]byte, 64<<10)
+	for {
+		byteCount, err := reader.Read(buffer)
+		if p.isLinkBlocked(source, destination) {
+			p.blockedCount.Add(1)
+			for p.isLinkBlocked(source, destination) && p.ctx.Err() == nil {
+				time.Sleep(blockPollInterval)
+			}
+		}
+		if _, writeErr := writer.Write(buffer[:byteCount]); err != nil || writeErr != nil {
+			return
+		}
+	}
+}
+
+func (p *proxyNetwork) isLinkBlocked(source, destination *node) bool {
+	isBlocked := p.isBlocked.Load()
+	return isBlocked != nil && source != destination && (*isBlocked)(source, destination)
+}
+
+// blockLinks replaces the partition.
+func (p *proxyNetwork) blockLinks(isBlocked func(source, destination *node) bool) {
+	p.isBlocked.Store(&isBlocked)
+}
+
+func (p *proxyNetwork) isolateNode(n *node) {
+	p.blockLinks(func(source, destination *node) bool { return source == n || destination == n })
+}
+
+func (p *proxyNetwork) healPartition() { p.isBlocked.Store(nil) }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -92,8 +93,8 @@ func (w *walletBenchmark) measureReport(b *testing.B) {
 	}
 }
 
-// measureTransfers evaluates and applies the prewrites and commits of 16 transfers at a time, as a leader does.
-func (w *walletBenchmark) measureTransfers(b *testing.B) {
+// measureTransfers evaluates and applies the prewrites and commits of groupSize transfers at a time, as a leader does.
+func (w *walletBenchmark) measureTransfers(b *testing.B, groupSize int) {
 	b.StopTimer()
 	requests := make([]*pb.PrewriteRequest, b.N)
 	wallets := rand.Perm(benchmarkWalletCount)
@@ -102,24 +103,32 @@ func (w *walletBenchmark) measureTransfers(b *testing.B) {
 		payee, payeeEntry := w.newMutations(wallets[(2*index+1)%benchmarkWalletCount])
 		requests[index] = newPrewrite(w.now, payer, payerEntry, payee, payeeEntry)
 	}
+	var applyDuration time.Duration
+	applyEffects := func(effects *Effects) {
+		start := time.Now()
+		w.applyEffects(effects)
+		applyDuration += time.Since(start)
+	}
 	b.StartTimer()
-	for ; len(requests) > 0; requests = requests[min(16, len(requests)):] {
+	for ; len(requests) > 0; requests = requests[min(groupSize, len(requests)):] {
 		var prewrites, commits Effects
-		group := requests[:min(16, len(requests))]
+		group := requests[:min(groupSize, len(requests))]
 		for _, request := range group {
 			if _, lock, err := w.EvaluatePrewrite(&prewrites, request, 0); lock != nil || err != nil {
 				b.Fatalf("prewrite: lock=%v err=%v", lock, err)
 			}
 		}
-		w.applyEffects(&prewrites)
+		applyEffects(&prewrites)
 		for _, request := range group {
-			if _, err := w.EvaluateCommit(&commits, listKeys(request.Mutations), request.StartTs, request.StartTs+1); err != nil {
+			_, err := w.EvaluateCommit(&commits, listKeys(request.Mutations), request.StartTs, request.StartTs+1)
+			if err != nil {
 				b.Fatal(err)
 			}
 		}
-		w.applyEffects(&commits)
+		applyEffects(&commits)
 	}
 	w.now++
+	b.ReportMetric(float64(applyDuration)/float64(b.N), "apply-ns/op")
 }
 
 // BenchmarkWallets reports the time for one key, row, scan or transfer. The cases share the engine and run in order.
@@ -143,8 +152,9 @@ func BenchmarkWallets(b *testing.B) {
 	}
 	b.Run("ReportCachedKey", w.measureReport)
 	runLoop("GetCached", func(*testing.B) { w.GetCachedValue(w.drawKey(), w.now) })
-	b.Run("Transfer", w.measureTransfers)
-	b.Run("TransferWithReaders", func(b *testing.B) {
+	b.Run("Transfer", func(b *testing.B) { w.measureTransfers(b, 16) })
+	b.Run("TransferBacklog", func(b *testing.B) { w.measureTransfers(b, 256) })
+	b.Run("TransferBacklogWithReaders", func(b *testing.B) {
 		var isDone atomic.Bool
 		stopped := make(chan struct{})
 		const readerCount = 4
@@ -156,10 +166,14 @@ func BenchmarkWallets(b *testing.B) {
 				stopped <- struct{}{}
 			}()
 		}
-		w.measureTransfers(b)
+		w.measureTransfers(b, 256)
 		isDone.Store(true)
 		for range readerCount {
 			<-stopped
 		}
+	})
+	b.Run("CollectedVersion", func(b *testing.B) {
+		requireNoError(b, w.CollectGarbage(b.Context(), w.now)) // Runs once, since it takes more than a second.
+		b.ReportMetric(float64(b.Elapsed())/float64(w.engine.collectedCount.Load()), "ns/op")
 	})
 }

@@ -106,12 +106,15 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.health = newHealthMonitor(e.lifetime, config)
 	e.options = newPebbleOptions(config, e.health)
+	scheduler := newCompactionScheduler()
+	e.options.Experimental.CompactionScheduler = scheduler
 
 	var err error
 	if e.db, err = pebble.Open(config.Directory, e.options); err != nil {
 		e.cancel()
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, classifyOpenError(err))
 	}
+	e.background.Go(func() { scheduler.run(e.lifetime) })
 	ranges, err := e.recoverState()
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())

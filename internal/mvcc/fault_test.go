@@ -78,12 +78,14 @@ func (f *fixture) writeKeys(prefix string, count int, firstTS uint64) {
 }
 
 func TestRF4PowerLossDuringSnapshotLeavesOldOrNewState(t *testing.T) {
+	const versionCount = 150 // In the old state and in the new one.
 	sender, receiver := newFixture(t), newHookedFixture(t)
-	sender.writeKeys("new", 100, 1000)
+	sender.writeKeys("new", versionCount, 1000)
 	left := newState(1, "", "p", 777)
 	_, err := sender.Split(left, []*pb.RangeState{newState(2, "p", "", 0)})
 	requireNoError(t, err)
-	receiver.writeKeys("old", 50, 10)
+	receiver.writeKeys("inside", 50, 10)
+	receiver.writeKeys("stale", 50, 10) // Outside the snapshot's span, as are the unflushed keys.
 	receiver.flushCheckpoint()
 	receiver.writeKeys("unflushed", 50, 200)
 	oldChecksum, newChecksum := getChecksum(t, receiver.Range, 0), getChecksum(t, sender.Range, 0)
@@ -95,7 +97,7 @@ func TestRF4PowerLossDuringSnapshotLeavesOldOrNewState(t *testing.T) {
 	oldCount := 0
 	for index, image := range images {
 		recovered := openFixture(t, image)
-		expectedChecksum, expectedCount := newChecksum, 100
+		expectedChecksum := newChecksum
 		if appliedIndex := recovered.GetLoadedState().AppliedIndex; appliedIndex != left.AppliedIndex {
 			requireNoError(t, recovered.Apply(receiver.log[appliedIndex:]))
 			expectedChecksum = oldChecksum
@@ -104,9 +106,9 @@ func TestRF4PowerLossDuringSnapshotLeavesOldOrNewState(t *testing.T) {
 			}
 		}
 		staged, err := image.List(recovered.engine.getStagingDirectory())
-		if checksum, count := getChecksum(t, recovered.Range, 0), countRecords(t, recovered.engine, columnWrite); err != nil ||
-			checksum != expectedChecksum || count != expectedCount || len(staged) > 0 {
-			t.Fatalf("image %d: state=%v version_count=%d staged=%v err=%v", index, recovered.GetLoadedState(), count, staged, err)
+		checksum, count := getChecksum(t, recovered.Range, 0), countRecords(t, recovered.engine, columnWrite)
+		if checksum != expectedChecksum || count != versionCount || len(staged) > 0 || err != nil {
+			t.Fatalf("image %d: version_count=%d staged=%v err=%v", index, count, staged, err)
 		}
 	}
 	if oldCount < 10 {
@@ -245,6 +247,34 @@ func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
 		}
 		f.flushCheckpoint()
 		f.crashAndReplay().expectValue("b", 100, "2")
+	})
+}
+
+func TestST5OpenOnFullDiskFailsCleanly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHookedFixture(t)
+		// Every image is taken while level 0 has tables, and in some a compaction is due.
+		images := f.listCrashImages(func() {
+			for round := range uint64(3) {
+				f.write(10+2*round, newPut("a", "1"))
+				f.flushCheckpoint()
+				synctest.Wait()
+			}
+		})
+		for _, image := range images {
+			full := errorfs.Wrap(image, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileWrite && !strings.Contains(operation.Path, "MANIFEST") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			if _, _, err := OpenEngine(newConfig(full)); !errors.Is(err, ErrDiskFull) {
+				t.Fatalf("error is %v: expected ErrDiskFull", err)
+			}
+			recovered := openFixture(t, image)
+			requireNoError(t, recovered.Apply(f.log[recovered.GetLoadedState().AppliedIndex:]))
+			recovered.expectValue("a", 20, "1")
+		}
 	})
 }
 

@@ -63,7 +63,8 @@ func TestGC2PowerLossAfterEachBatchRevivesNothing(t *testing.T) {
 		checkState(recovered)
 		requireNoError(t, recovered.CollectGarbage(t.Context(), 3000))
 		checkState(recovered)
-		if count := countRecords(t, recovered.engine, columnWrite) + countRecords(t, recovered.engine, columnRollback); count != 1 {
+		count := countRecords(t, recovered.engine, columnWrite) + countRecords(t, recovered.engine, columnRollback)
+		if count != 1 {
 			t.Fatalf("%d records remain: expected 1", count)
 		}
 	}))

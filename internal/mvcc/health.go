@@ -87,8 +87,8 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 		FlushEnd:        h.handleFlushEnd,
-		CompactionEnd:   func(pebble.CompactionInfo) { h.requestSample() },
-		TableIngested:   func(pebble.TableIngestInfo) { h.requestSample() },
+		CompactionEnd:   func(pebble.CompactionInfo) { sendSignal(h.metricsChanged) },
+		TableIngested:   func(pebble.TableIngestInfo) { sendSignal(h.metricsChanged) },
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { h.isStalled.Store(true) },
 		WriteStallEnd:   func() { h.isStalled.Store(false) },
 	}
@@ -107,7 +107,7 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 }
 
 func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
-	h.requestSample()
+	sendSignal(h.metricsChanged)
 	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
 		h.flushMutex.Lock()
@@ -135,13 +135,6 @@ func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
 func (h *healthMonitor) isBacklogged() bool {
 	return h.isStalled.Load() || h.lastDiskFull.Load() != nil ||
 		h.metrics.Load().Levels[0].Sublevels >= backlogSublevelCount
-}
-
-func (h *healthMonitor) requestSample() {
-	select {
-	case h.metricsChanged <- struct{}{}:
-	default:
-	}
 }
 
 func (h *healthMonitor) sampleMetrics(db *pebble.DB) {

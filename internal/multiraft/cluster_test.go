@@ -98,7 +98,7 @@ func (c *testCluster) startNodes(ids ...kv.NodeID) {
 	starts.Wait()
 }
 
-func checkNoError(t *testing.T, err error) {
+func checkNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -212,10 +212,11 @@ func (c *testCluster) describeReplicas() (description string) {
 			continue
 		}
 		description += fmt.Sprintf("node_id=%d failure=%v\n", id, p.getFailure())
-		if p.host.isRunning() && len(p.host.groups) < 50 {
+		if p.host.isRunning() {
 			_ = p.host.visitGroups(func(g *Group) {
 				description += fmt.Sprintf("  group_id=%d replica_id=%x %v term=%d leader_id=%x applied=%d commit=%d last=%d "+
-					"membership={%x}\n", g.id, g.replicaID, g.role, g.term, g.leaderID, g.appliedIndex, g.commit, g.lastIndex, g.members)
+					"membership={%x}\n", g.id, g.replicaID, g.role, g.term, g.leaderID,
+					g.appliedIndex, g.commit, g.lastIndex, g.members)
 			})
 		}
 	}
@@ -244,8 +245,9 @@ func (c *testCluster) findLeader(groupID uint64, excluded ...kv.NodeID) (leader 
 	return leader
 }
 
-func (c *testCluster) waitForLeader(groupID uint64, timeout time.Duration, excluded ...kv.NodeID) (leader *listMachine) {
+func (c *testCluster) waitForLeader(groupID uint64, timeout time.Duration, excluded ...kv.NodeID) *listMachine {
 	c.t.Helper()
+	var leader *listMachine
 	c.waitUntil(timeout, fmt.Sprint("a leader of group_id=", groupID), func() bool {
 		leader = c.findLeader(groupID, excluded...)
 		return leader != nil
@@ -264,7 +266,8 @@ func (c *testCluster) waitForConvergence(groupID uint64, timeout time.Duration) 
 		expected := leader.getState()
 		for _, member := range kv.ListReplicas(expected.Membership) {
 			id := kv.GetNodeID(member)
-			if m := c.findMachine(groupID, id); c.getProcess(id) != nil && (m == nil || m.getState().Index != expected.Index ||
+			m := c.findMachine(groupID, id)
+			if c.getProcess(id) != nil && (m == nil || m.getState().Index != expected.Index ||
 				!slices.Equal(m.getState().Values, expected.Values) || m.group.GetTerm() != expected.Term) {
 				return false
 			}

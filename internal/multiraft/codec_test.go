@@ -51,7 +51,8 @@ func FuzzMessageRoundTrip(f *testing.F) {
 			return
 		}
 		second := decoder{data: encoded}
-		if reencoded := appendMessage(nil, new(second.readMessage(&frame{}))); second.err != nil || !bytes.Equal(encoded, reencoded) {
+		reencoded := appendMessage(nil, new(second.readMessage(&frame{})))
+		if second.err != nil || !bytes.Equal(encoded, reencoded) {
 			t.Errorf("error=%v encoding=%x: expected %x", second.err, reencoded, encoded)
 		}
 	})

@@ -81,7 +81,9 @@ func TestRF1DelayedReplyConfirmsNoLaterCall(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2, 3)
 		c.network.SetFilter(func(_, to string, info simnet.FrameInfo) simnet.Action {
-			return simnet.Action{Hold: info.Method == methodConfirmReply, Drop: to == "node1" && info.Method == methodMessages}
+			return simnet.Action{
+				Hold: info.Method == methodConfirmReply, Drop: to == "node1" && info.Method == methodMessages,
+			}
 		})
 		early := leader.startConfirmation(InitialTerm + 1)
 		time.Sleep(20 * time.Millisecond)

@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	electionTicks   = 4  // The wait for an election in progress. It doubles with each attempt, up to maxBackoffShift.
-	rankTicks       = 2  // The delay between the campaigns of successive voters.
-	avoidanceTicks  = 10 // The additional delay of a node that avoids leadership.
-	maxBackoffShift = 2
+	electionTicks     = 4  // The wait for an election in progress. It doubles with each attempt, up to maxBackoffShift.
+	rankTicks         = 2  // The delay between the campaigns of successive voters.
+	avoidanceTicks    = 10 // The additional delay of a node that avoids leadership.
+	electionSyncCount = 4  // The candidate and a voter each wait for a sync in progress and for their own.
+	maxBackoffShift   = 2
 	// From slowElectionAttemptCount on, a candidate waits long enough for votes from disks that take seconds to sync.
 	slowElectionAttemptCount = 4
 	slowElectionTicks        = 40
@@ -22,24 +23,26 @@ const (
 type election struct {
 	leaderIncarnation uint64 // Of the leader's node, when the leader last sent a message.
 	remainingTicks    int
+	campaignTick      int
 	attemptCount      int  // Campaigns since a leader was last known.
+	isInProgress      bool // The term has had no leader yet, so votes may be waiting for a disk.
 	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
 }
 
 // getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
 func (g *Group) getRankDelay() int {
-	count, delay := uint64(len(g.voters.peers)), 0
+	count, delay, ignoredFaults := uint64(len(g.voters.peers)), 0, peerStatus(0)
+	if g.host.isAvoidingLeadership() {
+		delay, ignoredFaults = avoidanceTicks, ^peerUnreachable
+	}
 	for i := range count {
 		p := g.voters.peers[(g.id%count+i)%count]
 		if p == nil {
 			break
 		}
-		if p.getStatus() == 0 && p.nodeID != kv.GetNodeID(g.leaderID) {
+		if p.getStatus()&^ignoredFaults == 0 && p.nodeID != kv.GetNodeID(g.leaderID) {
 			delay += rankTicks
 		}
-	}
-	if g.host.isAvoidingLeadership() {
-		delay += avoidanceTicks
 	}
 	return delay
 }
@@ -49,9 +52,10 @@ func (g *Group) resetElectionTimer() {
 	e := &g.election
 	switch {
 	case g.leaderID != 0:
-		e.attemptCount = 0
+		e.attemptCount, e.isInProgress = 0, false
 	case g.isRemoved, e.isLeaderLost && g.role == raft.StateFollower && g.term == g.GetTerm():
 	default:
+		e.isInProgress = e.isInProgress || g.term != g.GetTerm()
 		shift := min(max(e.attemptCount-1, 0), maxBackoffShift)
 		e.remainingTicks = electionTicks<<shift + g.getRankDelay() + rand.IntN(1+shift*rankTicks)
 		if g.role == raft.StateCandidate {
@@ -97,7 +101,11 @@ func (g *Group) handleFollowerTick() bool {
 	if g.stateMachine == nil {
 		return false
 	}
-	if g.election.remainingTicks <= 0 {
+	remainingTicks := g.election.remainingTicks
+	if g.election.isInProgress {
+		remainingTicks += electionSyncCount * int(g.host.syncDelayTicks.Load())
+	}
+	if remainingTicks <= 0 {
 		g.campaign()
 	}
 	return true
@@ -114,12 +122,12 @@ func (g *Group) campaign() {
 		}
 		return
 	}
-	g.election.attemptCount++
+	g.election.attemptCount, g.election.campaignTick = g.election.attemptCount+1, g.loop.tickCount
 	_ = g.raft.Campaign()
 	g.markDirty()
 }
 
-// admitPreVote returns false if the group has a healthy leader, which the candidate must not disturb.
+// admitPreVote returns false if the candidate would disturb a healthy leader or another campaign.
 func (g *Group) admitPreVote(m *message) bool {
 	switch {
 	case g.isLeader():
@@ -127,6 +135,10 @@ func (g *Group) admitPreVote(m *message) bool {
 			f.requestHeartbeat()
 		}
 		return false
+	case g.role == raft.StatePreCandidate && m.term == g.term+1 && g.loop.tickCount <= g.election.campaignTick+1:
+		// Two pre-votes that cross would both succeed and then split the vote. The lower id wins unless its log is behind.
+		lastTerm, _ := g.log.Term(g.lastIndex)
+		return m.from < g.replicaID || m.logTerm > lastTerm || m.logTerm == lastTerm && m.index > g.lastIndex
 	case m.term <= g.term || g.leaderID == 0:
 	case m.from == g.leaderID || m.term > g.term+1 || !g.isLeaderHealthy(suspectTicks):
 		g.forgetLeader()

@@ -60,6 +60,15 @@ func TestOP4IdleLeaderIsReplacedInOneElection(t *testing.T) {
 	}
 }
 
+func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		state := listState{Index: InitialIndex, Term: InitialTerm, Membership: kv.NewMembership(1, 2)}
+		checkNoError(t, c.getProcess(1).addGroup(1, state, true))
+		checkNoError(t, c.getProcess(2).addGroup(1, state, true))
+		checkTerm(t, c.waitForLeader(1, 10*time.Millisecond), InitialTerm+1)
+	})
+}
+
 func TestQuicklyRestartedLeaderIsReplaced(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.bootstrapGroup(1, 1, 2, 3)
@@ -138,7 +147,8 @@ func TestVoteRequestWaitsForTheSyncOfItsTerm(t *testing.T) {
 		c.nodes[1].syncDelay.Store(int64(200 * time.Millisecond))
 		c.addGroup(1, 1, 2, 3)
 		time.Sleep(190 * time.Millisecond)
-		if candidateTerm, voterTerm := c.findMachine(1, 1).group.GetTerm(), c.findMachine(1, 2).group.GetTerm(); candidateTerm != InitialTerm+1 || voterTerm != InitialTerm {
+		candidateTerm, voterTerm := c.findMachine(1, 1).group.GetTerm(), c.findMachine(1, 2).group.GetTerm()
+		if candidateTerm != InitialTerm+1 || voterTerm != InitialTerm {
 			t.Errorf("candidate_term=%d voter_term=%d: expected only the candidate in the new term", candidateTerm, voterTerm)
 		}
 	})

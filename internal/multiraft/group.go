@@ -32,11 +32,12 @@ type Group struct {
 	replicaID kv.ReplicaID
 	recovered recoveredLog // Zero if the replica is newer than OpenHost.
 
-	view        atomic.Pointer[groupView]
-	isReplaying atomic.Bool
-	isClaimed   bool            // AddGroup or a snapshot supplies a state machine. Guarded by Host.groupMutex.
-	openRequest *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
-	queue       proposalQueue
+	view          atomic.Pointer[groupView]
+	isAuditQueued atomic.Bool
+	isReplaying   atomic.Bool
+	isClaimed     bool            // AddGroup or a snapshot supplies a state machine. Guarded by Host.groupMutex.
+	openRequest   *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
+	queue         proposalQueue
 
 	// Only the loop's goroutine uses the remaining fields.
 	log          *wal.GroupLog
@@ -262,6 +263,7 @@ func (g *Group) isServing() bool { return g.isLeader() && g.appliedTerm == g.ter
 
 // handleTick returns false if the group is stable.
 func (g *Group) handleTick() bool {
+	g.handleReady() // The messages of this turn may have changed the role.
 	if g.isLeader() {
 		return g.handleLeaderTick()
 	}
@@ -295,11 +297,21 @@ func (g *Group) audit() {
 		}
 	case g.leaderID != 0:
 		g.sendLeaderQuery(g.leaderID)
-	case g.stateMachine == nil && g.lastIndex != 0:
-		// The replica's entries pin the log, and it does not know which nodes could report its removal.
+	case g.stateMachine == nil:
+		// The replica does not know which nodes could report its removal.
 		for _, p := range g.host.listPeers() {
 			g.sendLeaderQuery(kv.NewReplicaID(0, p.nodeID))
 		}
+	}
+}
+
+// requestAudit may be called from any goroutine.
+func (g *Group) requestAudit() {
+	if !g.isAuditQueued.Swap(true) {
+		g.loop.postTask(func() {
+			g.isAuditQueued.Store(false)
+			g.audit()
+		})
 	}
 }
 

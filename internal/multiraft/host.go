@@ -64,6 +64,7 @@ type Host struct {
 
 	isStarted, isResigning, isDiskSlow, isStalled atomic.Bool
 
+	syncDelayTicks  atomic.Int32 // The longest recent sync.
 	addedGroupCount atomic.Uint64
 	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
 

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -47,13 +46,14 @@ type loop struct {
 	completedSyncCount atomic.Uint64
 
 	// Only the loop's goroutine uses the remaining fields.
-	groups      map[uint64]*Group
-	awakeGroups map[*Group]struct{} // Groups that get ticks.
-	dirtyGroups []*Group            // Groups whose Raft state may have output.
-	now         time.Time           // The start of the turn.
-	tickCount   int
-	commands    []Command
-	entryBuffer []byte
+	groups       map[uint64]*Group
+	awakeGroups  map[*Group]struct{} // Groups that get ticks.
+	dirtyGroups  []*Group            // Groups whose Raft state may have output.
+	now          time.Time           // The start of the turn.
+	unsyncedSize int64               // Of the log, at the start of the turn.
+	tickCount    int
+	commands     []Command
+	entryBuffer  []byte
 	output
 }
 
@@ -160,7 +160,7 @@ func (l *loop) run() {
 		l.inboxMutex.Lock()
 		in, l.inbox = l.inbox, in
 		l.inboxMutex.Unlock()
-		l.now = time.Now()
+		l.now, l.unsyncedSize = time.Now(), l.host.log.GetUnsyncedSize()
 		l.handleInbox(&in)
 		in = inbox{
 			tasks: resetSlice(in.tasks), synced: resetSlice(in.synced), messages: resetSlice(in.messages),
@@ -185,7 +185,7 @@ func (l *loop) recoverFailure() {
 	if value := recover(); value != nil {
 		err, isError := value.(error)
 		if !isError {
-			err = errors.New(fmt.Sprint(value))
+			err = fmt.Errorf("%v", value)
 		}
 		l.host.fail(fmt.Errorf("raft loop panicked: %w\n%s", err, debug.Stack()))
 	}

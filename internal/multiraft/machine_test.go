@@ -91,7 +91,8 @@ func (p *testProcess) addGroup(groupID uint64, state listState, campaign bool) (
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := &listMachine{process: p, groupID: groupID, state: state}
-	if m.group, err = p.host.AddGroup(groupID, Checkpoint{state.Index, state.Term, state.Membership}, m, campaign); err == nil {
+	checkpoint := Checkpoint{state.Index, state.Term, state.Membership}
+	if m.group, err = p.host.AddGroup(groupID, checkpoint, m, campaign); err == nil {
 		p.machines[groupID], p.written[groupID] = m, m.getStateLocked()
 	}
 	return err
@@ -176,8 +177,8 @@ func (m *listMachine) ApplyMembership(index, term uint64, membership *pb.Members
 func (m *listMachine) SetLeadership(leadership Leadership) {
 	m.leadership = leadership
 	if leadership.LeaderNodeID != 0 && !m.process.isCrashed.Load() {
-		m.process.node.cluster.oracle.checkClaim(fmt.Sprintf("leader of group_id=%d in term=%d", m.groupID, leadership.Term),
-			fmt.Sprint(leadership.LeaderNodeID))
+		m.process.node.cluster.oracle.checkClaim(
+			fmt.Sprintf("leader of group_id=%d in term=%d", m.groupID, leadership.Term), fmt.Sprint(leadership.LeaderNodeID))
 	}
 }
 

@@ -90,7 +90,8 @@ func validateMembership(membership *pb.Membership) error {
 	}
 	if !isValid {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
-			"membership={%v}: expected a voter, at most %d replicas and one replica for each node", membership, maxReplicaCount)
+			"membership={%v}: expected a voter, at most %d replicas and one replica for each node",
+			membership, maxReplicaCount)
 	}
 	return nil
 }
@@ -138,12 +139,10 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
 	}
 	g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	g.raft.ApplyConfChange(change)
-	// The record makes the commit index durable. After a restart, the old quorum might no longer exist.
-	g.log.SetReplicaID(g.replicaID)
 	g.setMembership(membership)
 	if g.isLeader() {
 		for _, f := range g.leader.followers {
-			g.loop.sendAfterSync(new(g.newCommitNotice(f)))
+			g.loop.sendMessage(new(g.newCommitNotice(f)))
 		}
 		g.updateFollowers()
 		g.wake()

@@ -91,6 +91,23 @@ func TestRF5NewLeaderCompletesJointChange(t *testing.T) {
 	})
 }
 
+func TestRemovedVoterOutlivesTheUnsyncedCommitOfItsRemoval(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2)
+		c.nodes[1].syncDelay.Store(int64(100 * time.Millisecond))
+		go func() { _ = leader.group.ChangeReplicas(t.Context(), 0, 2) }()
+		time.Sleep(150 * time.Millisecond) // The entry is synced, and its commit index is not.
+		if m := c.findMachine(1, 2); m != nil {
+			m.group.RemoveIfExcluded(leader.getState().Membership)
+		}
+		time.Sleep(time.Millisecond)
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.nodes[1].syncDelay.Store(0)
+		c.startNodes(1)
+		c.waitForVoters(1, 1)
+	})
+}
+
 func TestRF5UnappliedChangePreventsCampaign(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2, 3)
@@ -243,9 +260,7 @@ func TestReplicaWithALogButNoStateGetsASnapshot(t *testing.T) {
 		c.waitForConvergence(2, time.Second)
 		c.nodes[3].crash(simnet.CrashSilently)
 		checkNoError(t, c.changeReplicas(1, 0, 3))
-		c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: m.groupID == 1 && m.kind == raftpb.MsgApp} })
-		log := c.nodes[3].flushed
-		delete(log, 1) // The parent never replays the split.
+		delete(c.nodes[3].flushed, 1) // The parent never replays the split.
 		c.startNodes(3)
 		c.waitForConvergence(2, 3*time.Second)
 		checkValues(t, c.findMachine(2, 3), "value")

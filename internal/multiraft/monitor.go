@@ -31,6 +31,7 @@ const (
 type monitor struct {
 	host                 *Host
 	diskScore, holdTicks int
+	recentSyncDelay      time.Duration
 	loopProgress         []uint64
 	loopStalledTicks     []int
 }
@@ -68,6 +69,8 @@ type healthChange struct {
 func (m *monitor) checkLocalHealth() bool {
 	h := m.host
 	syncDelay := h.log.GetSyncDelay()
+	m.recentSyncDelay = max(min(syncDelay, stalledSyncDelay), m.recentSyncDelay-m.recentSyncDelay/16)
+	h.syncDelayTicks.Store(int32(m.recentSyncDelay / tickInterval))
 	m.holdTicks = max(m.holdTicks-1, 0)
 	if syncDelay >= slowSyncDelay {
 		m.diskScore = min(m.diskScore+slowSyncScore, slowDiskScore)

@@ -119,7 +119,7 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 	return ctx.Err()
 }
 
-// queryPosition returns this node's position as the peer remembers it, or nil if the peer has not answered when ctx ends.
+// queryPosition returns this node's position as the peer remembers it, or nil if ctx ends first.
 func (p *peer) queryPosition(ctx context.Context) *pb.LogPosition {
 	config := &p.host.config
 	request := &pb.RaftPositionRequest{FromNodeId: config.NodeID, ToNodeId: p.nodeID, FromAddress: config.Address}

@@ -23,7 +23,9 @@ func (c *testCluster) rollBackDisk(leader *listMachine) {
 
 func (c *testCluster) waitForStaleDisk(id uint32) {
 	c.t.Helper()
-	c.waitUntil(3*time.Second, "ErrStaleDisk", func() bool { return errors.Is(c.getProcess(id).getFailure(), ErrStaleDisk) })
+	c.waitUntil(3*time.Second, "ErrStaleDisk", func() bool {
+		return errors.Is(c.getProcess(id).getFailure(), ErrStaleDisk)
+	})
 	c.nodes[id].crash(simnet.CrashSilently)
 }
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -114,13 +115,10 @@ func (g *Group) proposeQueued() {
 	}
 	minSize := 1
 	switch inflightCount := len(state.inflight); {
-	case state.transferTarget != nil, inflightCount >= maxInflightCount:
-		minSize = 2 * maxQueuedSize
+	case state.transferTarget != nil, inflightCount >= maxInflightCount, l.unsyncedSize > maxLeaderUnsyncedSize:
+		minSize = math.MaxInt
 	case inflightCount >= pacedEntryCount && l.now.Sub(state.lastEntryTime) < entryInterval:
 		minSize = maxEntrySize
-	}
-	if g.host.log.GetUnsyncedSize() > maxLeaderUnsyncedSize {
-		minSize = 2 * maxQueuedSize
 	}
 	batch, hasMore := g.queue.takeBatch(minSize)
 	if hasMore {

@@ -122,7 +122,11 @@ func (r *randomRun) readValues(random *rand.Rand) {
 		return
 	}
 	m.group.ConfirmLeadership(leadership.Term, func(err error) {
-		if newest := acknowledged[len(acknowledged)-1]; err == nil && r.readCount.Add(1) > 0 && !slices.Contains(values, newest) {
+		if err != nil {
+			return
+		}
+		r.readCount.Add(1)
+		if newest := acknowledged[len(acknowledged)-1]; !slices.Contains(values, newest) {
 			r.t.Errorf("node_id=%d confirmed a read of group_id=%d that misses value=%s", m.getNodeID(), m.groupID, newest)
 		}
 	})

@@ -39,7 +39,7 @@ func (g *Group) handleReady() {
 			g.handleResponses(m.Responses, needsReply)
 		case raftpb.MsgStorageApply:
 			if g.stateMachine != nil && !g.isExcluded {
-				g.applyBatches = append(g.applyBatches, applyBatch{m, previousSyncNumber})
+				g.queueCommitted(m, previousSyncNumber)
 			}
 		case raftpb.MsgSnap:
 			needsSnapshot = true
@@ -88,23 +88,39 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		m.commit, m.reject = g.commit, g.stateMachine == nil
+	case raftpb.MsgTransferLeader:
+		return // Raft forwards the request of a leader that was deposed in the same turn.
 	}
 	g.loop.sendMessage(&m)
 }
 
 // applyBatch is a run of committed entries, and the loop's sync that covers them.
 type applyBatch struct {
-	message    *raftpb.Message
-	syncNumber uint64
+	message             *raftpb.Message
+	syncNumber          uint64
+	hasMembershipChange bool
 }
 
-// applyCommitted applies committed entries, and schedules another turn if the group has more to do. A leader does not
-// wait for its own sync, so its latency follows the fastest quorum.
+// queueCommitted makes a membership change wait until its commit index is durable. A replica that forgot the change in
+// a crash would need the votes of a removed replica, which may be gone by then.
+func (g *Group) queueCommitted(m *raftpb.Message, syncNumber uint64) {
+	hasMembershipChange := slices.ContainsFunc(m.Entries, func(entry *raftpb.Entry) bool {
+		return entry.GetType() == raftpb.EntryConfChangeV2
+	})
+	if hasMembershipChange {
+		g.writeCommitIndex()
+		syncNumber = g.loop.requestedSyncCount + 1
+	}
+	g.applyBatches = append(g.applyBatches, applyBatch{m, syncNumber, hasMembershipChange})
+}
+
+// applyCommitted applies committed entries, and schedules another turn if the group has more to do. A leader applies
+// commands without its own sync, so its latency follows the fastest quorum.
 func (g *Group) applyCommitted() {
 	addedGroupCount, size := g.host.addedGroupCount.Load(), 0
 	for len(g.applyBatches) > 0 {
 		batch := g.applyBatches[0]
-		if !g.isLeader() && batch.syncNumber > g.loop.completedSyncCount.Load() {
+		if (!g.isLeader() || batch.hasMembershipChange) && batch.syncNumber > g.loop.completedSyncCount.Load() {
 			g.waitForSync()
 			break
 		}
@@ -122,8 +138,12 @@ func (g *Group) applyCommitted() {
 	if size > 0 {
 		g.host.appliedSize.Add(int64(size))
 		g.checkReplayEnd()
+		hasAddedGroups := g.host.addedGroupCount.Load() != addedGroupCount
+		if hasAddedGroups {
+			g.writeCommitIndex() // Recovery can then replay the split without a leader.
+		}
 		if g.isLeader() {
-			g.handleLeaderApply(g.host.addedGroupCount.Load() != addedGroupCount)
+			g.handleLeaderApply(hasAddedGroups)
 		} else {
 			g.log.ReleaseCache(g.appliedIndex)
 		}
@@ -132,6 +152,9 @@ func (g *Group) applyCommitted() {
 		g.markDirty()
 	}
 }
+
+// writeCommitIndex makes the log write a state record, which it does not do for a change of the commit index alone.
+func (g *Group) writeCommitIndex() { g.log.SetReplicaID(g.replicaID) }
 
 func (g *Group) waitForSync() {
 	if !g.isWaitingForSync {

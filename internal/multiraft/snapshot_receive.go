@@ -98,10 +98,12 @@ func (h *Host) validateSnapshotStart(start *pb.RaftSnapshotStart) error {
 		return err
 	}
 	if start.ToReplicaId == 0 || start.ToReplicaId != kv.FindReplica(start.Membership, h.config.NodeID) ||
-		start.FromReplicaId == start.ToReplicaId || !slices.Contains(kv.ListReplicas(start.Membership), start.FromReplicaId) ||
+		start.FromReplicaId == start.ToReplicaId ||
+		!slices.Contains(kv.ListReplicas(start.Membership), start.FromReplicaId) ||
 		start.AppliedIndex == 0 || start.AppliedTerm == 0 || start.AppliedTerm > start.LeaderTerm ||
 		max(start.AppliedIndex, start.LeaderTerm) >= math.MaxInt64 {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "snapshot={%v} is not valid for node_id=%d", start, h.config.NodeID)
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "snapshot={%v} is not valid for node_id=%d",
+			start, h.config.NodeID)
 	}
 	return nil
 }
@@ -121,11 +123,15 @@ func (s *incomingSnapshot) receive() error {
 		return err
 	}
 	defer sink.Close()
-	for sequence := uint64(1); ; sequence++ {
+	for sequence := uint64(1); ; {
 		s.results <- false
 		if request, err = s.readRequest(sequence); err != nil {
 			return err
 		}
+		if request.Sequence < sequence {
+			continue
+		}
+		sequence++
 		if request.IsLast {
 			break
 		}
@@ -139,10 +145,11 @@ func (s *incomingSnapshot) receive() error {
 	return s.runAndSync(func() error { return s.install(sink) })
 }
 
+// readRequest returns the step with the given sequence, or a duplicate of an earlier one.
 func (s *incomingSnapshot) readRequest(sequence uint64) (*pb.RaftSnapshotRequest, error) {
 	select {
 	case request := <-s.requests:
-		if checksum := xxhash.Sum64(request.Data); request.Sequence != sequence || request.Checksum != checksum {
+		if checksum := xxhash.Sum64(request.Data); request.Sequence > sequence || request.Checksum != checksum {
 			return nil, fmt.Errorf("chunk has sequence=%d checksum=%x: expected sequence=%d checksum=%x",
 				request.Sequence, checksum, sequence, request.Checksum)
 		}
@@ -196,6 +203,9 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 	switch {
 	case g.term != s.start.LeaderTerm || g.isLeader():
 		return false, errSnapshotObsolete
+	case g.stateMachine != nil && g.appliedIndex < g.commit && !g.isExcluded:
+		// An unapplied split may be the only source of a state machine for entries that this node has acknowledged.
+		return false, errors.New("replica is still applying its log")
 	case g.stateMachine != nil:
 		return s.checkpoint.Index > g.commit && !g.containsEntry(s.checkpoint.Index, s.checkpoint.Term), nil
 	case firstIndex > s.checkpoint.Index+1:

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -24,7 +25,8 @@ const (
 	maxSentSnapshotCount     = 4
 	maxReceivedSnapshotCount = 6
 	snapshotBytesPerSecond   = 200 << 20 // For each direction.
-	snapshotStepTimeout      = time.Minute
+	snapshotCallTimeout      = 3 * time.Second
+	maxSnapshotCallCount     = 20 // For one step.
 	snapshotIdleTimeout      = 10 * time.Second
 	snapshotRetryTicks       = 3
 	// splitSnapshotDelayTicks lets a follower apply the split that creates a group before it gets a snapshot.
@@ -124,9 +126,9 @@ func (h *Host) sendSnapshot(ctx context.Context, p *peer, start *pb.RaftSnapshot
 		if err := h.snapshots.sendLimiter.WaitN(ctx, len(request.Data)); err != nil {
 			return err
 		}
-		var response pb.RaftSnapshotResponse
 		request.Checksum = xxhash.Sum64(request.Data)
-		if err := connection.Call(ctx, methodSnapshot, request, &response, snapshotStepTimeout); err != nil {
+		response, err := sendSnapshotStep(ctx, connection, request)
+		if err != nil {
 			return err
 		}
 		h.metrics.snapshotSize.Add(float64(len(request.Data)))
@@ -139,6 +141,19 @@ func (h *Host) sendSnapshot(ctx context.Context, p *peer, start *pb.RaftSnapshot
 		}
 		request = &pb.RaftSnapshotRequest{
 			TransferId: request.TransferId, Sequence: request.Sequence + 1, Data: chunk, IsLast: err != nil,
+		}
+	}
+}
+
+// sendSnapshotStep repeats request after a timeout or a lost connection. The receiver ignores duplicates.
+func sendSnapshotStep(
+	ctx context.Context, connection *transport.Peer, request *pb.RaftSnapshotRequest,
+) (*pb.RaftSnapshotResponse, error) {
+	for callCount := 1; ; callCount++ {
+		response := &pb.RaftSnapshotResponse{}
+		err := connection.Call(ctx, methodSnapshot, request, response, snapshotCallTimeout)
+		if !kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) || callCount == maxSnapshotCallCount {
+			return response, err
 		}
 	}
 }

@@ -21,8 +21,9 @@ func (l *loop) handleMessage(m *message) {
 		return
 	}
 	isAppend := m.kind == raftpb.MsgApp
-	if (isAppend || m.kind == raftpb.MsgVote) && (l.requestedSyncCount-l.completedSyncCount.Load() > maxPendingSyncCount ||
-		l.host.log.GetUnsyncedSize() > maxFollowerUnsyncedSize) {
+	pendingSyncCount := l.requestedSyncCount - l.completedSyncCount.Load()
+	if (isAppend || m.kind == raftpb.MsgVote) &&
+		(pendingSyncCount > maxPendingSyncCount || l.unsyncedSize > maxFollowerUnsyncedSize) {
 		return
 	}
 	mayCreate := isAppend || m.kind == raftpb.MsgHeartbeat || m.kind == raftpb.MsgVote || m.kind == raftpb.MsgPreVote
@@ -56,7 +57,8 @@ func (g *Group) handleMessage(m *message) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only as far as this replica has acknowledged.
 		if m.term >= g.term && m.commit > g.lastIndex {
-			g.checkError(fmt.Errorf("%w: acknowledged_index=%d exceeds last_index=%d", ErrStaleDisk, m.commit, g.lastIndex))
+			g.checkError(fmt.Errorf("%w: acknowledged_index=%d exceeds last_index=%d",
+				ErrStaleDisk, m.commit, g.lastIndex))
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
@@ -90,13 +92,12 @@ func (g *Group) newMessage(kind raftpb.MessageType, to kv.ReplicaID) message {
 	return message{kind: kind, groupID: g.id, from: g.replicaID, to: to, term: g.term}
 }
 
-// rejectRemovedSender tells the sender of m if the applied membership proves its removal. The reply waits for a sync,
-// so that this replica never forgets a removal after the removed replica has stopped voting.
+// rejectRemovedSender tells the sender of m if the applied membership proves its removal.
 func (g *Group) rejectRemovedSender(m *message) bool {
 	if slices.Contains(g.members, m.from) || !isRemovedFrom(g.membership, m.from) {
 		return false
 	}
-	g.loop.sendAfterSync(new(g.newMessage(msgRemoved, m.from)))
+	g.loop.sendMessage(new(g.newMessage(msgRemoved, m.from)))
 	return true
 }
 
@@ -117,6 +118,8 @@ func (l *loop) answerLeaderQuery(query *message) {
 			f.requestHeartbeat()
 		}
 	} else if query.to>>32 != 0 {
-		l.sendMessage(&message{kind: msgNotLeader, groupID: query.groupID, from: query.to, to: query.from, term: query.term})
+		l.sendMessage(&message{
+			kind: msgNotLeader, groupID: query.groupID, from: query.to, to: query.from, term: query.term,
+		})
 	}
 }

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	clientHoldPrefix = "client/"
 	holderShardCount = 64
 
 	// The holder inspects the open snapshots holdChecksPerRetention times in each GC retention period.
@@ -34,9 +33,9 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 	if err := c.checkOpen(); err != nil {
 		return err
 	}
-	if name == "" || strings.HasPrefix(name, clientHoldPrefix) {
+	if name == "" || strings.HasPrefix(name, transport.ClientHoldPrefix) {
 		return newError(ErrInvalidArgument, "hold name %q: expected a non-empty name without the reserved prefix %q",
-			name, clientHoldPrefix)
+			name, transport.ClientHoldPrefix)
 	}
 	if ttl < time.Millisecond {
 		return newError(ErrInvalidArgument, "hold ttl=%v: expected at least 1ms", ttl)
@@ -106,7 +105,7 @@ type snapshotHolder struct {
 
 func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
 	h := &snapshotHolder{
-		meta: meta, name: clientHoldPrefix + cryptorand.Text()[:16], interval: maximumHoldInterval,
+		meta: meta, name: transport.ClientHoldPrefix + cryptorand.Text()[:16], interval: maximumHoldInterval,
 		updateSlot: make(chan struct{}, 1),
 	}
 	if retention := time.Duration(meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond; retention > 0 {

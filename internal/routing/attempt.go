@@ -18,6 +18,9 @@ const (
 	administrationTimeout = 2 * time.Minute
 )
 
+// A prewrite beyond bulkPrewriteSize travels on LaneBulk, where it cannot delay its own keep-alives or small requests.
+const bulkPrewriteSize = 128 << 10
+
 // isBackground reports whether request is a bulk read.
 func isBackground(request transport.Message) bool {
 	read, ok := request.(interface{ GetIsBackground() bool })
@@ -34,7 +37,7 @@ func (r *Router) selectPeer(
 		return nil, 0, metaclient.ErrClosed
 	case endpoint == nil:
 		return nil, 0, kv.NewError(pb.Code_CODE_NOT_SENT, "the address of store %d is unknown", target.id)
-	case isBackground(request):
+	case isBackground(request), method == transport.MethodPrewrite && request.SizeVT() > bulkPrewriteSize:
 		return r.pool.GetPeer(endpoint.address, transport.LaneBulk), backgroundTimeout, nil
 	}
 	switch method {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	immediateRetryCount = 2  // Redirects that are followed without a delay.
+	immediateRetryCount = 2  // The first retries have no delay.
 	maxInternalCount    = 30 // Attempts that may fail with CODE_INTERNAL. Their backoff outlasts a failover.
 	maxTimeoutFactor    = 8
 )
@@ -101,10 +101,11 @@ func (r *Router) Send(ctx context.Context, call *Call) error {
 func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) error {
 	backoff := NewBackoff()
 	retryCount, internalCount, timeoutFactor := 0, 0, 1
+	hasWaited := false // One redirect after each wait is followed at once.
 	for {
 		if cause != nil {
-			code := kv.ConvertError(cause).Code
-			switch code {
+			coded := kv.ConvertError(cause)
+			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:
 				if call.isSheddable() && !r.AllowOverloadRetry() {
 					return cause
@@ -116,7 +117,10 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			case pb.Code_CODE_OUTCOME_UNKNOWN: // A large request on a slow link needs a longer timeout.
 				timeoutFactor = min(timeoutFactor+1, maxTimeoutFactor)
 			}
-			if retryCount++; retryCount > immediateRetryCount || code == pb.Code_CODE_OVERLOADED {
+			retryCount++
+			isRedirect := hasWaited && len(coded.Routes) > 0 && coded.Routes[0].GetLeaderNodeId() != 0
+			hasWaited = retryCount > immediateRetryCount && !isRedirect || coded.Code == pb.Code_CODE_OVERLOADED
+			if hasWaited {
 				_ = backoff.Wait(ctx) // Reported below.
 			}
 			retry.ResetResponse(call.Response)

@@ -43,7 +43,7 @@ type timestampBatcher struct {
 	queue        []*timestampBatch // Not sent yet. Each has a waiter, which bounds the length.
 	inFlight     []*timestampBatch // Sent, or waiting for a retry.
 	lastSendTime time.Time
-	lastFailure  error // Nil after a success.
+	lastFailure  error // Nil after a success. Otherwise every batch starts in retryBatch.
 	timer        *time.Timer
 	isTimerArmed bool
 	isClosed     bool
@@ -137,6 +137,11 @@ func (c *Client) sendNextAndUnlock() {
 	b.queue = slices.Delete(b.queue, 0, 1)
 	b.inFlight = append(b.inFlight, batch)
 	b.lastSendTime = now
+	if b.lastFailure != nil {
+		c.goroutines.Go(func() { c.retryBatch(batch) })
+		b.mutex.Unlock()
+		return
+	}
 	b.mutex.Unlock()
 	c.sendBatch(batch, now)
 }
@@ -173,35 +178,63 @@ func (c *Client) sendBatch(batch *timestampBatch, sendTime time.Time) {
 			c.completeBatch(batch, response.LastTs, nil)
 			return
 		}
+		c.handleFailure(leader, err)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if !b.isClosed {
-			c.goroutines.Go(func() { c.retryBatch(batch, leader, err) })
+		if b.lastFailure = err; !b.isClosed {
+			c.goroutines.Go(func() { c.retryBatch(batch) })
 		}
 	})
 }
 
-// retryBatch repeats the request of batch, whose attempt on leader failed with err, while the batch has a waiter.
-func (c *Client) retryBatch(batch *timestampBatch, leader *member, err error) {
-	b, response := &c.batcher, &pb.GetTimestampsResponse{}
+// retryBatch repeats the request of batch while the batch has a waiter.
+func (c *Client) retryBatch(batch *timestampBatch) {
+	b := &c.batcher
 	backoff := retry.Backoff{Initial: initialBackoff, Maximum: maximumBackoff}
-	for err != nil {
+	for {
+		leader := c.leader.Load()
+		lastTS, err := c.callSuspectedLeader(leader, batch.count)
+		if err == nil {
+			c.completeBatch(batch, lastTS, nil)
+			return
+		}
 		c.handleFailure(leader, err)
 		b.mutex.Lock()
 		b.lastFailure = err
 		hasWaiter := batch.waiterCount > 0
 		b.mutex.Unlock()
-		if !hasWaiter || !IsTransient(err) || backoff.Wait(c.lifetime) != nil {
-			break
+		if !hasWaiter || !IsTransient(err) {
+			c.completeBatch(batch, 0, err)
+			return
 		}
-		leader = c.leader.Load()
-		err = leader.peer.Call(c.lifetime, transport.MethodGetTimestamps, &pb.GetTimestampsRequest{Count: batch.count},
-			response, c.getTimestampTimeout())
+		_ = backoff.Wait(c.lifetime) // The next attempt reports that the client is closed.
 	}
+}
+
+// callSuspectedLeader requests count timestamps and keeps asking the other members meanwhile. It abandons the request
+// once they name another leader, so a leader that answers only pings does not cost a second timeout.
+func (c *Client) callSuspectedLeader(leader *member, count uint32) (kv.Timestamp, error) {
 	if c.lifetime.Err() != nil {
-		err = ErrClosed
+		return 0, ErrClosed
 	}
-	c.completeBatch(batch, response.LastTs, err)
+	result, response := make(chan error, 1), &pb.GetTimestampsResponse{}
+	leader.peer.StartCall(transport.MethodGetTimestamps, &pb.GetTimestampsRequest{Count: count}, response,
+		c.getTimestampTimeout(), func(err error) { result <- err })
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-result:
+			return response.LastTs, err
+		case <-c.lifetime.Done():
+			return 0, ErrClosed
+		case <-ticker.C:
+		}
+		if c.leader.Load().address != leader.address {
+			return 0, kv.NewError(pb.Code_CODE_NOT_LEADER, "%s did not answer and is no longer the leader", leader.address)
+		}
+		c.probeMembers(leader)
+	}
 }
 
 // completeBatch sends the next batch and wakes the waiters of batch.

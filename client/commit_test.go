@@ -130,7 +130,7 @@ func TestPrewriteTimeoutIsADefiniteFailure(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		f.filterFrames(transport.MethodPrewrite, dropSuccessReplies)
 		transaction := f.beginWrites(f.client, "new", spreadKeys...)
-		_, err := transaction.Commit(f.newDeadline(3 * time.Second))
+		_, err := transaction.Commit(f.newDeadline(time.Second))
 		f.requireError(err, client.ErrUnavailable, context.DeadlineExceeded)
 		if errors.Is(err, client.ErrCommitUnknown) {
 			f.Fatalf("err=%v: no commit was sent", err)
@@ -321,6 +321,7 @@ func TestSecondaryCommitsShareRequestsAndCloseFlushesThem(t *testing.T) {
 func TestConflictReleasesTheOtherLocksAtOnce(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		transaction := f.beginWrites(f.client, "loser", "a", "j", "z")
+		f.requireReaderValues(transaction, "", "b", "k", "y") // Finds the leaders, so no prewrite is redirected.
 		f.commitWrites("winner", "z")
 		requestCount := f.filterFrames(transport.MethodResolveLocks, nil)
 		_, err := transaction.Commit(f.ctx)

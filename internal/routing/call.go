@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
@@ -157,90 +155,3 @@ func newContextError(ctx context.Context, call *Call, cause error) error {
 	return retry.NewError(ctx, fmt.Sprintf("call the leader of key %.64q", call.Key), cause)
 }
 
-// SendAll sends calls in parallel and sets the Err of each. It returns nil if every call succeeded or ended with
-// ErrRangeSplit. Otherwise it returns the failure that made it abandon the remaining retries.
-// The first attempts use no goroutine; only retries do.
-func (r *Router) SendAll(ctx context.Context, calls []Call) error {
-	if len(calls) == 1 {
-		return ignoreRangeSplit(r.Send(ctx, &calls[0]))
-	}
-	if err := r.attemptAll(ctx, calls); err != nil {
-		return err
-	}
-	failureCount := 0
-	for i := range calls {
-		if err := calls[i].Err; err != nil {
-			if !IsTransient(err) {
-				return err
-			}
-			failureCount++
-		}
-	}
-	if failureCount == 0 {
-		return nil
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for i := range calls {
-		if call := &calls[i]; call.Err != nil {
-			group.Go(func() error {
-				call.Err = r.sendAfterFailure(groupContext, call, call.Err)
-				return ignoreRangeSplit(call.Err)
-			})
-		}
-	}
-	return group.Wait()
-}
-
-func ignoreRangeSplit(err error) error {
-	if errors.Is(err, ErrRangeSplit) {
-		return nil
-	}
-	return err
-}
-
-// attemptAll makes one attempt for each call that has a cached route, and wakes the caller once. It fails if ctx ends.
-func (r *Router) attemptAll(ctx context.Context, calls []Call) error {
-	if len(calls) == 0 {
-		return nil
-	}
-	if ctx.Err() != nil {
-		err := newContextError(ctx, &calls[0], nil)
-		for i := range calls {
-			calls[i].Err = err
-		}
-		return err
-	}
-	// Callbacks can outlive this function, so they write to results instead of calls.
-	results, done := make([]error, len(calls)), make(chan struct{})
-	var pendingCount atomic.Int32
-	pendingCount.Store(int32(len(calls)))
-	for i := range calls {
-		call := &calls[i]
-		succeeded := call.Succeeded
-		complete := func(err error) {
-			if results[i] = err; err == nil && succeeded != nil {
-				succeeded.Store(true)
-			}
-			if pendingCount.Add(-1) == 0 {
-				close(done)
-			}
-		}
-		if route := r.cache.findRoute(call.Key, call.IsReverse); route != nil && call.fitsRoute(route) {
-			r.StartRoute(route, call.Method, call.Request, call.Response, complete)
-		} else {
-			complete(kv.NewError(pb.Code_CODE_NOT_SENT, "no cached range holds the keys of the request"))
-		}
-	}
-	select {
-	case <-done:
-		for i, err := range results {
-			calls[i].recordAttempt(err)
-		}
-		return nil
-	case <-ctx.Done():
-		for i := range calls {
-			calls[i].recordAttempt(ctx.Err())
-		}
-		return newContextError(ctx, &calls[0], nil)
-	}
-}

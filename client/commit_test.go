@@ -224,22 +224,51 @@ func TestTX9aIdleTransactionCommits(t *testing.T) {
 	})
 }
 
+// delayLastRange delays the prewrites that start at key "z", and counts the keep-alives.
+func (f *fixture) delayLastRange(delay time.Duration) *atomic.Int64 {
+	var keepAliveCount atomic.Int64
+	f.cluster.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+		request := &pb.PrewriteRequest{}
+		switch {
+		case from != "client":
+		case frame.Method == transport.MethodKeepAlive:
+			keepAliveCount.Add(1)
+		case frame.Method == transport.MethodPrewrite && request.UnmarshalVT(frame.Payload) == nil &&
+			string(request.Mutations[0].Key) == "z":
+			return simnet.Action{Delay: delay}
+		}
+		return simnet.Action{}
+	})
+	return &keepAliveCount
+}
+
+// Keep-alives are not replicated, so each new leader must get one within the TTL of the prewrite.
+func TestTX9bKeepAlivesFollowTheLeader(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		defer f.startReader("j", "z")()
+		transaction := f.beginWrites(f.client, "new", "j")
+		f.requireSuccess(transaction.SetValue([]byte("z"), make([]byte, 2<<20)))
+		f.delayLastRange(8 * time.Second)
+		var committer sync.WaitGroup
+		defer committer.Wait()
+		committer.Go(func() {
+			if _, err := transaction.Commit(f.ctx); err != nil {
+				f.Error(err)
+			}
+		})
+		for _, store := range f.cluster.ListStores() {
+			time.Sleep(2050 * time.Millisecond)
+			nodeID, err := f.cluster.GetNodeID(f.ctx, store)
+			f.requireSuccess(err)
+			f.requireSuccess(f.cluster.TransferLeader(f.ctx, []byte("j"), nodeID))
+		}
+	})
+}
+
 func TestTX9bSlowPrewriteIsKeptAlive(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		defer f.startReader(spreadKeys...)()
-		var keepAliveCount atomic.Int64
-		f.cluster.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
-			request := &pb.PrewriteRequest{}
-			switch {
-			case from != "client":
-			case frame.Method == transport.MethodKeepAlive:
-				keepAliveCount.Add(1)
-			case frame.Method == transport.MethodPrewrite && request.UnmarshalVT(frame.Payload) == nil &&
-				string(request.Mutations[0].Key) == "z":
-				return simnet.Action{Delay: 1500 * time.Millisecond}
-			}
-			return simnet.Action{}
-		})
+		keepAliveCount := f.delayLastRange(1500 * time.Millisecond)
 		_, err := f.beginWrites(f.client, "new", spreadKeys...).Commit(f.ctx)
 		f.requireSuccess(err)
 		countAtCommit := keepAliveCount.Load()

@@ -85,7 +85,7 @@ func (c *Coordinator) newCommitState(transaction *Transaction) *commitState {
 		BatchIDs: transaction.BatchIDs, ReservationOwner: transaction.ReservationOwner,
 	}
 	state.keepAlive.primaryKey, state.keepAlive.startTS = state.PrimaryKey, state.StartTS
-	state.keepAlive.lockTTL = lockTTL
+	state.keepAlive.interval = lockTTL / 3
 	state.isPrimaryLocked = &state.keepAlive.isPrimaryLocked
 	return state
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -19,6 +20,11 @@ const (
 	largeKeyCount    = 1024 // A transaction is large beyond this count, or beyond the size of one request.
 	maxRetryFactor   = 8
 	keepAlivePeriod  = 5 * time.Millisecond // Resolution of the shared timer.
+
+	// The interval between keep-alives starts at a third of the prewrite's TTL. A shorter one grows to
+	// slowKeepAliveInterval, which bounds the load during a stall. A longer one does not grow, because keep-alives are
+	// not replicated: a new leader knows only the prewrite's TTL.
+	slowKeepAliveInterval = 100 * time.Millisecond
 )
 
 // computeLockTTL returns a TTL that a healthy transaction rarely reaches, and that an orphaned lock soon does.
@@ -47,9 +53,10 @@ type keepAlive struct {
 	startTime       time.Time
 	isPrimaryLocked atomic.Bool
 
-	lockTTL  time.Duration // The longest TTL that the primary's leader has acknowledged.
-	sendTime time.Time     // Of the prewrite or the last keep-alive.
-	index    int           // In keepAliveSet.running.
+	interval   time.Duration
+	sendTime   time.Time // Of the prewrite or the last keep-alive.
+	needsRetry bool      // The last keep-alive failed, so the next one is due at once.
+	index      int       // In keepAliveSet.running.
 }
 
 // keepAliveSet serves all running transactions from one timer, which is armed only while there are any.
@@ -106,25 +113,28 @@ func (s *keepAliveSet) stopTimer() {
 // sendDueKeepAlives serves each transaction that has used a third of its TTL.
 func (c *Coordinator) sendDueKeepAlives() {
 	s, now := &c.keepAlives, time.Now()
-	var due []*keepAlive
+	type dueKeepAlive struct {
+		entry   *keepAlive
+		isRetry bool
+	}
+	var due []dueKeepAlive
 	s.mutex.Lock()
 	for _, entry := range s.running {
-		if now.Sub(entry.sendTime) >= entry.lockTTL/3 && entry.isPrimaryLocked.Load() {
-			entry.sendTime = now
-			due = append(due, entry)
+		if (entry.needsRetry || now.Sub(entry.sendTime) >= entry.interval) && entry.isPrimaryLocked.Load() {
+			due = append(due, dueKeepAlive{entry, entry.needsRetry})
+			entry.sendTime, entry.needsRetry = now, false
 		}
 	}
 	s.isTimerArmed = false
 	c.armKeepAliveTimer()
 	s.mutex.Unlock()
-	for _, entry := range due {
-		c.sendKeepAlive(entry, now.Sub(entry.startTime))
+	for _, next := range due {
+		c.sendKeepAlive(next.entry, now.Sub(next.entry.startTime), next.isRetry)
 	}
 }
 
-// sendKeepAlive makes one attempt; the next one is the retry. The TTL grows with age, so the keep-alive rate falls
-// when a slow cluster makes every transaction slow.
-func (c *Coordinator) sendKeepAlive(entry *keepAlive, age time.Duration) {
+// sendKeepAlive makes one attempt, with a TTL that grows with age. A failed one is repeated once, at the next tick.
+func (c *Coordinator) sendKeepAlive(entry *keepAlive, age time.Duration, isRetry bool) {
 	route := c.router.GetCachedRoute(entry.primaryKey)
 	if route == nil {
 		return
@@ -134,10 +144,12 @@ func (c *Coordinator) sendKeepAlive(entry *keepAlive, age time.Duration) {
 		PrimaryKey: entry.primaryKey, StartTs: entry.startTS, LockTtlMs: convertToMilliseconds(ttl),
 	}
 	c.router.StartRoute(route, transport.MethodKeepAlive, request, &pb.Empty{}, func(err error) {
+		c.keepAlives.mutex.Lock()
+		defer c.keepAlives.mutex.Unlock()
 		if err == nil {
-			c.keepAlives.mutex.Lock()
-			defer c.keepAlives.mutex.Unlock()
-			entry.lockTTL = max(entry.lockTTL, ttl)
+			entry.interval = max(entry.interval, min(ttl/3, slowKeepAliveInterval))
+		} else if !isRetry && routing.IsTransient(err) {
+			entry.needsRetry = true
 		}
 	})
 }

@@ -90,15 +90,22 @@ func (g *loopbackGroup) startStores() {
 		request := &pb.StoreHeartbeatRequest{NodeId: response.NodeId, Address: address, Position: &pb.LogPosition{}}
 		var reports []*pb.RangeReport
 		for rangeID := uint64(index*rangesPerStore + 1); len(reports) < rangesPerStore; rangeID++ {
-			reports = append(reports, &pb.RangeReport{Term: 6, SizeBytes: 200 << 20, Load: 100, Range: &pb.RangeDescriptor{
-				RangeId: rangeID, StartKey: fmt.Appendf(nil, "%08d", rangeID), EndKey: fmt.Appendf(nil, "%08d", rangeID+1),
-				Version: 9, Membership: membership,
-			}})
+			reports = append(
+				reports,
+				&pb.RangeReport{Term: 6, SizeBytes: 200 << 20, Load: 100, Range: &pb.RangeDescriptor{
+					RangeId:    rangeID,
+					StartKey:   fmt.Appendf(nil, "%08d", rangeID),
+					EndKey:     fmt.Appendf(nil, "%08d", rangeID+1),
+					Version:    9,
+					Membership: membership,
+				}},
+			)
 		}
 		stores.Go(func() {
 			for ; g.Context().Err() == nil; time.Sleep(250 * time.Millisecond) {
 				request.Position.Sequence++
-				request.Ranges = reports[int(request.Position.Sequence)*reportsPerHeartbeat%rangesPerStore:][:reportsPerHeartbeat]
+				offset := int(request.Position.Sequence) * reportsPerHeartbeat % rangesPerStore
+				request.Ranges = reports[offset : offset+reportsPerHeartbeat]
 				_ = peer.Call(g.Context(), transport.MethodStoreHeartbeat, request, &pb.StoreHeartbeatResponse{}, 0)
 			}
 		})
@@ -110,8 +117,8 @@ func (g *loopbackGroup) startStores() {
 	}
 }
 
-// measureOracle sends one request at a time on each of connectionCount connections.
-func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount int) {
+// measureOracle keeps depth requests in flight on each of connectionCount connections.
+func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount, depth int) {
 	const timestampsPerRequest = 100
 	peers, latencies := make([]*transport.Peer, connectionCount), make([]time.Duration, b.N)
 	for index := range peers {
@@ -120,13 +127,16 @@ func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount int) {
 	var clients sync.WaitGroup
 	var requestCount atomic.Int64
 	b.ResetTimer()
-	for _, peer := range peers {
+	for _, peer := range slices.Repeat(peers, depth) {
 		clients.Go(func() {
 			request, response := &pb.GetTimestampsRequest{Count: timestampsPerRequest}, &pb.GetTimestampsResponse{}
 			for index := requestCount.Add(1) - 1; index < int64(b.N); index = requestCount.Add(1) - 1 {
 				startTime, previousTS := time.Now(), response.LastTs
 				err := peer.Call(context.Background(), transport.MethodGetTimestamps, request, response, 0)
-				if latencies[index] = time.Since(startTime); err != nil || response.LastTs < previousTS+timestampsPerRequest {
+				if latencies[index] = time.Since(
+					startTime,
+				); err != nil ||
+					response.LastTs < previousTS+timestampsPerRequest {
 					b.Errorf("last_ts=%d after %d, error=%v", response.LastTs, previousTS, err)
 					return
 				}
@@ -148,9 +158,9 @@ func BenchmarkOracle(b *testing.B) {
 		if rangeCount > 0 {
 			g.startStores()
 		}
-		for _, connectionCount := range []int{1, 100} {
-			b.Run(fmt.Sprintf("ranges=%d/connections=%d", rangeCount, connectionCount), func(b *testing.B) {
-				g.measureOracle(b, connectionCount)
+		for _, load := range [][2]int{{1, 1}, {100, 1}, {100, 8}} {
+			b.Run(fmt.Sprintf("ranges=%d/connections=%d/depth=%d", rangeCount, load[0], load[1]), func(b *testing.B) {
+				g.measureOracle(b, load[0], load[1])
 			})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -77,7 +78,11 @@ func (s *Server) callMember(
 	return s.pool.GetPeer(address, transport.LaneRequest).Call(ctx, method, request, response, timeout)
 }
 
-func (s *Server) answerProbe(_ context.Context, request *pb.ProbeMemberRequest, response *pb.ProbeMemberResponse) error {
+func (s *Server) answerProbe(
+	_ context.Context,
+	request *pb.ProbeMemberRequest,
+	response *pb.ProbeMemberResponse,
+) error {
 	response.Member = s.newRecord()
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.directory.GetIdentity().ClusterID
@@ -87,7 +92,11 @@ func (s *Server) answerProbe(_ context.Context, request *pb.ProbeMemberRequest, 
 		response.Genesis, response.IsLeader = current.Genesis, m.leader.Load() != nil
 		response.Cluster = &pb.GetClusterResponse{}
 		m.describeCluster(response.Cluster)
-		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
+		response.Caller, response.CallerPositions = current.GetNode(
+			request.NodeId,
+		), m.listKnownPositions(
+			request.NodeId,
+		)
 	}
 	return nil
 }
@@ -122,7 +131,7 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	}
 	founders, err := s.listFounders(ctx)
 	for deadline := time.Now().Add(founderTimeout); kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) &&
-		time.Now().Before(deadline) && placement.Sleep(ctx, probeInterval) == nil; {
+		time.Now().Before(deadline) && retry.Sleep(ctx, probeInterval) == nil; {
 		founders, err = s.listFounders(ctx)
 	}
 	if err != nil {
@@ -144,7 +153,7 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 			m.describeCluster(response)
 			return nil
 		}
-		if err := placement.Sleep(ctx, probeInterval/5); err != nil {
+		if err := retry.Sleep(ctx, probeInterval/5); err != nil {
 			return s.convertError(err)
 		}
 	}
@@ -179,8 +188,13 @@ func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, error) {
 		founder.NodeId = kv.NodeID(index + 1)
 		for _, other := range founders[:index] {
 			if other.Address == founder.Address || other.RegistrationToken == founder.RegistrationToken {
-				return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta members %s and %s have the same --advertise "+
-					"address or copies of one data directory: give each its own", other.Address, founder.Address)
+				return nil, kv.NewError(
+					pb.Code_CODE_INVALID_ARGUMENT,
+					"meta members %s and %s have the same --advertise "+
+						"address or copies of one data directory: give each its own",
+					other.Address,
+					founder.Address,
+				)
 			}
 		}
 	}
@@ -235,8 +249,11 @@ func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State) {
 	reason := "the cluster is not initialized: run `perkv init`"
 	if formerIDs := s.directory.GetIdentity().FormerNodeIDs; len(formerIDs) > 0 {
 		registration.ReplacedNodeId = formerIDs[len(formerIDs)-1]
-		reason = fmt.Sprintf("the disk of meta member node_id=%d is old or corrupt, and no other member answers: start a "+
-			"majority of the members, or restore this member's newest data directory", registration.ReplacedNodeId)
+		reason = fmt.Sprintf(
+			"the disk of meta member node_id=%d is old or corrupt, and no other member answers: start a "+
+				"majority of the members, or restore this member's newest data directory",
+			registration.ReplacedNodeId,
+		)
 	}
 	for _, answer := range s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses)) {
 		if answer.GetGenesis() == nil {

@@ -19,7 +19,8 @@ func TestEmptyMembersWaitForInit(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		cluster := &pb.GetClusterResponse{}
 		c.requireSuccess(c.members[0].call(transport.MethodGetCluster, &pb.Empty{}, cluster))
-		if err := c.members[0].server.CheckHealth(); cluster.ClusterId != 0 || !strings.Contains(err.Error(), "perkv init") {
+		if err := c.members[0].server.CheckHealth(); cluster.ClusterId != 0 ||
+			!strings.Contains(err.Error(), "perkv init") {
 			c.Fatalf("cluster_id=%d, health=%v: expected a member that waits", cluster.ClusterId, err)
 		}
 		startTime := time.Now()
@@ -67,15 +68,20 @@ func TestInitNeedsEveryMemberAndValidSettings(t *testing.T) {
 		if c.requireCode(err, pb.Code_CODE_UNAVAILABLE); !strings.Contains(err.Error(), c.members[1].address) {
 			c.Errorf("error %q does not name the absent member", err)
 		}
-		c.requireCode(c.members[0].call(transport.MethodInit, &pb.InitRequest{Settings: &pb.ClusterSettings{ReplicaCount: 99}},
-			&pb.GetClusterResponse{}), pb.Code_CODE_INVALID_ARGUMENT)
+		c.requireCode(
+			c.members[0].call(transport.MethodInit, &pb.InitRequest{Settings: &pb.ClusterSettings{ReplicaCount: 99}},
+				&pb.GetClusterResponse{}),
+			pb.Code_CODE_INVALID_ARGUMENT,
+		)
 		c.members[1].start()
 		c.initialize(nil)
 	})
 }
 
 func TestInitSurvivesPowerLossOfAllFounders(t *testing.T) {
-	for _, delay := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 50 * time.Millisecond, 120 * time.Millisecond} {
+	for _, delay := range []time.Duration{
+		time.Millisecond, 3 * time.Millisecond, 50 * time.Millisecond, 120 * time.Millisecond,
+	} {
 		t.Run(delay.String(), func(t *testing.T) {
 			runCluster(t, 3, func(c *testCluster) {
 				go func() { _ = c.members[2].call(transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{}) }()
@@ -84,7 +90,8 @@ func TestInitSurvivesPowerLossOfAllFounders(t *testing.T) {
 				cluster := &pb.GetClusterResponse{}
 				c.waitUntil("the cluster exists", 20*time.Second, func() bool {
 					_ = c.members[1].call(transport.MethodInit, &pb.InitRequest{}, cluster)
-					return c.members[0].call(transport.MethodGetCluster, &pb.Empty{}, cluster) == nil && cluster.ClusterId != 0
+					return c.members[0].call(transport.MethodGetCluster, &pb.Empty{}, cluster) == nil &&
+						cluster.ClusterId != 0
 				})
 				c.pool.SetClusterID(cluster.ClusterId)
 				c.waitForVoters(3)
@@ -134,8 +141,10 @@ func TestRemovalThatLosesMajorityIsRefused(t *testing.T) {
 			&pb.Empty{}), pb.Code_CODE_INVALID_ARGUMENT)
 		c.requireCode(c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: 99}, &pb.Empty{}),
 			pb.Code_CODE_NOT_FOUND)
-		c.requireSuccess(c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: followers[0].getNodeID()},
-			&pb.Empty{}))
+		c.requireSuccess(
+			c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: followers[0].getNodeID()},
+				&pb.Empty{}),
+		)
 		c.waitForVoters(2)
 	})
 }
@@ -213,7 +222,8 @@ func TestStoresRevealOldDisksOfAllMembers(t *testing.T) {
 					}
 					time.Sleep(10 * time.Millisecond)
 				}
-				if err := c.members[0].server.CheckHealth(); err == nil || !strings.Contains(err.Error(), "old or corrupt") {
+				if err := c.members[0].server.CheckHealth(); err == nil ||
+					!strings.Contains(err.Error(), "old or corrupt") {
 					c.Errorf("health=%v, expected the old disk", err)
 				}
 				c.requireCode(c.members[0].call(transport.MethodInit, &pb.InitRequest{}, nil), pb.Code_CODE_KEY_EXISTS)

@@ -69,7 +69,13 @@ func runCluster(t *testing.T, memberCount int, test func(c *testCluster)) {
 
 func (c *testCluster) addMember(joinAddresses ...string) *testMember {
 	host := fmt.Sprint("meta", len(c.members))
-	m := &testMember{cluster: c, host: host, address: host + ":1", joinAddresses: joinAddresses, disk: vfs.NewCrashableMem()}
+	m := &testMember{
+		cluster:       c,
+		host:          host,
+		address:       host + ":1",
+		joinAddresses: joinAddresses,
+		disk:          vfs.NewCrashableMem(),
+	}
 	c.members = append(c.members, m)
 	m.start()
 	return m
@@ -106,7 +112,9 @@ func (m *testMember) crash() {
 		m.cluster.network.CrashHost(m.host, simnet.CrashWithResets)
 		disk := m.copyDisk()
 		m.cancel()
-		<-m.result
+		if err := <-m.result; err != nil {
+			m.cluster.Logf("%s had stopped: %v", m.host, err)
+		}
 		m.disk, m.result = disk, nil
 	}
 }
@@ -146,16 +154,31 @@ func (c *testCluster) waitUntil(description string, timeout time.Duration, isDon
 func (c *testCluster) initialize(settings *pb.ClusterSettings) {
 	c.Helper()
 	response := &pb.GetClusterResponse{}
-	c.requireSuccess(c.members[len(c.members)-1].call(transport.MethodInit, &pb.InitRequest{Settings: settings}, response))
+	c.requireSuccess(
+		c.members[len(c.members)-1].call(transport.MethodInit, &pb.InitRequest{Settings: settings}, response),
+	)
 	c.clusterID = response.ClusterId
 	c.pool.SetClusterID(c.clusterID)
 }
 
 // callAnyMember tries each address once, and returns the first answer of a leader.
-func callAnyMember(pool *transport.Pool, addresses []string, method transport.Method, request, response transport.Message,
+func callAnyMember(
+	pool *transport.Pool,
+	addresses []string,
+	method transport.Method,
+	request, response transport.Message,
 ) (isAnswered bool, err error) {
 	for _, address := range addresses {
-		err = pool.GetPeer(address, transport.LaneRequest).Call(context.Background(), method, request, response, 10*time.Second)
+		err = pool.GetPeer(
+			address,
+			transport.LaneRequest,
+		).Call(
+			context.Background(),
+			method,
+			request,
+			response,
+			10*time.Second,
+		)
 		if !kv.HasCode(err, pb.Code_CODE_NOT_LEADER) && !kv.HasCode(err, pb.Code_CODE_NOT_SENT) &&
 			!kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
 			return true, err
@@ -199,7 +222,11 @@ func (c *testCluster) getStatus() *pb.GetStatusResponse {
 	return response
 }
 
-func (c *testCluster) waitForStatus(description string, timeout time.Duration, isDone func(*pb.GetStatusResponse) bool) {
+func (c *testCluster) waitForStatus(
+	description string,
+	timeout time.Duration,
+	isDone func(*pb.GetStatusResponse) bool,
+) {
 	c.Helper()
 	c.waitUntil(description, timeout, func() bool { return isDone(c.getStatus()) })
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
-	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -92,7 +92,7 @@ func (c *testCluster) addStore(host, zone string, formerIDs ...kv.NodeID) *fakeS
 	defer s.mutex.Unlock()
 	s.stores, s.stopRunning = append(s.stores, s), func() { cancel(); pool.Close(); heartbeats.Wait(); server.Close() }
 	heartbeats.Go(func() {
-		for placement.Sleep(ctx, 100*time.Millisecond) == nil {
+		for retry.Sleep(ctx, 100*time.Millisecond) == nil {
 			s.sendHeartbeat(pool, addresses)
 		}
 	})
@@ -123,7 +123,8 @@ func (f *fakeRanges) stopStores() {
 
 func (f *fakeRanges) electOther(r *fakeRange) {
 	for _, store := range f.stores {
-		if store.stopRunning != nil && store.nodeID != r.leader && kv.FindReplica(r.Range.Membership, store.nodeID) != 0 {
+		if store.stopRunning != nil && store.nodeID != r.leader &&
+			kv.FindReplica(r.Range.Membership, store.nodeID) != 0 {
 			r.setLeader(store.nodeID)
 			return
 		}
@@ -146,7 +147,12 @@ func (f *fakeRanges) splitRange(rangeCount int) {
 	f.ranges = nil
 	var startKey []byte
 	for index := range rangeCount {
-		descriptor := &pb.RangeDescriptor{RangeId: uint64(index + 1), StartKey: startKey, Version: 2, Membership: parent.Range.Membership}
+		descriptor := &pb.RangeDescriptor{
+			RangeId:    uint64(index + 1),
+			StartKey:   startKey,
+			Version:    2,
+			Membership: parent.Range.Membership,
+		}
 		if index+1 < rangeCount {
 			descriptor.EndKey = fmt.Appendf(nil, "%06d", index+1)
 		}
@@ -159,9 +165,14 @@ func (s *fakeStore) sendHeartbeat(pool *transport.Pool, addresses []string) {
 	s.mutex.Lock()
 	s.sequence++
 	request := &pb.StoreHeartbeatRequest{
-		NodeId: s.nodeID, Address: s.address, Position: &pb.LogPosition{NodeId: s.nodeID, Incarnation: 1, Sequence: s.sequence},
-		Statistics: &pb.StoreStatistics{}, DirectoryTerm: s.response.GetDirectoryTerm(), FormerNodeIds: s.formerIDs,
-		SettledTs: s.response.GetReadSafePoint(), MetaPositions: slices.Collect(maps.Values(s.metaPositions)),
+		NodeId:        s.nodeID,
+		Address:       s.address,
+		Position:      &pb.LogPosition{NodeId: s.nodeID, Incarnation: 1, Sequence: s.sequence},
+		Statistics:    &pb.StoreStatistics{},
+		DirectoryTerm: s.response.GetDirectoryTerm(),
+		FormerNodeIds: s.formerIDs,
+		SettledTs:     s.response.GetReadSafePoint(),
+		MetaPositions: slices.Collect(maps.Values(s.metaPositions)),
 	}
 	for _, r := range s.ranges {
 		if slices.Contains(directory.ListNodes(r.Range.Membership.Voters), s.nodeID) {
@@ -175,7 +186,10 @@ func (s *fakeStore) sendHeartbeat(pool *transport.Pool, addresses []string) {
 			request.Ranges = append(request.Ranges, r.RangeReport)
 		}
 		if request.SettledTs > s.response.GetGcSafePoint() && r.Range.RangeId != s.unsettledRangeID {
-			request.SettledSpans = append(request.SettledSpans, &pb.KeySpan{StartKey: r.Range.StartKey, EndKey: r.Range.EndKey})
+			request.SettledSpans = append(
+				request.SettledSpans,
+				&pb.KeySpan{StartKey: r.Range.StartKey, EndKey: r.Range.EndKey},
+			)
 		}
 	}
 	s.mutex.Unlock()
@@ -234,12 +248,19 @@ func (s *fakeStore) changeReplicas(_ context.Context, request *pb.ChangeReplicas
 			s.electOther(r)
 			return kv.NewError(pb.Code_CODE_NOT_LEADER, "leadership was transferred")
 		}
-		voters = slices.DeleteFunc(append(voters, request.AddNodeId), func(id kv.NodeID) bool { return id == 0 || id == request.RemoveNodeId })
+		voters = slices.DeleteFunc(
+			append(voters, request.AddNodeId),
+			func(id kv.NodeID) bool { return id == 0 || id == request.RemoveNodeId },
+		)
 		slices.Sort(voters)
 		membership := kv.NewMembership(slices.Compact(voters)...)
 		membership.Version = r.Range.Membership.Version + 1
 		r.RangeReport = &pb.RangeReport{Term: r.Term, Load: r.Load, Range: &pb.RangeDescriptor{
-			RangeId: r.Range.RangeId, StartKey: r.Range.StartKey, EndKey: r.Range.EndKey, Version: r.Range.Version, Membership: membership,
+			RangeId:    r.Range.RangeId,
+			StartKey:   r.Range.StartKey,
+			EndKey:     r.Range.EndKey,
+			Version:    r.Range.Version,
+			Membership: membership,
 		}}
 		return nil
 	})

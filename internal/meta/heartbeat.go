@@ -7,8 +7,8 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
-	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -23,7 +23,10 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 			"node registration: expected an address, and at most %d bytes in each address and in the zone", maxNameSize)
 	}
 	if record.NodeId == 0 && record.RegistrationToken == 0 {
-		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node registration: expected a node_id or a registration_token")
+		return 0, kv.NewError(
+			pb.Code_CODE_INVALID_ARGUMENT,
+			"node registration: expected a node_id or a registration_token",
+		)
 	}
 	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: registration}})
 	if err != nil || record.NodeId != 0 {
@@ -51,7 +54,12 @@ func (l *leader) registerStore(
 	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	current := l.getState()
 	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
-	if position := l.stores.getActivity(response.NodeId).position; state.IsPositionAhead(position, response.RecordedPosition) {
+	if position := l.stores.getActivity(
+		response.NodeId,
+	).position; state.IsPositionAhead(
+		position,
+		response.RecordedPosition,
+	) {
 		response.RecordedPosition = position
 	}
 	l.server.logger.Info("registered a store", "node_id", response.NodeId, "address", request.Address)
@@ -75,7 +83,7 @@ func (l *leader) waitForAddressRelease(ctx context.Context, request *pb.Register
 		if activity.contactUptimeMs > startUptimeMs+uint64(tickInterval.Milliseconds()) {
 			return newAddressError(record, request.Address)
 		}
-		if err := placement.Sleep(ctx, probeInterval); err != nil {
+		if err := retry.Sleep(ctx, probeInterval); err != nil {
 			return err
 		}
 	}

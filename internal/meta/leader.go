@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -50,7 +51,10 @@ func startLeader(m *member, term uint64) *leader {
 	l.stores.restore(current)
 	l.nextRangeID.Store(current.NextRangeId)
 	l.executor = placement.NewExecutor(placement.ExecutorConfig{
-		Directory: &l.directory, CallStore: l.callStore, OnResult: m.server.metrics.countAction, Logger: m.server.logger,
+		Directory: &l.directory,
+		CallStore: l.callStore,
+		OnResult:  m.server.metrics.countAction,
+		Logger:    m.server.logger,
 	})
 	var ctx context.Context
 	ctx, l.stop = context.WithCancel(m.ctx)
@@ -64,12 +68,15 @@ func (l *leader) getState() state.State { return l.machine.getState() }
 
 // RaiseBound implements oracle.Group.
 func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
-	l.startProposal(&pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{RaiseOracleBound: bound}}, func(err error) {
-		if errors.Is(err, multiraft.ErrOutcomeUnknown) {
-			err = multiraft.ErrNotLeader // The waiting requests had no effect, whatever becomes of the bound.
-		}
-		done(err)
-	})
+	l.startProposal(
+		&pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{RaiseOracleBound: bound}},
+		func(err error) {
+			if errors.Is(err, multiraft.ErrOutcomeUnknown) {
+				err = multiraft.ErrNotLeader // The waiting requests had no effect, whatever becomes of the bound.
+			}
+			done(err)
+		},
+	)
 }
 
 // ConfirmLeadership implements oracle.Group.
@@ -116,7 +123,7 @@ func (l *leader) runTicks(ctx context.Context) {
 		}
 		// The next tick repeats whatever a failed one held.
 		_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}})
-		if placement.Sleep(ctx, tickInterval) != nil {
+		if retry.Sleep(ctx, tickInterval) != nil {
 			return
 		}
 	}

@@ -107,7 +107,11 @@ func (m *machine) OpenSnapshot() (multiraft.SnapshotSource, error) {
 }
 
 // ReceiveSnapshot implements multiraft.Application.
-func (m *machine) ReceiveSnapshot(id uint64, checkpoint multiraft.Checkpoint, _ []byte) (multiraft.SnapshotSink, error) {
+func (m *machine) ReceiveSnapshot(
+	id uint64,
+	checkpoint multiraft.Checkpoint,
+	_ []byte,
+) (multiraft.SnapshotSink, error) {
 	if id != groupID {
 		return nil, fmt.Errorf("snapshot of group_id=%d: a meta member hosts only group %d", id, groupID)
 	}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -114,7 +114,11 @@ func (m *member) openHost() (err error) {
 	if err != nil || stored.AppliedIndex == 0 {
 		return err
 	}
-	checkpoint := multiraft.Checkpoint{Index: stored.AppliedIndex, Term: stored.AppliedTerm, Membership: stored.Membership}
+	checkpoint := multiraft.Checkpoint{
+		Index:      stored.AppliedIndex,
+		Term:       stored.AppliedTerm,
+		Membership: stored.Membership,
+	}
 	isFirstFounder := m.nodeID == 1 && m.host.GetPosition().GetIncarnation() == 0
 	group, err := m.host.AddGroup(groupID, checkpoint, m.machine, isFirstFounder)
 	if errors.Is(err, multiraft.ErrReplicaRemoved) {
@@ -136,7 +140,7 @@ func (m *member) serve(ctx context.Context, isNew bool) error {
 		return err
 	}
 	m.isStarted.Store(true)
-	for placement.Sleep(ctx, watchInterval) == nil {
+	for retry.Sleep(ctx, watchInterval) == nil {
 		if m.leader.Load() == nil {
 			if _, err := m.consultPeers(ctx); err != nil {
 				return err
@@ -172,8 +176,13 @@ func (m *member) checkRecord(record *pb.NodeRecord) error {
 		return kv.NewError(pb.Code_CODE_NODE_REMOVED, "meta member node_id=%d was removed from the cluster: "+
 			"start it with an empty data directory to add it again", m.nodeID)
 	case record.Address != m.server.config.AdvertiseAddress:
-		return fmt.Errorf("meta member node_id=%d is registered at %s, not at %s: restore that --advertise address, or "+
-			"start with an empty data directory to add a new member", m.nodeID, record.Address, m.server.config.AdvertiseAddress)
+		return fmt.Errorf(
+			"meta member node_id=%d is registered at %s, not at %s: restore that --advertise address, or "+
+				"start with an empty data directory to add a new member",
+			m.nodeID,
+			record.Address,
+			m.server.config.AdvertiseAddress,
+		)
 	case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
 		return fmt.Errorf("%w: meta member node_id=%d was replaced", multiraft.ErrStaleDisk, m.nodeID)
 	}

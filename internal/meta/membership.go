@@ -5,17 +5,26 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const membershipChangeTimeout = 10 * time.Second
 
-func (l *leader) joinCluster(ctx context.Context, request *pb.NodeRegistration, response *pb.JoinClusterResponse) (err error) {
-	if !request.Node.GetIsMeta() || request.Node.NodeId != 0 || request.Node.Address == l.server.config.AdvertiseAddress {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "join request {%v}: expected a meta member without a node_id, "+
-			"at another address than the leader", request.Node)
+func (l *leader) joinCluster(
+	ctx context.Context,
+	request *pb.NodeRegistration,
+	response *pb.JoinClusterResponse,
+) (err error) {
+	if !request.Node.GetIsMeta() || request.Node.NodeId != 0 ||
+		request.Node.Address == l.server.config.AdvertiseAddress {
+		return kv.NewError(
+			pb.Code_CODE_INVALID_ARGUMENT,
+			"join request {%v}: expected a meta member without a node_id, "+
+				"at another address than the leader",
+			request.Node,
+		)
 	}
 	response.Genesis = l.getState().Genesis
 	response.NodeId, err = l.registerNode(ctx, request)
@@ -51,7 +60,8 @@ func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, no
 	isUp := l.listLiveMembers(ctx, current)
 	voterCount, upCount := 0, 0
 	for record := range current.ListMembers() {
-		if record.NodeId != nodeID && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE && isVoter(current.Membership, record.NodeId) {
+		if record.NodeId != nodeID && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
+			isVoter(current.Membership, record.NodeId) {
 			voterCount++
 			if isUp[record.NodeId] {
 				upCount++
@@ -59,8 +69,14 @@ func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, no
 		}
 	}
 	if upCount <= voterCount/2 {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "removing node_id=%d would leave %d running of %d meta members, "+
-			"which is no majority: start or add a member first, or remove one that is down", nodeID, upCount, voterCount)
+		return kv.NewError(
+			pb.Code_CODE_INVALID_ARGUMENT,
+			"removing node_id=%d would leave %d running of %d meta members, "+
+				"which is no majority: start or add a member first, or remove one that is down",
+			nodeID,
+			upCount,
+			voterCount,
+		)
 	}
 	return nil
 }
@@ -84,10 +100,10 @@ func (l *leader) listLiveMembers(ctx context.Context, current state.State) map[k
 
 // runMembership makes the voters of the meta group equal to its active members.
 func (l *leader) runMembership(ctx context.Context) {
-	for placement.Sleep(ctx, probeInterval) == nil {
+	for retry.Sleep(ctx, probeInterval) == nil {
 		if err := l.reconcileMembership(ctx); err != nil && ctx.Err() == nil {
 			l.server.logger.Info("meta membership change is incomplete", "error", err)
-			_ = placement.Sleep(ctx, watchInterval)
+			_ = retry.Sleep(ctx, watchInterval)
 		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -36,7 +36,7 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 		if isNew || hasLeader || !time.Now().Before(deadline) {
 			return ctx.Err()
 		}
-		if err := placement.Sleep(ctx, probeInterval); err != nil {
+		if err := retry.Sleep(ctx, probeInterval); err != nil {
 			return err
 		}
 	}
@@ -81,7 +81,8 @@ func (m *member) receiveStorePositions(positions []*pb.LogPosition) error {
 	m.positionMutex.Lock()
 	defer m.positionMutex.Unlock()
 	for _, position := range positions {
-		if current.GetNode(position.NodeId).GetIsMeta() && state.IsPositionAhead(position, m.storePositions[position.NodeId]) {
+		if current.GetNode(position.NodeId).GetIsMeta() &&
+			state.IsPositionAhead(position, m.storePositions[position.NodeId]) {
 			m.storePositions[position.NodeId] = position
 		}
 	}

@@ -17,7 +17,11 @@ const (
 	maxPageSize       = transport.MaxMessageSize / 2
 )
 
-func (l *leader) getTimestamps(ctx context.Context, request *pb.GetTimestampsRequest, response *pb.GetTimestampsResponse) error {
+func (l *leader) getTimestamps(
+	ctx context.Context,
+	request *pb.GetTimestampsRequest,
+	response *pb.GetTimestampsResponse,
+) error {
 	var grantedTS kv.Timestamp
 	err := waitForCallback(ctx, func(done func(error)) {
 		l.oracle.GetTimestamps(request.Count, func(lastTS kv.Timestamp, err error) {
@@ -37,8 +41,16 @@ func (l *leader) advanceOracle(ctx context.Context, request *pb.AdvanceOracleReq
 	})
 }
 
-func (l *leader) locateRanges(_ context.Context, request *pb.LocateRangesRequest, response *pb.LocateRangesResponse) error {
-	ranges := l.directory.LocateRanges(request.Key, min(max(int(request.Limit), 1), maxPageRangeCount), request.IsReverse)
+func (l *leader) locateRanges(
+	_ context.Context,
+	request *pb.LocateRangesRequest,
+	response *pb.LocateRangesResponse,
+) error {
+	ranges := l.directory.LocateRanges(
+		request.Key,
+		min(max(int(request.Limit), 1), maxPageRangeCount),
+		request.IsReverse,
+	)
 	current := l.getState()
 	switch {
 	case len(ranges) > 0:
@@ -81,11 +93,19 @@ func (l *leader) allocateRangeIDs(
 	ctx context.Context, request *pb.AllocateRangeIdsRequest, response *pb.AllocateRangeIdsResponse,
 ) error {
 	if request.Count == 0 || request.Count > maxRangeIDCount {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "range id count=%d: expected 1 to %d", request.Count, maxRangeIDCount)
+		return kv.NewError(
+			pb.Code_CODE_INVALID_ARGUMENT,
+			"range id count=%d: expected 1 to %d",
+			request.Count,
+			maxRangeIDCount,
+		)
 	}
 	nextRangeID := l.nextRangeID.Add(uint64(request.Count))
 	response.FirstRangeId = nextRangeID - uint64(request.Count)
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RaiseNextRangeId{RaiseNextRangeId: nextRangeID}})
+	return l.proposeCommand(
+		ctx,
+		&pb.MetaCommand{Command: &pb.MetaCommand_RaiseNextRangeId{RaiseNextRangeId: nextRangeID}},
+	)
 }
 
 func (l *leader) setHold(ctx context.Context, request *pb.Hold, _ *pb.Empty) error {
@@ -110,12 +130,21 @@ func (l *leader) deleteHold(ctx context.Context, request *pb.DeleteHoldRequest, 
 
 func validateHoldName(name string) error {
 	if name == "" || len(name) > maxNameSize {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold name has %d bytes: expected 1 to %d", len(name), maxNameSize)
+		return kv.NewError(
+			pb.Code_CODE_INVALID_ARGUMENT,
+			"hold name has %d bytes: expected 1 to %d",
+			len(name),
+			maxNameSize,
+		)
 	}
 	return nil
 }
 
-func (l *leader) scatterRanges(_ context.Context, request *pb.ScatterRangesRequest, response *pb.ScatterRangesResponse) error {
+func (l *leader) scatterRanges(
+	_ context.Context,
+	request *pb.ScatterRangesRequest,
+	response *pb.ScatterRangesResponse,
+) error {
 	span := &pb.KeySpan{StartKey: request.Span.GetStartKey(), EndKey: request.Span.GetEndKey()}
 	if !kv.IsBeforeEnd(span.StartKey, span.EndKey) {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "span [%.64q, %.64q) is empty: expected start_key < end_key",

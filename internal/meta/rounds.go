@@ -8,6 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -34,7 +35,7 @@ func (l *leader) runPlacement(ctx context.Context) {
 		if hasWork {
 			pause = max(busyRoundInterval, min(busyRoundFactor*time.Since(startTime), time.Second))
 		}
-		if placement.Sleep(ctx, pause) != nil {
+		if retry.Sleep(ctx, pause) != nil {
 			return
 		}
 	}
@@ -47,7 +48,8 @@ func (l *leader) runPlacementRound(ctx context.Context) (hasWork bool, err error
 	for index, view := range views {
 		stores[index] = view.Store
 		isUnused := view.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE && (current.FirstRange == nil ||
-			!l.executor.IsCopyingTo(view.NodeID) && l.isDirectoryLoaded(views) && l.directory.IsStoreUnused(view.NodeID))
+			!l.executor.IsCopyingTo(view.NodeID) && l.isDirectoryLoaded(views) &&
+				l.directory.IsStoreUnused(view.NodeID))
 		if isUnused {
 			return true, l.finishRemoval(ctx, view.NodeID)
 		}
@@ -58,15 +60,25 @@ func (l *leader) runPlacementRound(ctx context.Context) (hasWork bool, err error
 			return false, nil
 		}
 		l.server.logger.Info("creating the first range", "node_ids", voters)
-		descriptor := &pb.RangeDescriptor{RangeId: state.FirstRangeID, Version: 1, Membership: kv.NewMembership(voters...)}
-		return false, l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_SetFirstRange{SetFirstRange: descriptor}})
+		descriptor := &pb.RangeDescriptor{
+			RangeId:    state.FirstRangeID,
+			Version:    1,
+			Membership: kv.NewMembership(voters...),
+		}
+		return false, l.proposeCommand(
+			ctx,
+			&pb.MetaCommand{Command: &pb.MetaCommand_SetFirstRange{SetFirstRange: descriptor}},
+		)
 	}
 	if !l.isDirectoryLoaded(views) {
 		return false, nil
 	}
 	layout := placement.UpdateLayout(current.Layout, stores, replicaCount)
 	if layout != current.Layout {
-		if err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_SetLayout{SetLayout: layout}}); err != nil {
+		if err := l.proposeCommand(
+			ctx,
+			&pb.MetaCommand{Command: &pb.MetaCommand_SetLayout{SetLayout: layout}},
+		); err != nil {
 			return false, err
 		}
 	}
@@ -79,7 +91,12 @@ func (l *leader) isDirectoryLoaded(views []storeView) bool {
 		!slices.ContainsFunc(views, func(view storeView) bool { return view.IsUp && view.directoryTerm != l.term })
 }
 
-func (l *leader) callStore(ctx context.Context, nodeID kv.NodeID, method transport.Method, request transport.Message) error {
+func (l *leader) callStore(
+	ctx context.Context,
+	nodeID kv.NodeID,
+	method transport.Method,
+	request transport.Message,
+) error {
 	record := l.getState().GetNode(nodeID)
 	if record == nil {
 		return kv.NewError(pb.Code_CODE_NOT_LEADER, "range leader node_id=%d is not registered", nodeID)

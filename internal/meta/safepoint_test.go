@@ -11,7 +11,11 @@ import (
 )
 
 func (c *testCluster) setHold(name string, ts kv.Timestamp, ttl time.Duration) error {
-	return c.callLeader(transport.MethodSetHold, &pb.Hold{Name: name, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())}, &pb.Empty{})
+	return c.callLeader(
+		transport.MethodSetHold,
+		&pb.Hold{Name: name, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())},
+		&pb.Empty{},
+	)
 }
 
 func TestSafePointsFollowRetention(t *testing.T) {
@@ -22,7 +26,11 @@ func TestSafePointsFollowRetention(t *testing.T) {
 		for range 100 {
 			time.Sleep(200 * time.Millisecond)
 			response, _ := stores[0].getResult()
-			readAge, gcAge := time.Since(kv.GetTime(response.ReadSafePoint)), time.Since(kv.GetTime(response.GcSafePoint))
+			readAge, gcAge := time.Since(
+				kv.GetTime(response.ReadSafePoint),
+			), time.Since(
+				kv.GetTime(response.GcSafePoint),
+			)
 			if readAge < 8*time.Second || gcAge < readAge || gcAge > 12*time.Second {
 				c.Fatalf("the safe points are %s and %s old, expected 8 s to 12 s", readAge, gcAge)
 			}
@@ -43,7 +51,8 @@ func TestGC1SafePointWaitsForEveryRange(t *testing.T) {
 		c.failOver()
 		time.Sleep(time.Minute)
 		status := c.getStatus()
-		if status.ReadSafePoint == 0 || status.GcSafePoint != 0 || !strings.Contains(strings.Join(status.Problems, ""), `"000002"`) {
+		if status.ReadSafePoint == 0 || status.GcSafePoint != 0 ||
+			!strings.Contains(strings.Join(status.Problems, ""), `"000002"`) {
 			c.Fatalf("status=%v, expected a round that waits for range 3", status)
 		}
 		c.ranges.mutex.Lock()
@@ -93,6 +102,10 @@ func TestDeletedHoldReleasesGC(t *testing.T) {
 			}
 			c.requireSuccess(c.callLeader(transport.MethodDeleteHold, &pb.DeleteHoldRequest{Name: name}, &pb.Empty{}))
 		}
-		c.waitForStatus("GC resumes", 3*time.Second, func(s *pb.GetStatusResponse) bool { return s.GcSafePoint > heldTS })
+		c.waitForStatus(
+			"GC resumes",
+			3*time.Second,
+			func(s *pb.GetStatusResponse) bool { return s.GcSafePoint > heldTS },
+		)
 	})
 }

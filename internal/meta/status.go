@@ -7,12 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
-	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -25,8 +23,9 @@ const (
 
 // waitForDirectory delays a status request just after a failover, so that it does not show missing ranges.
 func (l *leader) waitForDirectory(ctx context.Context) error {
-	for l.getState().IsFirstRangeReported && !l.isDirectoryLoaded(l.listStores(l.getState())) && !l.directory.IsComplete() {
-		if err := placement.Sleep(ctx, probeInterval/5); err != nil {
+	for l.getState().IsFirstRangeReported && !l.directory.IsComplete() &&
+		!l.isDirectoryLoaded(l.listStores(l.getState())) {
+		if err := retry.Sleep(ctx, probeInterval/5); err != nil {
 			return err
 		}
 	}
@@ -44,7 +43,10 @@ func (l *leader) listRanges(ctx context.Context, request *pb.ListRangesRequest, 
 
 func newRangeStatuses(current state.State, ranges []*directory.Range) (statuses []*pb.RangeStatus) {
 	for index, route := range newRoutes(current, ranges) {
-		statuses = append(statuses, &pb.RangeStatus{Route: route, SizeBytes: ranges[index].SizeBytes, Load: ranges[index].Load})
+		statuses = append(
+			statuses,
+			&pb.RangeStatus{Route: route, SizeBytes: ranges[index].SizeBytes, Load: ranges[index].Load},
+		)
 	}
 	return statuses
 }
@@ -76,7 +78,12 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 }
 
 func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
-	status := &pb.NodeStatus{NodeId: record.NodeId, Address: record.Address, HttpAddress: record.HttpAddress, Zone: record.Zone}
+	status := &pb.NodeStatus{
+		NodeId:      record.NodeId,
+		Address:     record.Address,
+		HttpAddress: record.HttpAddress,
+		Zone:        record.Zone,
+	}
 	switch {
 	case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
 		status.State = "replaced"
@@ -112,7 +119,7 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 	for _, store := range stores {
 		status := newNodeStatus(store.record, store.IsUp)
 		b.Stores = append(b.Stores, status)
-		status.Statistics = proto.CloneOf(store.statistics)
+		status.Statistics = store.statistics.CloneVT()
 		if !store.IsUp || status.Statistics == nil {
 			counts := ranges.GetStoreCounts(store.NodeID)
 			status.Statistics = &pb.StoreStatistics{
@@ -123,9 +130,19 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		b.HottestKeys, status.Statistics.HotKeys = append(b.HottestKeys, status.Statistics.HotKeys...), nil
 		switch {
 		case status.State == "down":
-			b.addProblem("store %d at %s is down: restart it, or run `perkv node remove %[1]d`; its replicas are rebuilt "+
-				"after %[3]s if enough other stores are up", store.NodeID, status.Address,
-				time.Duration(b.Settings.StoreRepairDelayMs)*time.Millisecond)
+			b.addProblem(
+				"store %d at %s is down: restart it, or run `perkv node remove %[1]d`; its replicas are rebuilt "+
+					"after %[3]s if enough other stores are up",
+				store.NodeID,
+				status.Address,
+				time.Duration(b.Settings.StoreRepairDelayMs)*time.Millisecond,
+			)
+		case status.State == "draining" && b.UnavailableRangeCount > 0:
+			b.addProblem(
+				"the removal of store %d cannot finish while one of its ranges is unavailable: keep it running, "+
+					"and restart the stores that are down",
+				store.NodeID,
+			)
 		case status.Statistics.IsDiskFull:
 			b.addProblem("the disk of store %d at %s is full: free space or add a store", store.NodeID, status.Address)
 		case status.Statistics.IsDiskSlow:
@@ -133,7 +150,10 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 				store.NodeID, status.Address)
 		}
 	}
-	slices.SortFunc(b.HottestKeys, func(x, y *pb.HotKey) int { return cmp.Compare(y.WritesPerSecond, x.WritesPerSecond) })
+	slices.SortFunc(
+		b.HottestKeys,
+		func(x, y *pb.HotKey) int { return cmp.Compare(y.WritesPerSecond, x.WritesPerSecond) },
+	)
 	b.HottestKeys = b.HottestKeys[:min(len(b.HottestKeys), hottestCount)]
 }
 
@@ -175,8 +195,11 @@ func (b statusBuilder) addRanges(ranges *directory.Directory, stores []storeView
 		b.addProblem("some keys have no reported leader: if this lasts, restart the stores that are down")
 	}
 	if summary.UnavailableCount > 0 {
-		b.addProblem("%d ranges have lost a majority of their replicas: restart the stores that are down with their data "+
-			"directories; if a majority is lost for good, restore a backup into a new cluster", summary.UnavailableCount)
+		b.addProblem(
+			"%d ranges have lost a majority of their replicas: restart the stores that are down with their data "+
+				"directories; if a majority is lost for good, restore a backup into a new cluster",
+			summary.UnavailableCount,
+		)
 	}
 	if summary.UnderReplicatedCount > 0 {
 		b.addProblem("%d ranges have fewer than replica_count=%d replicas on stores that are up: restart those stores "+

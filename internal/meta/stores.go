@@ -15,9 +15,10 @@ const (
 	// A store that has been silent for suspectDelayMs receives no replicas or leaders; after downDelayMs it is down.
 	suspectDelayMs = 1500
 	downDelayMs    = 3000
-	// A store receives no leaders for catchUpDelayMs after it has returned, and slowDiskDelayMs after its disk was slow.
-	catchUpDelayMs  = 2000
-	slowDiskDelayMs = 10_000
+	// A store receives no leaders for catchUpDelayMs after it has returned, and for diskFaultDelayMs after its disk
+	// was slow or full.
+	catchUpDelayMs   = 2000
+	diskFaultDelayMs = 10_000
 )
 
 // storeActivity is what a leader has heard of one store.
@@ -72,31 +73,33 @@ func (t *storeTable) recordRegistration(nodeID kv.NodeID, isRestart bool, uptime
 }
 
 func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs uint64) {
-	statistics := cmp.Or(request.Statistics, &pb.StoreStatistics{})
 	// The copy releases the request's buffer, which the hot keys alias.
-	if encoded, err := statistics.MarshalVT(); err == nil && len(statistics.HotKeys) > 0 {
-		statistics = &pb.StoreStatistics{}
-		_ = statistics.UnmarshalVT(encoded)
-	}
+	statistics := cmp.Or(request.Statistics.CloneVT(), &pb.StoreStatistics{})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	activity := t.getActivityLocked(request.NodeId)
-	if statistics.IsDiskSlow {
-		activity.leaderUptimeMs = uptimeMs + slowDiskDelayMs
+	if statistics.IsDiskSlow || statistics.IsDiskFull {
+		activity.leaderUptimeMs = uptimeMs + diskFaultDelayMs
 	} else if activity.getSilenceMs(uptimeMs) >= downDelayMs {
 		activity.leaderUptimeMs = max(activity.leaderUptimeMs, uptimeMs+catchUpDelayMs)
 	}
 	activity.contactUptimeMs, activity.statistics, activity.directoryTerm = uptimeMs, statistics, request.DirectoryTerm
 	if position := request.Position; state.IsPositionAhead(position, activity.position) {
 		activity.position = &pb.LogPosition{
-			NodeId: request.NodeId, Incarnation: position.Incarnation, Nonce: position.Nonce, Sequence: position.Sequence,
+			NodeId:      request.NodeId,
+			Incarnation: position.Incarnation,
+			Nonce:       position.Nonce,
+			Sequence:    position.Sequence,
 		}
 	}
 	t.activities[request.NodeId] = activity
 }
 
 // listChanges returns the positions that are ahead of current, and the stores that are down.
-func (t *storeTable) listChanges(current state.State, uptimeMs uint64) (positions []*pb.LogPosition, down []*pb.DownStore) {
+func (t *storeTable) listChanges(
+	current state.State,
+	uptimeMs uint64,
+) (positions []*pb.LogPosition, down []*pb.DownStore) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for record := range current.ListStores() {
@@ -129,8 +132,9 @@ func (l *leader) listStores(current state.State) []storeView {
 		store.IsUp = silenceMs < downDelayMs && !state.IsRetired(record)
 		store.IsLeaving = record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE ||
 			silenceMs >= max(downDelayMs, current.GetSettings().StoreRepairDelayMs)
-		store.EvictsLeaders = store.IsLeaving || statistics.GetIsDiskSlow() || statistics.GetIsStopping()
-		isHealthy := statistics != nil && silenceMs < suspectDelayMs && !store.EvictsLeaders && !statistics.IsDiskFull
+		store.EvictsLeaders = store.IsLeaving || statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() ||
+			statistics.GetIsStopping()
+		isHealthy := statistics != nil && silenceMs < suspectDelayMs && !store.EvictsLeaders
 		store.AcceptsReplicas, store.AcceptsLeaders = isHealthy, isHealthy && uptimeMs >= activity.leaderUptimeMs
 		views = append(views, storeView{store, activity, record})
 	}

@@ -24,11 +24,15 @@ func TestFirstRangeIsCreatedOnceEnoughStoresAreUp(t *testing.T) {
 		c.initialize(nil)
 		stores := c.addStores("a", "b")
 		time.Sleep(time.Second)
-		if problems := c.getStatus().Problems; len(problems) != 1 || !strings.Contains(problems[0], "2 stores are ready") {
+		if problems := c.getStatus().Problems; len(problems) != 1 ||
+			!strings.Contains(problems[0], "2 stores are ready") {
 			c.Errorf("problems=%q, expected the missing store", problems)
 		}
 		located := &pb.LocateRangesResponse{}
-		c.requireCode(c.callLeader(transport.MethodLocateRanges, &pb.LocateRangesRequest{}, located), pb.Code_CODE_UNAVAILABLE)
+		c.requireCode(
+			c.callLeader(transport.MethodLocateRanges, &pb.LocateRangesRequest{}, located),
+			pb.Code_CODE_UNAVAILABLE,
+		)
 		c.addStores("c", "c")
 		for range 3 {
 			time.Sleep(150 * time.Millisecond)
@@ -39,7 +43,8 @@ func TestFirstRangeIsCreatedOnceEnoughStoresAreUp(t *testing.T) {
 		time.Sleep(time.Second)
 		response, _ := stores[0].getResult()
 		c.ranges.stopStores()
-		if route := located.Routes[0]; len(c.ranges.firstRanges) != 1 || response.FirstRange != nil || len(route.Nodes) != 3 {
+		if route := located.Routes[0]; len(c.ranges.firstRanges) != 1 || response.FirstRange != nil ||
+			len(route.Nodes) != 3 {
 			c.Errorf("first ranges=%v, route=%v: expected one range, no longer sent", c.ranges.firstRanges, route)
 		}
 	})
@@ -110,7 +115,8 @@ func TestReplacedStoreIsRepairedAtOnceAndReleased(t *testing.T) {
 			response, _ := successor.getResult()
 			return slices.Contains(response.GetReleasedNodeIds(), old.nodeID)
 		})
-		if status := c.getStatus(); status.UnderReplicatedRangeCount != 0 || len(status.Stores) != 3 || len(status.Problems) > 0 {
+		if status := c.getStatus(); status.UnderReplicatedRangeCount != 0 || len(status.Stores) != 3 ||
+			len(status.Problems) > 0 {
 			c.Errorf("status=%v, expected 3 stores and no problem", status)
 		}
 	})
@@ -138,21 +144,43 @@ func TestRemovedStoreIsDrainedFirst(t *testing.T) {
 	})
 }
 
+func (c *testCluster) scatterRanges(timeout time.Duration) {
+	startTime := time.Now()
+	c.waitUntil("the scatter ends", timeout, func() bool {
+		response := &pb.ScatterRangesResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodScatterRanges, &pb.ScatterRangesRequest{}, response))
+		return response.PendingCount == 0
+	})
+	c.Logf("the scatter took %s", time.Since(startTime))
+}
+
 func TestScatterEndsWithEvenCounts(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.startServing(nil, slices.Repeat([]string{"a", "b", "c"}, 6)...)
 		c.ranges.splitRange(720)
-		startTime := time.Now()
-		c.waitUntil("the scatter ends", 30*time.Second, func() bool {
-			response := &pb.ScatterRangesResponse{}
-			c.requireSuccess(c.callLeader(transport.MethodScatterRanges, &pb.ScatterRangesRequest{}, response))
-			return response.PendingCount == 0
-		})
-		c.Logf("the scatter took %s", time.Since(startTime))
+		c.scatterRanges(30 * time.Second)
 		for _, store := range c.getStatus().Stores {
-			if s := store.Statistics; s.ReplicaCount < 114 || s.ReplicaCount > 126 || s.LeaderCount < 37 || s.LeaderCount > 43 {
+			if s := store.Statistics; s.ReplicaCount < 114 || s.ReplicaCount > 126 || s.LeaderCount < 37 ||
+				s.LeaderCount > 43 {
 				c.Errorf("store %d has %v, expected about 120 replicas and 40 leaders", store.NodeId, s)
 			}
+		}
+	})
+}
+
+func TestScatterMovesRangesThatInheritedLearner(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		learner := c.startServing(nil, "a", "b", "c", "a")[3].nodeID
+		c.ranges.mutex.Lock()
+		parent := c.ranges.ranges[0]
+		parent.RangeReport = parent.CloneVT()
+		parent.Range.Membership.Learners = []kv.ReplicaID{kv.NewReplicaID(4, learner)}
+		parent.Range.Membership.Version++
+		c.ranges.mutex.Unlock()
+		c.ranges.splitRange(100)
+		c.scatterRanges(15 * time.Second) // The left half keeps its learner, which delays the end by 10 s.
+		if statistics := c.getStatus().Stores[3].Statistics; statistics.ReplicaCount < 45 {
+			c.Errorf("the fourth store has %v, expected about 50 replicas", statistics)
 		}
 	})
 }
@@ -194,7 +222,11 @@ func TestLeaderlessReplicaLearnsNewerDescriptor(t *testing.T) {
 		listed := &pb.ListRangesResponse{}
 		c.requireSuccess(c.callLeader(transport.MethodListRanges, &pb.ListRangesRequest{}, listed))
 		if len(response.NewerRanges) != 1 || response.NewerRanges[0].Version != 2 || len(listed.Ranges) != 2 {
-			c.Errorf("newer_ranges=%v, ranges=%v: expected the descriptors after the split", response.NewerRanges, listed)
+			c.Errorf(
+				"newer_ranges=%v, ranges=%v: expected the descriptors after the split",
+				response.NewerRanges,
+				listed,
+			)
 		}
 	})
 }

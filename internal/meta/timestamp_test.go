@@ -64,7 +64,11 @@ func TestTS1TimestampsFollowRealTimeOrder(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		if lead := time.Until(kv.GetTime(c.getTimestamp())); grantCount.Load() < 1000 || lead > 3200*time.Millisecond {
-			c.Errorf("%d grants, and timestamps lead by %s: expected 1000 or more, and about 3 s at most", grantCount.Load(), lead)
+			c.Errorf(
+				"%d grants, and timestamps lead by %s: expected 1000 or more, and about 3 s at most",
+				grantCount.Load(),
+				lead,
+			)
 		}
 	})
 }
@@ -86,9 +90,13 @@ func TestTS2ClockJumpsNeitherStallTimestampsNorAdvanceGC(t *testing.T) {
 			c.Fatalf("read_safe_point=%d passed the snapshot %d within the retention time", safePoint, snapshotTS)
 		}
 		aheadTS := c.getTimestamp()
-		c.waitForStatus("GC passes a timestamp that is a day ahead", 90*time.Second, func(s *pb.GetStatusResponse) bool {
-			return s.GcSafePoint >= aheadTS
-		})
+		c.waitForStatus(
+			"GC passes a timestamp that is a day ahead",
+			90*time.Second,
+			func(s *pb.GetStatusResponse) bool {
+				return s.GcSafePoint >= aheadTS
+			},
+		)
 	})
 }
 
@@ -116,7 +124,10 @@ func TestStoppingLeaderHandsOver(t *testing.T) {
 		startTime := time.Now()
 		leader.stop()
 		if c.getTimestamp(); time.Since(startTime) > 300*time.Millisecond {
-			c.Errorf("no timestamps for %s of simulated time, expected less than an election timeout", time.Since(startTime))
+			c.Errorf(
+				"no timestamps for %s of simulated time, expected less than an election timeout",
+				time.Since(startTime),
+			)
 		}
 	})
 }
@@ -126,10 +137,14 @@ func TestAdvancedOracleAndRangeIDsSurviveFailover(t *testing.T) {
 		c.initialize(nil)
 		c.waitForVoters(3)
 		c.lastTS = kv.NewTimestamp(time.Now().Add(time.Hour))
-		c.requireSuccess(c.callLeader(transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: c.lastTS}, &pb.Empty{}))
+		c.requireSuccess(
+			c.callLeader(transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: c.lastTS}, &pb.Empty{}),
+		)
 		for _, expectedID := range []uint64{2, 12} {
 			response := &pb.AllocateRangeIdsResponse{}
-			c.requireSuccess(c.callLeader(transport.MethodAllocateRangeIDs, &pb.AllocateRangeIdsRequest{Count: 10}, response))
+			c.requireSuccess(
+				c.callLeader(transport.MethodAllocateRangeIDs, &pb.AllocateRangeIdsRequest{Count: 10}, response),
+			)
 			if response.FirstRangeId != expectedID {
 				c.Errorf("first_range_id=%d, expected %d", response.FirstRangeId, expectedID)
 			}

@@ -21,7 +21,12 @@ type Backoff struct {
 // Wait sleeps for the next delay. It returns ctx.Err() if ctx ends first.
 func (b *Backoff) Wait(ctx context.Context) error {
 	b.interval = min(max(2*b.interval, b.Initial), b.Maximum)
-	timer := time.NewTimer(b.interval/2 + rand.N(b.interval/2+1))
+	return Sleep(ctx, b.interval/2+rand.N(b.interval/2+1))
+}
+
+// Sleep waits for duration. It returns ctx.Err() if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {
 	case <-timer.C:

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -61,7 +60,7 @@ func ValidateDescriptor(descriptor *pb.RangeDescriptor) error {
 // AddReport records the report of leader, unless newer information is present. leader is 0 if the descriptor comes
 // from a replica without a leader. The directory keeps no reference to report.
 func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time.Time) {
-	descriptor := proto.CloneOf(report.Range)
+	descriptor := report.Range.CloneVT()
 	entry := &Range{
 		Descriptor: descriptor, Voters: ListNodes(descriptor.Membership.Voters), Leader: leader, Term: report.Term,
 		SizeBytes: report.SizeBytes, MembershipChangeTime: now,
@@ -87,6 +86,8 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 	}
 	if len(overlapping) == 1 && overlapping[0].Descriptor.RangeId == descriptor.RangeId {
 		entry = mergeRanges(overlapping[0], entry, now)
+	} else if len(overlapping) > 0 {
+		entry.MembershipChangeTime = time.Time{}
 	}
 	for _, other := range overlapping {
 		old := other.Descriptor

@@ -84,7 +84,13 @@ func TestOP6AnyReportOrderGivesNewestDescriptors(t *testing.T) {
 		for range 40 {
 			index := random.IntN(len(current))
 			old, key := current[index], string(rune('a'+random.IntN(26)))
-			next := newReport(old.Range.RangeId, string(old.Range.StartKey), string(old.Range.EndKey), old.Range.Version, old.Term)
+			next := newReport(
+				old.Range.RangeId,
+				string(old.Range.StartKey),
+				string(old.Range.EndKey),
+				old.Range.Version,
+				old.Term,
+			)
 			next.Range.Membership = old.Range.Membership
 			switch choice := random.IntN(3); {
 			case choice == 0 && kv.ContainsKey(old.Range, []byte(key)) && key != string(old.Range.StartKey):
@@ -150,9 +156,24 @@ func BenchmarkDirectory(b *testing.B) {
 	var d Directory
 	reports, isUp := make([]*pb.RangeReport, rangeCount), map[kv.NodeID]bool{}
 	for index := range reports {
-		start, end := binary.BigEndian.AppendUint64(nil, uint64(index)), binary.BigEndian.AppendUint64(nil, uint64(index+1))
+		start, end := binary.BigEndian.AppendUint64(
+			nil,
+			uint64(index),
+		), binary.BigEndian.AppendUint64(
+			nil,
+			uint64(index+1),
+		)
 		nodeID := kv.NodeID(1 + index%storeCount)
-		reports[index], isUp[nodeID] = newReport(uint64(index+1), string(start), string(end), 9, 5, nodeID, nodeID+1, nodeID+2), true
+		reports[index], isUp[nodeID] = newReport(
+			uint64(index+1),
+			string(start),
+			string(end),
+			9,
+			5,
+			nodeID,
+			nodeID+1,
+			nodeID+2,
+		), true
 		d.AddReport(reports[index], nodeID, time.Time{})
 	}
 	for name, run := range map[string]func(){

@@ -22,8 +22,9 @@ type Range struct {
 	// IsRemainder marks the part of a split range whose new descriptor is not reported yet. Descriptor is then the old
 	// one, with its bounds narrowed to that part.
 	IsRemainder          bool
+	PreviousLeader       kv.NodeID
 	LeaderChangeTime     time.Time // Zero until one reported leader follows another.
-	MembershipChangeTime time.Time // When the directory learnt of the membership.
+	MembershipChangeTime time.Time // When the directory learnt of the membership. Zero if a split inherited it.
 	inheritedLoad        float64   // The load under the previous leader.
 }
 
@@ -63,7 +64,9 @@ func mergeRanges(previous, reported *Range, now time.Time) *Range {
 		return &merged
 	}
 	if previous.Leader != 0 && previous.Leader != reported.Leader {
-		merged.inheritedLoad, merged.LeaderChangeTime = previous.GetLoad(now), now
+		merged.inheritedLoad, merged.PreviousLeader, merged.LeaderChangeTime = previous.GetLoad(
+			now,
+		), previous.Leader, now
 	}
 	merged.Leader, merged.Term = reported.Leader, reported.Term
 	merged.SizeBytes, merged.Load = reported.SizeBytes, reported.Load

@@ -99,7 +99,10 @@ func (o *Oracle) GetTimestamps(count uint32, receive Receiver) {
 // Advance makes every later timestamp, in any term, exceed minimumTS, and then calls receive.
 func (o *Oracle) Advance(minimumTS kv.Timestamp, receive Receiver) {
 	if minimumTS > maxMinimumTS {
-		receive(0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "minimum_ts=%d: expected at most %d", minimumTS, maxMinimumTS))
+		receive(
+			0,
+			kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "minimum_ts=%d: expected at most %d", minimumTS, maxMinimumTS),
+		)
 		return
 	}
 	o.mutex.Lock()

@@ -66,7 +66,14 @@ func (f *fixture) getTimestamps(count uint32) (hasWaited bool) {
 	isAnswered := false
 	f.oracle.GetTimestamps(count, func(lastTS kv.Timestamp, err error) {
 		if err != nil || lastTS-uint64(count) < f.lastTS || lastTS > f.group.storedBound {
-			f.Fatalf("count=%d: last_ts=%d, err=%v; previous=%d, bound=%d", count, lastTS, err, f.lastTS, f.group.storedBound)
+			f.Fatalf(
+				"count=%d: last_ts=%d, err=%v; previous=%d, bound=%d",
+				count,
+				lastTS,
+				err,
+				f.lastTS,
+				f.group.storedBound,
+			)
 		}
 		f.lastTS, isAnswered = lastTS, true
 	})
@@ -114,7 +121,11 @@ func TestTS2TimestampsIncreaseUnderAnyClock(t *testing.T) {
 		lowerTS := f.oracle.Refresh()
 		count := 1 + random.Uint32N(MaxCount)
 		if f.getTimestamps(count); f.lastTS-uint64(count) < lowerTS {
-			t.Fatalf("Refresh returned %d, which is not below the later timestamp %d", lowerTS, f.lastTS-uint64(count)+1)
+			t.Fatalf(
+				"Refresh returned %d, which is not below the later timestamp %d",
+				lowerTS,
+				f.lastTS-uint64(count)+1,
+			)
 		}
 	}
 }

@@ -143,7 +143,10 @@ func (t *topology) countVoterSlots(nodeIDs []kv.NodeID, setCount int) int {
 
 // SelectFirstVoters returns replicaCount of stores in as many zones as possible, or nil if there are too few.
 func SelectFirstVoters(stores []Store, replicaCount int) []kv.NodeID {
-	t := newTopology(slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.AcceptsReplicas }), replicaCount)
+	t := newTopology(
+		slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.AcceptsReplicas }),
+		replicaCount,
+	)
 	var voters []kv.NodeID
 	for _, nodeID := range t.nodeIDs {
 		if t.countInZone(voters, nodeID) < t.zoneLimit {

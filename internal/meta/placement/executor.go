@@ -10,6 +10,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -83,7 +84,10 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 			running.cancel()
 		}
 	}
-	maps.DeleteFunc(e.failures, func(_ kv.RangeID, f *failure) bool { return cluster.Now.Sub(f.retryTime) > time.Minute })
+	maps.DeleteFunc(
+		e.failures,
+		func(_ kv.RangeID, f *failure) bool { return cluster.Now.Sub(f.retryTime) > time.Minute },
+	)
 	for rangeID, failure := range e.failures {
 		cluster.Deferred[rangeID] = cluster.Now.Before(failure.retryTime)
 	}
@@ -164,21 +168,27 @@ func (e *Executor) runAction(ctx context.Context, action Action) error {
 	}
 	if action.Leader != 0 && action.Leader != action.Range.Leader && action.Leader != leader {
 		request := &pb.TransferLeaderRequest{Key: key, NodeId: action.Leader}
-		if err := e.callLeader(ctx, key, &leader, transport.MethodTransferLeader, request, transferTimeout); err != nil {
+		if err := e.callLeader(
+			ctx,
+			key,
+			&leader,
+			transport.MethodTransferLeader,
+			request,
+			transferTimeout,
+		); err != nil {
 			return err
 		}
 		leader = action.Leader
 	}
 	for deadline := time.Now().Add(reportTimeout); time.Now().Before(deadline); {
 		entry := e.config.Directory.FindRange(key)
-		if entry.Leader == leader && slices.Equal(entry.Voters, action.Voters) &&
-			len(entry.Descriptor.Membership.Learners)+len(entry.Descriptor.Membership.OutgoingVoters) == 0 {
+		if entry.Leader == leader && slices.Equal(entry.Voters, action.Voters) && !hasPendingChange(entry) {
 			return nil
 		}
 		if action.Reason == ReasonLeader && entry.Term > action.Range.Term {
 			return nil
 		}
-		if err := Sleep(ctx, pollInterval); err != nil {
+		if err := retry.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
@@ -198,7 +208,7 @@ func (e *Executor) callLeader(
 		if !isRedirect || redirectCount == maxRedirectCount {
 			return err
 		}
-		if err := Sleep(ctx, time.Duration(redirectCount)*pollInterval); err != nil {
+		if err := retry.Sleep(ctx, time.Duration(redirectCount)*pollInterval); err != nil {
 			return err
 		}
 		entry := e.config.Directory.FindRange(key)
@@ -212,12 +222,7 @@ func (e *Executor) callLeader(
 	}
 }
 
-// Sleep waits for duration and returns nil, or returns ctx.Err() when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
+// hasPendingChange reports whether entry has a learner or is in a joint change.
+func hasPendingChange(entry *directory.Range) bool {
+	return len(entry.Descriptor.Membership.Learners)+len(entry.Descriptor.Membership.OutgoingVoters) > 0
 }

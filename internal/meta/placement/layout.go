@@ -42,7 +42,10 @@ func UpdateLayout(previous *pb.PlacementLayout, stores []Store, replicaCount int
 	isChanged := len(previous.GetLayers()) != layerCount
 	for index, layer := range previous.GetLayers()[:min(layerCount, len(previous.GetLayers()))] {
 		for _, group := range layer.Groups {
-			members := slices.DeleteFunc(slices.Clone(group.NodeIds), func(id kv.NodeID) bool { return b.getZone(id) < 0 })
+			members := slices.DeleteFunc(
+				slices.Clone(group.NodeIds),
+				func(id kv.NodeID) bool { return b.getZone(id) < 0 },
+			)
 			isChanged = isChanged || len(members) != len(group.NodeIds) || !b.isFeasible(members)
 			b.layers[index] = append(b.layers[index], members)
 		}

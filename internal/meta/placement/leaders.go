@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,14 +12,38 @@ import (
 const (
 	// leaderLoadWeight is the weight of the mean load of a range, relative to the weight 1 of leading it at all.
 	leaderLoadWeight = 4
-	// minStoreLoad is the mean load of a store below which load counts for less and less.
-	minStoreLoad = 200
+	// Load does not count while the mean of the stores is below minStoreLoad, and counts half at halfStoreLoad above it.
+	minStoreLoad  = 500
+	halfStoreLoad = 2500
+	// Stores sample their requests, so the noise in a store's load is up to loadNoiseFactor times its square root.
+	loadNoiseFactor = 25
+	// Under load, balancing moves at most this fraction of the mean leader count from and to a store in a second, or
+	// minTransferRate leaders. A load that lasts only a moment then displaces few leaders.
+	transferRateFraction = 0.2
+	minTransferRate      = 8
 	// Leader scores are balanced if they differ by less than these fractions of the mean count plus the mean load.
 	leaderCountTolerance = 0.02
 	leaderLoadTolerance  = 0.1
 	// leaderCooldown exempts a range from balancing after its leader has changed.
 	leaderCooldown = 3 * time.Second
 )
+
+// computeLoadWeight returns the leader weight of one unit of load, and sets the tolerance and the transfer limit.
+func (p *planner) computeLoadWeight(meanLeaderCount, meanLoad float64) (loadWeight float64) {
+	p.transferRateLimit = math.MaxInt
+	if excess := meanLoad - minStoreLoad; excess > 0 && !p.isScattering {
+		loadWeight = leaderLoadWeight * meanLeaderCount / meanLoad * excess / (excess + halfStoreLoad)
+		p.transferRateLimit = max(minTransferRate, int(transferRateFraction*meanLeaderCount))
+	}
+	p.leaderTolerance = leaderCountTolerance*meanLeaderCount +
+		loadWeight*max(leaderLoadTolerance*meanLoad, loadNoiseFactor*math.Sqrt(meanLoad))
+	return loadWeight
+}
+
+func (p *planner) hasTransferRate(nodeID kv.NodeID) bool {
+	store := p.getStore(nodeID)
+	return store.transferCount+store.recentTransferCount < p.transferRateLimit
+}
 
 func (p *planner) isBalanceable(state *rangeState) bool {
 	return !state.isBusy && !state.hasLearner &&
@@ -80,7 +105,9 @@ func (p *planner) balanceLeaders(ranges []rangeState) {
 	})
 	for _, candidate := range candidates {
 		target, _ := p.evaluateTransfer(candidate.state)
-		p.transferLeader(candidate.state, target)
+		if p.hasTransferRate(candidate.state.leader) && p.hasTransferRate(target) {
+			p.transferLeader(candidate.state, target)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
@@ -33,11 +34,12 @@ const (
 
 type storeState struct {
 	Store
-	groups        []int // Indexes into planner.groups.
-	replicaScore  float64
-	leaderScore   float64
-	copyCost      int
-	transferCount int
+	groups              []int // Indexes into planner.groups.
+	replicaScore        float64
+	leaderScore         float64
+	copyCost            int
+	transferCount       int // In flight.
+	recentTransferCount int // Leader changes of the last second.
 }
 
 // rangeState is a range as it will be once its action has finished.
@@ -68,6 +70,7 @@ type planner struct {
 	groupRangeLimit           int
 	meanReplicaScore          float64
 	leaderTolerance           float64
+	transferRateLimit         int
 	isScattering              bool
 	copyCount, transferCount  int
 	actions                   []Action
@@ -137,6 +140,10 @@ func (p *planner) newRangeStates() []rangeState {
 		if isInFlight {
 			state.voters, state.leader = action.Voters, action.Leader
 		}
+		if p.cluster.Now.Sub(entry.LeaderChangeTime) < time.Second {
+			p.getStore(entry.PreviousLeader).recentTransferCount++
+			p.getStore(entry.Leader).recentTransferCount++
+		}
 		state.hasLearner = len(entry.Descriptor.Membership.Learners) > 0
 		state.isBusy = isInFlight || !entry.IsConfirmed() || !p.getStore(entry.Leader).IsUp ||
 			len(entry.Descriptor.Membership.OutgoingVoters) > 0 || p.cluster.Deferred[entry.Descriptor.RangeId]
@@ -153,9 +160,9 @@ func (p *planner) computeScores(ranges []rangeState) {
 	}
 	rangeCount, storeCount := float64(max(len(ranges), 1)), float64(max(len(p.nodeIDs), 1))
 	sizeWeight := 1 / max(totalSize/rangeCount, minMeanRangeSize)
-	loadWeight := leaderLoadWeight * rangeCount / max(totalLoad, minStoreLoad*storeCount)
+	loadWeight := p.computeLoadWeight(rangeCount/storeCount, totalLoad/storeCount)
 	if p.isScattering {
-		sizeWeight, loadWeight = 0, 0
+		sizeWeight = 0
 	}
 	for index := range p.stores {
 		p.stores[index].replicaScore, p.stores[index].leaderScore = 0, 0
@@ -167,7 +174,6 @@ func (p *planner) computeScores(ranges []rangeState) {
 		p.addScores(state, 1)
 	}
 	p.meanReplicaScore = (rangeCount + sizeWeight*totalSize) * float64(p.replicaCount) / storeCount
-	p.leaderTolerance = (leaderCountTolerance*rangeCount + leaderLoadTolerance*loadWeight*totalLoad) / storeCount
 	clear(p.groupRangeCounts)
 	p.groupRangeLimit = groupRangeFactor*len(ranges)/max(len(p.groups), 1) + 1
 	for index := range p.groups {
@@ -285,7 +291,10 @@ func (p *planner) listSteps(state *rangeState, voters []kv.NodeID) []Step {
 		step := Step{RemoveNodeID: nodeID}
 		if len(added) > 0 {
 			zone := p.getStore(nodeID).Zone
-			index := max(0, slices.IndexFunc(added, func(other kv.NodeID) bool { return p.getStore(other).Zone == zone }))
+			index := max(
+				0,
+				slices.IndexFunc(added, func(other kv.NodeID) bool { return p.getStore(other).Zone == zone }),
+			)
 			step.AddNodeID = added[index]
 			added = slices.Delete(added, index, index+1)
 		}

@@ -83,7 +83,9 @@ func TestAddedStoresAreFilledWithFewCopies(t *testing.T) {
 }
 
 func TestDrainedStoresEndEmpty(t *testing.T) {
-	for _, c := range []struct{ storeCount, zoneCount, drainedCount int }{{5, 1, 2}, {60, 3, 30}, {60, 3, 51}, {999, 3, 90}} {
+	for _, c := range []struct{ storeCount, zoneCount, drainedCount int }{
+		{5, 1, 2}, {60, 3, 30}, {60, 3, 51}, {999, 3, 90},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			s := newSimulation(t, c.storeCount, c.zoneCount)
 			s.addBalancedRanges(20*c.storeCount, fullRangeSize)
@@ -174,7 +176,12 @@ func TestReplicasAreBalancedBySize(t *testing.T) {
 	s.addRanges(200, fullRangeSize, 1, 2, 3)
 	s.addRanges(200, fullRangeSize/10, 4, 5, 6)
 	s.converge()
-	s.checkSpread("MiB", s.sumByStore(func(r *directory.Range, _ kv.NodeID) float64 { return float64(r.SizeBytes >> 20) }), 0.4, 0)
+	s.checkSpread(
+		"MiB",
+		s.sumByStore(func(r *directory.Range, _ kv.NodeID) float64 { return float64(r.SizeBytes >> 20) }),
+		0.4,
+		0,
+	)
 	s.checkSpread("replicas", s.sumByStore(countReplica), 0.4, 0)
 }
 
@@ -210,6 +217,32 @@ func TestLeadersFollowLoadAndIgnoreNoise(t *testing.T) {
 				t.Errorf("10%% noise caused %d transfers and %d copies", s.transferCount, s.copyCount)
 			}
 		})
+	}
+}
+
+// Each store samples one request in 32, and averages each half second with the previous estimate.
+func TestSamplingNoiseMovesFewLeaders(t *testing.T) {
+	for _, storeLoad := range []float64{130, 1500, 20_000} {
+		s, random := newSimulation(t, 15, 1), rand.New(rand.NewPCG(1, 0))
+		s.addBalancedRanges(900, 0)
+		for step := range 60 {
+			for _, entry := range s.Ranges {
+				entry.Load /= 2
+			}
+			const sampleWeight = 100
+			for range int(storeLoad * 15 / 2 / sampleWeight) {
+				s.Ranges[random.IntN(len(s.Ranges))].Load += sampleWeight
+			}
+			for range 5 {
+				if step >= 5 {
+					s.runRound()
+				}
+			}
+		}
+		t.Logf("store_load=%v: %d transfers in 27 s", storeLoad, s.transferCount)
+		if s.transferCount > len(s.Ranges)/10 {
+			t.Errorf("store_load=%v: a uniform load caused %d transfers", storeLoad, s.transferCount)
+		}
 	}
 }
 

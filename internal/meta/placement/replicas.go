@@ -12,7 +12,7 @@ import (
 
 const (
 	// learnerTimeout is the age at which a learner that no action has added counts as left over. A younger one may
-	// belong to an administrator's move.
+	// belong to an administrator's move, unless the range inherited it in a split.
 	learnerTimeout = 30 * time.Second
 	// repairCopyPenalty is the score difference, as a fraction of the mean, that justifies one more copy in a repair.
 	repairCopyPenalty = 0.2
@@ -201,9 +201,16 @@ func (p *planner) hasLeftoverLearner(state *rangeState) bool {
 
 func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 	// The discount exceeds every score, so a group keeps as many of the current voters as it can.
-	query := voterQuery{current: state.voters, discount: p.meanReplicaScore * float64(len(p.stores)), zoneLimit: p.zoneLimit}
+	query := voterQuery{
+		current:   state.voters,
+		discount:  p.meanReplicaScore * float64(len(p.stores)),
+		zoneLimit: p.zoneLimit,
+	}
 	if len(state.voters) > p.replicaCount {
-		query.current = slices.DeleteFunc(slices.Clone(state.voters), func(id kv.NodeID) bool { return !p.getStore(id).IsUp })
+		query.current = slices.DeleteFunc(
+			slices.Clone(state.voters),
+			func(id kv.NodeID) bool { return !p.getStore(id).IsUp },
+		)
 	}
 	voters, _ := p.selectGroupVoters(query, state.replicaWeight+repairCopyPenalty*p.meanReplicaScore)
 	// Redundancy matters more than the layout and then the zones.

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -16,6 +15,8 @@ const (
 	// scatterQuietPeriod is the time without moves after which a scatter is complete. It covers the delay between a
 	// split and its report.
 	scatterQuietPeriod = 300 * time.Millisecond
+	// scatterChangeTimeout bounds the wait for ranges that are splitting or changing their membership.
+	scatterChangeTimeout = 10 * time.Second
 	// maxScatterFailureCount is the number of failed actions after which a scatter no longer waits for a range.
 	maxScatterFailureCount = 4
 	maxScatterCount        = 64
@@ -34,13 +35,13 @@ func (e *Executor) Scatter(span *pb.KeySpan) (pendingCount int, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	now := time.Now()
-	index := slices.IndexFunc(e.scatters, func(s *scatter) bool { return proto.Equal(s.span, span) })
+	index := slices.IndexFunc(e.scatters, func(s *scatter) bool { return s.span.EqualVT(span) })
 	if index < 0 {
 		if len(e.scatters) == maxScatterCount {
 			return 0, kv.NewError(pb.Code_CODE_OVERLOADED, "%d spans are being scattered: retry later", maxScatterCount)
 		}
 		index = len(e.scatters)
-		e.scatters = append(e.scatters, &scatter{span: proto.CloneOf(span), activityTime: now, pendingCount: 1})
+		e.scatters = append(e.scatters, &scatter{span: span.CloneVT(), activityTime: now, pendingCount: 1})
 	}
 	e.scatters[index].requestTime, pendingCount = now, e.scatters[index].pendingCount
 	if pendingCount == 0 {
@@ -67,13 +68,19 @@ func (e *Executor) updateScatter(s *scatter, cluster *Cluster) {
 		}
 	}
 	for rangeID, failure := range e.failures {
-		if cluster.Deferred[rangeID] && failure.count < maxScatterFailureCount && kv.HasOverlap(failure.descriptor, bounds) {
+		isRetried := cluster.Deferred[rangeID] && failure.count < maxScatterFailureCount
+		if isRetried && kv.HasOverlap(failure.descriptor, bounds) {
 			moveCount++
 		}
 	}
-	if moveCount > 0 {
+	isChanging := func(entry *directory.Range) bool {
+		return kv.HasOverlap(entry.Descriptor, bounds) && (!entry.IsConfirmed() || hasPendingChange(entry))
+	}
+	switch quietDuration := cluster.Now.Sub(s.activityTime); {
+	case moveCount > 0:
 		s.activityTime = cluster.Now
-	} else if cluster.Now.Sub(s.activityTime) < scatterQuietPeriod {
+	case quietDuration < scatterQuietPeriod,
+		quietDuration < scatterChangeTimeout && slices.ContainsFunc(cluster.Ranges, isChanging):
 		moveCount = 1
 	}
 	s.pendingCount = moveCount

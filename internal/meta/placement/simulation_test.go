@@ -42,7 +42,13 @@ func (s *simulation) addStore(zone string) {
 }
 
 func (s *simulation) drainStore(nodeID kv.NodeID) {
-	s.Stores[nodeID-1] = Store{NodeID: nodeID, Zone: s.Stores[nodeID-1].Zone, IsUp: true, IsLeaving: true, EvictsLeaders: true}
+	s.Stores[nodeID-1] = Store{
+		NodeID:        nodeID,
+		Zone:          s.Stores[nodeID-1].Zone,
+		IsUp:          true,
+		IsLeaving:     true,
+		EvictsLeaders: true,
+	}
 }
 
 // stopStore stops a store. Its ranges elect another leader.
@@ -69,9 +75,19 @@ func (s *simulation) addRanges(rangeCount int, sizeBytes uint64, voters ...kv.No
 		index := len(s.Ranges)
 		s.Ranges = append(s.Ranges, &directory.Range{
 			Descriptor: &pb.RangeDescriptor{
-				RangeId: kv.RangeID(index + 1), StartKey: encodeKey(index), EndKey: encodeKey(index + 1), Membership: membership,
+				RangeId: kv.RangeID(
+					index + 1,
+				),
+				StartKey:   encodeKey(index),
+				EndKey:     encodeKey(index + 1),
+				Membership: membership,
 			},
-			Voters: slices.Sorted(slices.Values(voters)), Leader: voters[0], SizeBytes: sizeBytes, MembershipChangeTime: s.Now,
+			Voters: slices.Sorted(
+				slices.Values(voters),
+			),
+			Leader:               voters[0],
+			SizeBytes:            sizeBytes,
+			MembershipChangeTime: s.Now,
 		})
 	}
 }
@@ -123,7 +139,15 @@ func (s *simulation) finishAction(action Action) {
 			}
 			voters, s.copyCount = append(voters, step.AddNodeID), s.copyCount+1
 		}
-		if voters = subtractNodes(voters, []kv.NodeID{step.RemoveNodeID}); len(voters) < min(len(entry.Voters), s.ReplicaCount) {
+		if voters = subtractNodes(
+			voters,
+			[]kv.NodeID{step.RemoveNodeID},
+		); len(
+			voters,
+		) < min(
+			len(entry.Voters),
+			s.ReplicaCount,
+		) {
 			s.t.Fatalf("steps %v reduce voters %v", action.Steps, entry.Voters)
 		}
 	}
@@ -131,6 +155,7 @@ func (s *simulation) finishAction(action Action) {
 		s.t.Fatalf("steps lead to voters %v, expected %v with leader %d", voters, action.Voters, action.Leader)
 	}
 	if entry.Leader != action.Leader {
+		entry.PreviousLeader = entry.Leader
 		entry.Leader, entry.LeaderChangeTime, s.transferCount = action.Leader, s.Now, s.transferCount+1
 	}
 	entry.Voters, entry.Descriptor.Membership = voters, kv.NewMembership(voters...)
@@ -200,7 +225,13 @@ func (s *simulation) checkVoters(zoneCount int) {
 			zones[s.Stores[nodeID-1].Zone] = true
 		}
 		if len(entry.Voters) != s.ReplicaCount || len(zones) != zoneCount {
-			s.t.Fatalf("voters %v are in %d zones, expected %d in %d", entry.Voters, len(zones), s.ReplicaCount, zoneCount)
+			s.t.Fatalf(
+				"voters %v are in %d zones, expected %d in %d",
+				entry.Voters,
+				len(zones),
+				s.ReplicaCount,
+				zoneCount,
+			)
 		}
 	}
 	peerCount, meanCount := s.countPeers()

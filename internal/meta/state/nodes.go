@@ -4,8 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -58,7 +56,7 @@ func (s State) CheckNode(nodeID kv.NodeID, isMeta bool) error {
 }
 
 func (d Draft) registerNode(registration *pb.NodeRegistration) error {
-	node := proto.CloneOf(registration.Node)
+	node := registration.Node.CloneVT()
 	if node.NodeId == 0 {
 		node.NodeId = d.FindNode(node.RegistrationToken).GetNodeId()
 	}
@@ -96,7 +94,11 @@ func (d Draft) drainNode(nodeID kv.NodeID) error {
 		}
 	}
 	if node.IsMeta && remainingCount == 0 {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is the only meta member: add another first", nodeID)
+		return kv.NewError(
+			pb.Code_CODE_INVALID_ARGUMENT,
+			"node_id=%d is the only meta member: add another first",
+			nodeID,
+		)
 	}
 	if !node.IsMeta {
 		if err := d.CheckRemainingStores(nodeID, remainingCount); err != nil {
@@ -119,7 +121,7 @@ func (s State) CheckRemainingStores(nodeID kv.NodeID, remainingCount uint32) err
 
 func (d Draft) setPhase(nodeID kv.NodeID, phase pb.NodePhase) {
 	if node := d.GetNode(nodeID); node != nil && node.Phase < phase {
-		node = proto.CloneOf(node)
+		node = node.CloneVT()
 		node.Phase = phase
 		d.replaceNode(node)
 	}

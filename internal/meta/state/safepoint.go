@@ -58,7 +58,11 @@ func (d Draft) setHold(hold *pb.HoldRecord) error {
 		d.Holds = slices.Clone(d.Holds)
 		d.Holds[index] = hold
 	case len(d.Holds) >= maxHoldCount:
-		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the cluster has %d holds, which is the limit: delete some", maxHoldCount)
+		return kv.NewError(
+			pb.Code_CODE_TOO_LARGE,
+			"the cluster has %d holds, which is the limit: delete some",
+			maxHoldCount,
+		)
 	default:
 		d.Holds = slices.Insert(slices.Clip(d.Holds), index, hold)
 	}

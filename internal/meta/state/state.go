@@ -105,7 +105,10 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 
 // IsPositionAhead reports whether a is later than b in the log of one node. Either may be nil.
 func IsPositionAhead(a, b *pb.LogPosition) bool {
-	return cmp.Or(cmp.Compare(a.GetIncarnation(), b.GetIncarnation()), cmp.Compare(a.GetSequence(), b.GetSequence())) > 0
+	return cmp.Or(
+		cmp.Compare(a.GetIncarnation(), b.GetIncarnation()),
+		cmp.Compare(a.GetSequence(), b.GetSequence()),
+	) > 0
 }
 
 func findPosition(positions []*pb.LogPosition, nodeID kv.NodeID) (int, bool) {

@@ -20,7 +20,7 @@ const (
 	// Under load, balancing moves at most this fraction of the mean leader count from and to a store in a second, or
 	// minTransferRate leaders. A load that lasts only a moment then displaces few leaders.
 	transferRateFraction = 0.2
-	minTransferRate      = 8
+	minTransferRate      = 24
 	// Leader scores are balanced if they differ by less than these fractions of the mean count plus the mean load.
 	leaderCountTolerance = 0.02
 	leaderLoadTolerance  = 0.1

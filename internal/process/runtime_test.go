@@ -1,0 +1,28 @@
+package process
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+func TestHeapGoalFollowsTheFloorThenTheLiveHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	SetHeapFloor(64 << 20)
+	for _, test := range []struct{ liveMiB, goalMiB uint64 }{{0, 64}, {16, 64}, {100, 200}, {8, 64}} {
+		live := make([]byte, test.liveMiB<<20)
+		samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+			runtime.GC()
+			metrics.Read(samples)
+			goalMiB := samples[0].Value.Uint64() >> 20
+			if goalMiB >= test.goalMiB*8/10 && goalMiB <= test.goalMiB*12/10 {
+				break
+			} else if time.Now().After(deadline) {
+				t.Fatalf("heap goal is %d MiB with %d MiB live: expected about %d", goalMiB, test.liveMiB, test.goalMiB)
+			}
+		}
+		runtime.KeepAlive(live)
+	}
+}

@@ -25,7 +25,7 @@ type benchCommand struct {
 type benchWalletCommand struct {
 	WalletCount          int64         `default:"100000" help:"Number of wallets. Absent ones are loaded first."`
 	Rate                 float64       `default:"0" help:"Transfers per second. 0 runs a closed loop."`
-	Concurrency          int           `placeholder:"COUNT" help:"Closed-loop clients (256), or transfers in flight (rate/10)."`
+	Concurrency          int           `placeholder:"COUNT" help:"Clients (256), or in-flight limit (rate/10)."`
 	Duration             time.Duration `default:"30s" help:"Measured time."`
 	Warmup               time.Duration `default:"0s" help:"Unmeasured time before it."`
 	Skew                 string        `default:"merchant" enum:"merchant,uniform,single" help:"Payees: ${enum}."`
@@ -69,7 +69,7 @@ func (c *benchWalletCommand) Run(ctx context.Context) error {
 }
 
 // runWorkload completes config from the cluster's status and runs it.
-func runWorkload(ctx context.Context, flags *connectionFlags, config workload.Config) (result *workload.Result, err error) {
+func runWorkload(ctx context.Context, flags *connectionFlags, config workload.Config) (*workload.Result, error) {
 	tlsConfig, err := flags.loadTLS()
 	if err != nil {
 		return nil, err
@@ -77,6 +77,7 @@ func runWorkload(ctx context.Context, flags *connectionFlags, config workload.Co
 	if memorySize, err := process.GetMemorySize(); err == nil {
 		process.SetHeapFloor(min(memorySize/16, maxClientHeapFloor))
 	}
+	var result *workload.Result
 	err = flags.runSession(ctx, func(session *admin.Session) (err error) {
 		statusContext, cancel := flags.limitTime(ctx)
 		defer cancel()

@@ -5,7 +5,7 @@ import (
 )
 
 type certsCommand struct {
-	Create certsCreateCommand `cmd:"" help:"Create a certificate authority and a certificate for each role, or renew them."`
+	Create certsCreateCommand `cmd:"" help:"Create or renew a certificate authority and a certificate for each role."`
 }
 
 type certsCreateCommand struct {

@@ -29,7 +29,7 @@ type clusterStartCommand struct {
 	MemoryLimit    byteSize      `placeholder:"SIZE" help:"Of each store. Default: an equal share of half the memory."`
 	MetaMaxProcs   int           `placeholder:"COUNT" help:"GOMAXPROCS of each meta member. Default: 2 to 4."`
 	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: all cores."`
-	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates from 'perkv certs create'. Enables TLS."`
+	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
 	outputFlags
 }

@@ -146,7 +146,9 @@ func (c *scanCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *scanCommand) printRows(ctx context.Context, database *client.Client, output io.Writer, timer *time.Timer) error {
+func (c *scanCommand) printRows(
+	ctx context.Context, database *client.Client, output io.Writer, timer *time.Timer,
+) error {
 	snapshot, err := c.At.openSnapshot(ctx, database)
 	if err != nil {
 		return err

@@ -113,7 +113,9 @@ func (d *demoRun) killAndRestartStore(ctx context.Context, downtime time.Duratio
 		if err != nil {
 			return err
 		}
-		busiest := slices.MaxFunc(status.Stores, func(a, b admin.Node) int { return cmp.Compare(a.LeaderCount, b.LeaderCount) })
+		busiest := slices.MaxFunc(status.Stores, func(a, b admin.Node) int {
+			return cmp.Compare(a.LeaderCount, b.LeaderCount)
+		})
 		for _, node := range d.cluster.Nodes {
 			if node.Address == busiest.Address {
 				d.progress.printEvent("Sending SIGKILL to %s, the leader of %d of %d ranges.",

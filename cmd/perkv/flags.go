@@ -21,7 +21,7 @@ import (
 // connectionFlags is embedded in every command that connects to a cluster.
 type connectionFlags struct {
 	Endpoints      []string      `default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of meta members."`
-	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Certificates from 'perkv certs create'. Enables TLS."`
+	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"10s" help:"Limit on each operation."`
 }
 

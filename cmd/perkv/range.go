@@ -97,9 +97,10 @@ type rangeTransferLeaderCommand struct {
 }
 
 func (c *rangeTransferLeaderCommand) Run(ctx context.Context) error {
-	return c.changeRange(ctx, []string{c.To}, func(ctx context.Context, session *admin.Session, stores []admin.Node) error {
-		return session.TransferLeader(ctx, c.Key.data, stores[0].NodeID)
-	})
+	return c.changeRange(ctx, []string{c.To},
+		func(ctx context.Context, session *admin.Session, stores []admin.Node) error {
+			return session.TransferLeader(ctx, c.Key.data, stores[0].NodeID)
+		})
 }
 
 type rangeCheckCommand struct {
@@ -131,7 +132,9 @@ func (c *rangeCheckCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *rangeCheckCommand) checkRange(ctx context.Context, session *admin.Session, key []byte) (admin.RangeCheck, error) {
+func (c *rangeCheckCommand) checkRange(
+	ctx context.Context, session *admin.Session, key []byte,
+) (admin.RangeCheck, error) {
 	ctx, cancel := c.limitTime(ctx)
 	defer cancel()
 	check, err := session.CheckRange(ctx, key)

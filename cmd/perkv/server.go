@@ -58,7 +58,7 @@ type serverFlags struct {
 	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
 	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
 	MaxProcs       int        `placeholder:"COUNT" help:"Threads that run Go code at once (GOMAXPROCS). Default: all cores."`
-	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Certificates from 'perkv certs create'. Enables TLS."`
+	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Insecure       bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
 	PIDFile        string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`
 	LogLevel       slog.Level `default:"info" help:"debug, info, warn or error."`

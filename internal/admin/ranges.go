@@ -145,8 +145,8 @@ type ReplicaCheck struct {
 // CheckRange compares the replicas of the range that holds key.
 func (s *Session) CheckRange(ctx context.Context, key []byte) (RangeCheck, error) {
 	key = getRoutingKey(key)
-	response := &pb.CheckRangeResponse{}
-	if err := s.Router.CallKey(ctx, key, transport.MethodCheckRange, &pb.CheckRangeRequest{Key: key}, response); err != nil {
+	request, response := &pb.CheckRangeRequest{Key: key}, &pb.CheckRangeResponse{}
+	if err := s.Router.CallKey(ctx, key, transport.MethodCheckRange, request, response); err != nil {
 		return RangeCheck{}, err
 	}
 	return RangeCheck{

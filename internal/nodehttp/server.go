@@ -4,6 +4,7 @@ package nodehttp
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -70,7 +71,7 @@ func StartServer(listener net.Listener, config Config) *http.Server {
 		listener = tls.NewListener(listener, config.TLS)
 	}
 	go func() {
-		if err := server.Serve(listener); err != http.ErrServerClosed { //nolint:errorlint // Serve does not wrap it.
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			config.Logger.Error("HTTP server stopped", "error", err)
 		}
 	}()

@@ -17,8 +17,7 @@ type rowMap = btree.Map[string, []byte]
 
 // memoryDatabase is a serializable database. Its optional hooks inject faults.
 type memoryDatabase struct {
-	database // Methods that these tests do not call.
-	latency  time.Duration
+	latency time.Duration
 
 	// commitTransfer replaces the commit of a transfer, whose number counts from 1. writes are the payer's entry, both
 	// balances and the payee's entry. It runs under the mutex.

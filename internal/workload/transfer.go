@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
@@ -52,7 +53,7 @@ func (t *transfer) encodeRows() (rows transferRows) {
 	buffer := make([]byte, 0, 2*(balanceKeySize+ledgerKeySize+ledgerValueSize))
 	cutField := func(field []byte) []byte {
 		buffer = field[len(field):]
-		return field[:len(field):len(field)]
+		return slices.Clip(field)
 	}
 	for side := range 2 {
 		entry := t.getEntry(side)

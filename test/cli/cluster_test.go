@@ -118,8 +118,9 @@ func TestForegroundNodesFormAClusterOnlyAfterInit(t *testing.T) {
 		status.Settings.GCRetentionMS != 3_600_000 {
 		t.Errorf("status is %+v: expected the flags' values", status)
 	}
-	requireHTTP(t, nil, "http://"+status.Stores[0].HTTPAddress+"/metrics", http.StatusOK, "process_cpu_seconds_total")
-	requireHTTP(t, nil, "http://"+status.Stores[0].HTTPAddress+"/debug/pprof/goroutine?debug=1", http.StatusOK, "goroutine")
+	url := "http://" + status.Stores[0].HTTPAddress
+	requireHTTP(t, nil, url+"/metrics", http.StatusOK, "process_cpu_seconds_total")
+	requireHTTP(t, nil, url+"/debug/pprof/goroutine?debug=1", http.StatusOK, "goroutine")
 	for _, node := range []*invocation{store, meta} {
 		sendSignal(t, node.Process.Pid, syscall.SIGTERM)
 		s.waitForExit(node, 0)

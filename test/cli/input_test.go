@@ -31,7 +31,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		{"status --endpoints " + freeAddress, freeAddress},
 		{"init --endpoints " + freeAddress, freeAddress},
 		{"status --timeout 0s", "--timeout is 0s"},
-		{"status --certs-directory " + directory, "ca.crt"},
+		{"status --certs-directory " + directory, "certs create"},
 		{"get", "<key>"},
 		{"get k --at yesterday", "expected a timestamp"},
 		{`get k\x1 --escaped`, "invalid escape sequence"},

@@ -32,7 +32,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		}
 		report := map[string]any{"node_id": node.NodeID, "address": node.Address, "is_removed": c.Wait}
 		if !c.Wait {
-			return c.printLine(report, "Removing node %d. Stop it once `perkv status` no longer lists it.", node.NodeID)
+			return c.printLine(report, "Removing node %d. It exits once it holds no replica.", node.NodeID)
 		}
 		if err := session.WaitForRemoval(ctx, node.NodeID); err != nil {
 			return err

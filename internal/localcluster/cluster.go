@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -36,6 +37,11 @@ const (
 	maxNodeCount    = 256
 	metaMemoryLimit = 1 << 30
 	minMemoryLimit  = 128 << 20
+
+	// Random ports lie below the ephemeral ones, which another socket could take while a node is down.
+	minRandomPort       = 10000
+	randomPortCount     = 10000
+	maxPortAttemptCount = 100
 )
 
 // Options describes a cluster. For an existing one, only Directory and Executable apply.
@@ -184,13 +190,17 @@ func planCluster(options Options) (*Cluster, error) {
 
 // findFreeAddresses checks the ports before any node starts, so that no new node contacts another cluster's member.
 func findFreeAddresses(basePort, count int) ([]string, error) {
+	if basePort == 0 {
+		for attemptCount := 1; ; attemptCount++ {
+			addresses, err := findFreeAddresses(minRandomPort+rand.IntN(randomPortCount-count), count)
+			if err == nil || attemptCount == maxPortAttemptCount {
+				return addresses, err
+			}
+		}
+	}
 	addresses := make([]string, count)
 	for index := range addresses {
-		port := basePort + index
-		if basePort == 0 {
-			port = 0
-		}
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(basePort+index))
 		if err != nil {
 			return nil, fmt.Errorf("%w: choose a --base-port that starts %d free ports", err, count)
 		}

@@ -16,6 +16,8 @@ import (
 // addressRefreshInterval bounds how long a store uses the former address of a peer that has moved.
 const addressRefreshInterval = 5 * time.Second
 
+const addressPollInterval = 5 * time.Millisecond
+
 // addressBook caches the addresses of the nodes that the store has asked for.
 type addressBook struct {
 	meta *metaclient.Client
@@ -47,6 +49,15 @@ func (b *addressBook) getAddress(nodeID kv.NodeID) string {
 		}
 	}
 	return b.addresses[nodeID]
+}
+
+// waitForAddress is getAddress with a short wait for the look-up.
+func (b *addressBook) waitForAddress(ctx context.Context, nodeID kv.NodeID) string {
+	for deadline := time.Now().Add(addressRefreshInterval); ; time.Sleep(addressPollInterval) {
+		if address := b.getAddress(nodeID); address != "" || ctx.Err() != nil || time.Now().After(deadline) {
+			return address
+		}
+	}
 }
 
 func (b *addressBook) refreshAddresses(ctx context.Context) {

@@ -97,7 +97,7 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 		result := &pb.ReplicaChecksum{NodeId: kv.GetNodeID(voter)}
 		response.Replicas = append(response.Replicas, result)
 		requests.Go(func() {
-			peer := s.pool.GetPeer(s.addresses.getAddress(result.NodeId), transport.LaneBulk)
+			peer := s.pool.GetPeer(s.addresses.waitForAddress(ctx, result.NodeId), transport.LaneBulk)
 			request := &pb.GetChecksumRequest{RangeId: view.descriptor.RangeId, CheckId: command.CheckId}
 			answer := new(pb.ReplicaChecksum)
 			if err := peer.Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout); err != nil {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestBenchInstancesShareAClusterAndDetectAWrongBalance(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	s.startCluster("--meta-count", "1")
 	s.setVariable("PERKV_WALLET_COUNT", "10000")
@@ -59,6 +60,7 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 }
 
 func TestDemoSurvivesAKilledStoreAndCleansUp(t *testing.T) {
+	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	s.setVariable("TMPDIR", directory)
 	demo := s.startCommand("demo", "--duration", "6s", "--wallet-count", "10000", "--rate", "100", "--json")
@@ -70,6 +72,7 @@ func TestDemoSurvivesAKilledStoreAndCleansUp(t *testing.T) {
 }
 
 func TestInterruptedDemoCleansUp(t *testing.T) {
+	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	s.setVariable("TMPDIR", directory)
 	demo := s.startCommand("demo", "--wallet-count", "10000", "--rate", "100")

@@ -27,6 +27,7 @@ func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
 }
 
 func TestClusterStartAndStopFollowTheProcesses(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster()
 	manifestPath := filepath.Join(cluster.Directory, "cluster.json")
@@ -88,6 +89,7 @@ func TestClusterStartAndStopFollowTheProcesses(t *testing.T) {
 }
 
 func TestFailedRestartQuotesTheNodeAndKeepsTheData(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "1", "--meta-count", "1")
 	s.runCommand("put", "k", "v")
@@ -146,6 +148,7 @@ func requireHTTP(t *testing.T, tlsConfig *tls.Config, url string, expectedCode i
 }
 
 func TestTLSGuardsBothPortsOfANode(t *testing.T) {
+	t.Parallel()
 	s, certsDirectory := newShell(t), t.TempDir()
 	s.runCommand("certs", "create", "--certs-directory", certsDirectory)
 	cluster := s.startCluster("--store-count", "1", "--meta-count", "1", "--certs-directory", certsDirectory)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestDataCommandsReadWhatTheyWrote(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	s.startCluster("--store-count", "1", "--meta-count", "1")
 	s.requireOutput("", "scan", "", "")
@@ -48,6 +49,7 @@ func TestDataCommandsReadWhatTheyWrote(t *testing.T) {
 }
 
 func TestAdministrationCommandsChangeRangesAndNodes(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "4", "--meta-count", "1")
 	listRanges := func() []admin.Range {
@@ -78,6 +80,7 @@ func TestAdministrationCommandsChangeRangesAndNodes(t *testing.T) {
 		t.Fatalf("ranges are %+v: expected a boundary at m", ranges)
 	}
 	s.runCommand("node", "remove", cluster.Nodes[1].Address, "--wait")
+	waitUntil(t, "the removed store has exited", func() bool { return !isListening(cluster.Nodes[1].Address) })
 	s.runCommand("cluster", "stop", "--directory", cluster.Directory)
 	s.runCommand("cluster", "start", "--directory", cluster.Directory)
 	if stores := s.getStatus().Stores; len(stores) != 3 {

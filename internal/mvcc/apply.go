@@ -1,30 +1,19 @@
 package mvcc
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/kv"
 )
 
-// Inserting into a memtable waits mostly for memory, so a large Apply spreads its commit records over goroutines.
-// That needs no atomicity: readers meet the locks until every batch is visible, and recovery replays the effects.
-const (
-	parallelBatchRecordCount = 256
-	maxParallelBatchCount    = 4
-)
-
 // applier holds the writes that Apply has not published yet, and buffers that it reuses.
 type applier struct {
-	batch *pebble.Batch // Nil if empty. Prewrites of short values write nothing to Pebble.
-	// parallelBatches hold the commit records after the first parallelBatchRecordCount. No key is written twice.
-	parallelBatches [maxParallelBatchCount - 1]*pebble.Batch
-	releases        []lockRelease
-	key, value      []byte
+	batch      *pebble.Batch // Nil if empty. Prewrites of short values write nothing to Pebble.
+	releases   []lockRelease
+	key, value []byte
 
 	versions                   versionTotals
 	recordCount                int64
@@ -93,19 +82,6 @@ func (r *Range) getPendingBatch() *pebble.Batch {
 	return a.batch
 }
 
-// getCommitRecordBatch returns the batch for the next commit record.
-func (r *Range) getCommitRecordBatch() *pebble.Batch {
-	a, first := &r.applier, r.getPendingBatch()
-	index := len(a.releases)/parallelBatchRecordCount%maxParallelBatchCount - 1
-	if index < 0 {
-		return first
-	}
-	if a.parallelBatches[index] == nil {
-		a.parallelBatches[index] = r.engine.db.NewBatch()
-	}
-	return a.parallelBatches[index]
-}
-
 func (r *Range) applyLock(lock *Lock, longValue []byte) error {
 	var previous *Lock
 	if r.locks.filter.getCounter(lock.keyHash).Load() != 0 {
@@ -132,7 +108,7 @@ func (r *Range) applyLock(lock *Lock, longValue []byte) error {
 }
 
 func (r *Range) applyCommit(lock *Lock, commitTS kv.Timestamp) {
-	a, batch := &r.applier, r.getCommitRecordBatch()
+	a, batch := &r.applier, r.getPendingBatch()
 	a.value = appendCommitRecord(a.value[:0], lock, commitTS)
 	if lock.storedKind == kindLock {
 		a.key = appendRecordKey(a.key[:0], columnLockRecord, lock.Key, commitTS)
@@ -195,8 +171,8 @@ func (r *Range) publishWrites() error {
 
 func (r *Range) commitPendingBatch() error {
 	a, s := &r.applier, &r.statistics
-	batch, parallelBatches := a.batch, a.parallelBatches
-	a.batch, a.parallelBatches = nil, [len(parallelBatches)]*pebble.Batch{}
+	batch := a.batch
+	a.batch = nil
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.span == nil {
@@ -206,14 +182,5 @@ func (r *Range) commitPendingBatch() error {
 	s.maxCommitTS, s.maxRollbackTS = max(s.maxCommitTS, a.maxCommitTS), max(s.maxRollbackTS, a.maxRollbackTS)
 	s.oldestGarbageTS = min(s.oldestGarbageTS, a.oldestGarbageTS)
 	r.garbage.recordWrites(a, s.versions.count)
-	if len(a.releases) <= parallelBatchRecordCount {
-		return r.engine.commitBatch(batch)
-	}
-	var group errgroup.Group
-	for _, parallelBatch := range parallelBatches {
-		if parallelBatch != nil {
-			group.Go(func() error { return r.engine.commitBatch(parallelBatch) })
-		}
-	}
-	return errors.Join(r.engine.commitBatch(batch), group.Wait())
+	return r.engine.commitBatch(batch)
 }

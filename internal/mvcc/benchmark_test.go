@@ -177,3 +177,20 @@ func BenchmarkWallets(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed())/float64(w.engine.collectedCount.Load()), "ns/op")
 	})
 }
+
+// BenchmarkLargeTransaction reports the time for each key to prewrite, checkpoint and commit.
+func BenchmarkLargeTransaction(b *testing.B) {
+	for _, keyCount := range []int{50_000, kv.MaxTransactionKeyCount} {
+		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
+			f := newFixtureWithConfig(b, Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30})
+			mutations, startTS := newPuts(keyCount, "value"), kv.Timestamp(0)
+			for b.Loop() {
+				startTS += 2
+				f.prewrite(newPrewrite(startTS, mutations...))
+				requireNoError(b, f.WriteCheckpoint(f.getState()))
+				f.commit(listKeys(mutations), startTS, startTS+1)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/op")
+		})
+	}
+}

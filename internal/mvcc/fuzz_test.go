@@ -23,8 +23,9 @@ func FuzzKeyEncodingKeepsOrder(f *testing.F) {
 		if bytes.Compare(first, second) != order {
 			t.Fatalf("%q and %q are in the wrong order", first, second)
 		}
-		if separator := appendSeparator(nil, first, second); order < 0 && (bytes.Compare(first, separator) > 0 ||
-			bytes.Compare(separator, second) >= 0 || !bytes.Equal(separator, first) && getPrefixSize(separator) != len(separator)) {
+		separator := appendSeparator(nil, first, second)
+		if order < 0 && (bytes.Compare(first, separator) > 0 || bytes.Compare(separator, second) >= 0 ||
+			!bytes.Equal(separator, first) && getPrefixSize(separator) != len(separator)) {
 			t.Fatalf("%q does not separate %q from %q", separator, first, second)
 		}
 		if isRecordKey(secondKey) {

@@ -19,7 +19,8 @@ const (
 	maxGarbageAge = kv.Timestamp(time.Hour/time.Millisecond) << kv.LogicalBits
 
 	maxDueTimestampCount = 16
-	garbageBatchSize     = 64 << 10
+	// Pebble publishes batches in order, so every Apply may wait for one of these: about half a millisecond.
+	garbageBatchSize = 16 << 10
 	// minCompactionSize is the size of deleted records from which a manual compaction may follow.
 	minCompactionSize = 128 << 10
 )

@@ -51,7 +51,8 @@ func (r *Range) GetValues(keys [][]byte, options ReadOptions, response *pb.GetRe
 		page.size += len(value) + rowOverhead
 	}
 	expectedCount := min(len(keys), pageSize/rowOverhead)
-	response.Values, response.Found = slices.Grow(response.Values, expectedCount), slices.Grow(response.Found, expectedCount)
+	response.Values = slices.Grow(response.Values, expectedCount)
+	response.Found = slices.Grow(response.Found, expectedCount)
 	for chunk := range slices.Chunk(keys, keysPerIterator) {
 		if lock, err := r.readChunk(reader, chunk, &options, &page); lock != nil || err != nil || page.size >= pageSize {
 			return lock, err

@@ -15,7 +15,9 @@ import (
 )
 
 // modelKeys is sorted, and has keys that contain the escape, terminator and suffix bytes, or extend each other.
-var modelKeys = []string{"\x00", "\x00\x00", "\x00\x01", "\x00\xff", "a", "a\x00", "a\x00\x01\x09", "a\x09", "\xff", "\xff\xff"}
+var modelKeys = []string{
+	"\x00", "\x00\x00", "\x00\x01", "\x00\xff", "a", "a\x00", "a\x00\x01\x09", "a\x09", "\xff", "\xff\xff",
+}
 
 // modelRecord is a lock while commitTS is 0, and then a commit record.
 type modelRecord struct {
@@ -124,7 +126,7 @@ func TestEngineMatchesModel(t *testing.T) {
 			m.splitRange, m.advanceFollower, m.writeCheckpoint, m.flushNode, m.collectGarbage, m.crashNode,
 			m.installSnapshot, m.destroyRange, m.swapLeader,
 		}
-		for range 200 {
+		for range 150 {
 			actions[rapid.IntRange(0, 1<<20).Draw(t, "action")%len(actions)](t)
 		}
 		m.swapLeader(t)

@@ -59,7 +59,9 @@ const (
 )
 
 // newKeyError returns an error whose message starts with summary and state's key and start timestamp.
-func newKeyError(code pb.Code, state *KeyState, timestamp kv.Timestamp, summary, format string, arguments ...any) error {
+func newKeyError(code pb.Code, state *KeyState, timestamp kv.Timestamp, summary, format string,
+	arguments ...any,
+) error {
 	err := kv.NewError(code, "%s: key=%q start_ts=%d"+format,
 		append([]any{summary, state.Key, state.StartTS}, arguments...)...)
 	err.Key, err.Timestamp = state.Key, timestamp

@@ -154,4 +154,3 @@ func (c *Call) fitsRoute(route *Route) bool {
 func newContextError(ctx context.Context, call *Call, cause error) error {
 	return retry.NewError(ctx, fmt.Sprintf("call the leader of key %.64q", call.Key), cause)
 }
-

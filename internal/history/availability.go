@@ -78,7 +78,8 @@ func (c *checker) checkReadLatency() {
 	if c.options.MaxReadLatency <= 0 {
 		return
 	}
-	faults := newIntervalIndex(slices.Concat(c.records[KindFault], c.records[KindRangeOutage], c.records[KindOracleOutage]))
+	faults := newIntervalIndex(
+		slices.Concat(c.records[KindFault], c.records[KindRangeOutage], c.records[KindOracleOutage]))
 	for _, read := range c.records[KindRead] {
 		latency := time.Duration(read.ReturnTime - read.InvokeTime)
 		if latency > c.options.MaxReadLatency &&

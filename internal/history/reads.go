@@ -127,7 +127,8 @@ func (c *checker) checkValue(read *Record, key Key, actual Value) {
 		promise = PromiseDurability
 	}
 	if history != nil && actual.IsPresent && c.result.ViolationCount < maxViolationCount {
-		if index := slices.IndexFunc(history.writes, func(w keyWrite) bool { return w.operation.Value == actual }); index >= 0 {
+		index := slices.IndexFunc(history.writes, func(w keyWrite) bool { return w.operation.Value == actual })
+		if index >= 0 {
 			origin = " from " + history.writes[index].String()
 			if history.writes[index].status == StatusAborted {
 				promise = PromiseSingleOutcome

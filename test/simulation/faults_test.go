@@ -1,0 +1,366 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+// fault is one kind of fault. inject returns after it has reverted what can be reverted.
+type fault struct {
+	name        string
+	inject      func(*simulation, *rand.Rand)
+	isExclusive bool // No other fault is active meanwhile.
+}
+
+func listFaults() []fault {
+	return []fault{
+		{"lose, delay and duplicate frames", (*simulation).disturbFrames, false},
+		{"block links", (*simulation).blockLinks, false},
+		{"partition", (*simulation).partitionHosts, false},
+		{"reset connections", (*simulation).resetConnections, false},
+		{"slow links", (*simulation).slowLinks, false},
+		{"pause", (*simulation).pauseNode, false},
+		{"clock jump", (*simulation).jumpClock, false},
+		{"graceful restart", (*simulation).restartNode, false},
+		{"kill", (*simulation).killNode, false},
+		{"power loss", (*simulation).cutPower, false},
+		{"power loss between writes", (*simulation).cutPowerAtWrite, false},
+		{"failed sync", (*simulation).failSync, false},
+		{"slow or hung sync", (*simulation).delaySyncs, false},
+		{"full disk", (*simulation).fillDisks, false},
+		{"add or remove a node", (*simulation).changeNodes, false},
+		{"empty disk", (*simulation).wipeDisk, false},
+		{"old or corrupt disk", (*simulation).damageDisk, true},
+		{"no majority", (*simulation).isolateMajority, true},
+	}
+}
+
+// sleepDuringFault lasts from well below to well above the failover time.
+func sleepDuringFault(random *rand.Rand) {
+	time.Sleep(drawDuration(random, 0, drawElement(random, 200*time.Millisecond, 1500*time.Millisecond, 4*time.Second)))
+}
+
+func (s *simulation) listActiveNodes() []*testcluster.Node {
+	return slices.DeleteFunc(s.cluster.ListNodes(), func(n *testcluster.Node) (isRemoved bool) {
+		s.updateNode(n, func(state *nodeFaults) { isRemoved = state.isRemoved })
+		return isRemoved
+	})
+}
+
+func (s *simulation) listActiveNodesOfRole(role testcluster.Role) []*testcluster.Node {
+	return slices.DeleteFunc(s.listActiveNodes(), func(n *testcluster.Node) bool { return n.Role != role })
+}
+
+func drawRole(random *rand.Rand) testcluster.Role {
+	return drawElement(random, testcluster.RoleStore, testcluster.RoleStore, testcluster.RoleMeta)
+}
+
+// drawNode prefers stores and the meta leader.
+func (s *simulation) drawNode(random *rand.Rand) *testcluster.Node {
+	n := drawElement(random, s.listActiveNodesOfRole(drawRole(random))...)
+	if n.Role == testcluster.RoleMeta && random.IntN(2) == 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+		defer cancel()
+		if leader, _ := s.cluster.FindMetaLeader(ctx); slices.Contains(s.listActiveNodes(), leader) {
+			return leader
+		}
+	}
+	return n
+}
+
+// drawNodes returns one, several or all nodes.
+func (s *simulation) drawNodes(random *rand.Rand) []*testcluster.Node {
+	switch random.IntN(5) {
+	case 0:
+		return s.listActiveNodes()
+	case 1, 2:
+		return []*testcluster.Node{s.drawNode(random), s.drawNode(random), s.drawNode(random)}
+	}
+	return []*testcluster.Node{s.drawNode(random)}
+}
+
+func (s *simulation) listHosts() (hosts []string) {
+	for _, n := range s.cluster.ListNodes() {
+		hosts = append(hosts, n.Name)
+	}
+	for index := range clientCount {
+		hosts = append(hosts, getClientHost(index))
+	}
+	return hosts
+}
+
+func (s *simulation) disturbFrames(random *rand.Rand) {
+	var mutex sync.Mutex
+	frameRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+	drawRate := func() float64 { return drawElement(random, 0, 0.01, 0.1) }
+	dropRate, delayRate, duplicateRate := drawRate(), drawRate(), drawRate()
+	maxDelay := drawElement(random, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+	s.cluster.Logger.Warn("simulation: filter", "drop", dropRate, "delay", delayRate, "duplicate", duplicateRate)
+	s.network.SetFilter(func(_, _ string, frame simnet.FrameInfo) (action simnet.Action) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		action.Drop = frameRandom.Float64() < dropRate
+		// A batch id is sent once, and TCP delivers no frame twice. Every other request may be retried.
+		action.Duplicate = frameRandom.Float64() < duplicateRate && frame.Method != transport.MethodExecuteBatch
+		if action.Duplicate || frameRandom.Float64() < delayRate {
+			action.Delay = drawDuration(frameRandom, 0, maxDelay)
+		}
+		return action
+	})
+	time.Sleep(drawDuration(random, time.Second, 4*time.Second))
+	s.network.SetFilter(nil)
+}
+
+// blockDirections stalls each direction for which isBlocked is true.
+func (s *simulation) blockDirections(random *rand.Rand, isBlocked func(from, to string) bool) {
+	var blocked [][2]string
+	hosts := s.listHosts()
+	for _, from := range hosts {
+		for _, to := range hosts {
+			if from != to && isBlocked(from, to) {
+				blocked = append(blocked, [2]string{from, to})
+				s.network.BlockLink(from, to)
+			}
+		}
+	}
+	s.cluster.Logger.Warn("simulation: block", "links", blocked)
+	sleepDuringFault(random)
+	for _, direction := range blocked {
+		s.network.UnblockLink(direction[0], direction[1])
+	}
+}
+
+// blockLinks makes a node unable to send or unable to receive, or blocks random directions.
+func (s *simulation) blockLinks(random *rand.Rand) {
+	host := s.drawNode(random).Name
+	s.blockDirections(random, drawElement(random,
+		func(from, _ string) bool { return from == host },
+		func(_, to string) bool { return to == host },
+		func(from, to string) bool { return (from == host || to == host) && random.IntN(3) == 0 },
+		func(string, string) bool { return random.IntN(8) == 0 }))
+}
+
+// partitionHosts divides the nodes in two. Clients usually reach both sides, which exposes a deposed leader.
+func (s *simulation) partitionHosts(random *rand.Rand) {
+	sides := map[string]int{}
+	for _, n := range s.cluster.ListNodes() {
+		sides[n.Name] = -1
+	}
+	sides[getClientHost(0)] = drawElement(random, -1, 0, 1)
+	sides[s.drawNode(random).Name], sides[s.drawNode(random).Name] = 1, 1
+	s.blockDirections(random, func(from, to string) bool { return sides[from]*sides[to] < 0 })
+}
+
+func (s *simulation) resetConnections(random *rand.Rand) {
+	hosts := s.listHosts()
+	for range 60 {
+		s.network.ResetConnections(drawElement(random, hosts...), drawElement(random, hosts...))
+		time.Sleep(drawDuration(random, 0, 30*time.Millisecond))
+	}
+}
+
+func (s *simulation) slowLinks(random *rand.Rand) {
+	host, hosts := s.drawNode(random).Name, s.listHosts()
+	setLinks := func(link simnet.Link) {
+		for _, other := range hosts {
+			if other != host {
+				s.network.SetLink(host, other, link)
+			}
+		}
+	}
+	link := simnet.Link{Latency: drawDuration(random, 0, 100*time.Millisecond), Jitter: 50 * time.Millisecond}
+	link.BytesPerSecond = drawElement(random, 0, 100<<10)
+	s.cluster.Logger.Warn("simulation: slow links", "from", host, "link", link)
+	setLinks(link)
+	sleepDuringFault(random)
+	setLinks(s.link)
+}
+
+// pauseNode stalls a node's network and disk. Unlike SIGSTOP, it leaves its timers running.
+func (s *simulation) pauseNode(random *rand.Rand) {
+	n := s.drawNode(random)
+	s.network.PauseHost(n.Name)
+	n.HangSyncs()
+	sleepDuringFault(random)
+	n.ResumeSyncs()
+	s.network.ResumeHost(n.Name)
+}
+
+func (s *simulation) jumpClock(random *rand.Rand) {
+	limit, nodes := drawElement(random, time.Second, time.Minute, 24*time.Hour), s.drawNodes(random)
+	for _, n := range nodes {
+		n.SetClockOffset(drawDuration(random, -limit, limit))
+	}
+	if sleepDuringFault(random); random.IntN(2) == 0 {
+		for _, n := range nodes {
+			n.SetClockOffset(0)
+		}
+	}
+}
+
+func (s *simulation) restartNode(random *rand.Rand) {
+	n := s.drawNode(random)
+	_ = n.Stop() // startNode judges the exit error.
+	s.restartNodes(random, n)
+}
+
+func (s *simulation) killNode(random *rand.Rand) {
+	n := s.drawNode(random)
+	n.Kill()
+	s.restartNodes(random, n)
+}
+
+func (s *simulation) restartNodes(random *rand.Rand, nodes ...*testcluster.Node) {
+	sleepDuringFault(random)
+	for _, n := range nodes {
+		s.startNode(n)
+		time.Sleep(drawDuration(random, 0, 100*time.Millisecond))
+	}
+}
+
+func drawKeptPercent(random *rand.Rand) int { return drawElement(random, 0, 0, 50, 90) }
+
+func (s *simulation) cutPower(random *rand.Rand) {
+	nodes := s.drawNodes(random)
+	for _, n := range nodes {
+		n.CutPower(drawKeptPercent(random))
+	}
+	s.restartNodes(random, nodes...)
+}
+
+// cutPowerAtWrite crashes a node inside a sequence of disk operations, and sometimes again inside its recovery.
+func (s *simulation) cutPowerAtWrite(random *rand.Rand) {
+	n := s.drawNode(random)
+	for range 1 + random.IntN(2) {
+		n.CutPowerAtWrite(1+random.IntN(12), drawElement(random, "", "", ".sst", "MANIFEST"), drawKeptPercent(random))
+		for deadline := time.Now().Add(2 * time.Second); n.IsRunning() && time.Now().Before(deadline); {
+			time.Sleep(50 * time.Millisecond)
+		}
+		n.CancelScheduledFaults()
+		time.Sleep(drawDuration(random, 0, time.Second))
+		s.startNode(n)
+	}
+}
+
+func (s *simulation) failSync(random *rand.Rand) {
+	n := s.drawNode(random)
+	s.updateNode(n, func(state *nodeFaults) { state.failedSyncCount++ })
+	n.FailSync(1+random.IntN(3), drawElement(random, "", "", ".sst", "MANIFEST"))
+	sleepDuringFault(random)
+}
+
+func (s *simulation) delaySyncs(random *rand.Rand) {
+	n := s.drawNode(random)
+	if random.IntN(2) == 0 {
+		n.HangSyncs()
+	} else {
+		n.SetSyncDelay(drawElement(random, 50*time.Millisecond, 500*time.Millisecond))
+	}
+	sleepDuringFault(random)
+	n.ResumeSyncs()
+	n.SetSyncDelay(s.syncDelay)
+}
+
+func (s *simulation) fillDisks(random *rand.Rand) {
+	nodes := s.drawNodes(random)
+	for _, n := range nodes {
+		n.SetDiskFull(true)
+	}
+	time.Sleep(drawDuration(random, time.Second, 3*time.Second))
+	for _, n := range nodes {
+		n.SetDiskFull(false)
+	}
+}
+
+// changeNodes adds a node, or drains a store if more than four remain.
+func (s *simulation) changeNodes(random *rand.Rand) {
+	role := drawRole(random)
+	nodes := s.listActiveNodesOfRole(role)
+	if len(nodes) < 5 {
+		if _, err := s.cluster.AddNode(role); err != nil {
+			s.t.Errorf("add a %s: %v", role, err)
+		}
+	} else if n := drawElement(random, nodes...); role == testcluster.RoleStore && s.beginDamage(role) {
+		s.drainStore(n)
+	}
+	sleepDuringFault(random)
+}
+
+// drainStore asks for the removal of n, which exits when that is complete.
+func (s *simulation) drainStore(n *testcluster.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	nodeID, err := s.cluster.GetNodeID(ctx, n)
+	if err != nil {
+		return
+	}
+	s.updateNode(n, func(state *nodeFaults) { state.isDraining = true })
+	s.cluster.Logger.Warn("simulation: remove", "host", n.Name, "error", s.cluster.RemoveNode(ctx, nodeID))
+}
+
+// beginDamage permits one loss of a disk for each role. More could take the majority of a group.
+func (s *simulation) beginDamage(role testcluster.Role) bool {
+	s.faults.mutex.Lock()
+	defer s.faults.mutex.Unlock()
+	wasDamaged := s.faults.damagedRoles[role]
+	s.faults.damagedRoles[role] = true
+	return !wasDamaged
+}
+
+func (s *simulation) wipeDisk(random *rand.Rand) {
+	if n := s.drawNode(random); s.beginDamage(n.Role) {
+		n.WipeDisk()
+		s.restartNodes(random, n)
+	}
+}
+
+// damageDisk restores an old image or flips a bit. The node's peers are reachable when it returns: a rollback that
+// only unreachable nodes could reveal is outside the promises.
+func (s *simulation) damageDisk(random *rand.Rand) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	for _, n := range s.cluster.ListNodes() {
+		n.CancelScheduledFaults()
+	}
+	n := s.drawNode(random)
+	if s.cluster.WaitUntilHealthy(ctx) != nil || !s.beginDamage(n.Role) {
+		return
+	}
+	s.updateNode(n, func(state *nodeFaults) { state.hasBadDisk = true })
+	if random.IntN(2) == 0 {
+		image := n.CopyDisk()
+		sleepDuringFault(random)
+		n.RestoreDisk(image)
+	} else if _, err := n.FlipBit("", random); err != nil {
+		s.t.Errorf("flip a bit on %s: %v", n.Name, err)
+	}
+	s.restartNodes(random, n)
+	ctx, cancel = context.WithTimeout(context.Background(), 15*time.Second)
+	defer cancel()
+	_ = testcluster.WaitUntil(ctx, n.CheckHealth)
+}
+
+// isolateMajority cuts off all nodes of a role but one, and records that nothing may be served meanwhile.
+func (s *simulation) isolateMajority(random *rand.Rand) {
+	survivor := s.drawNode(random)
+	for _, n := range s.cluster.ListNodes() {
+		if n.Role == survivor.Role && n != survivor {
+			s.network.IsolateHost(n.Name)
+		}
+	}
+	outage := history.Record{Kind: history.KindOracleOutage, InvokeTime: s.recorder.GetTime()}
+	if survivor.Role == testcluster.RoleStore {
+		outage.Kind, outage.Scan = history.KindRangeOutage, &history.Scan{}
+	}
+	sleepDuringFault(random)
+	s.recorder.Append(outage)
+	s.network.HealPartitions()
+}

@@ -1,0 +1,193 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxInjectorCount = 3
+	maxRestartCount  = 3 // Of a node with a corrupt disk, before the disk is replaced.
+)
+
+// faultState is what the concurrent injectors share.
+type faultState struct {
+	slots         *semaphore.Weighted // An exclusive fault takes all.
+	injectedCount atomic.Int64
+
+	mutex        sync.Mutex
+	nodes        map[*testcluster.Node]*nodeFaults
+	damagedRoles map[testcluster.Role]bool // A node of the role may lack data that it has acknowledged.
+}
+
+// nodeFaults says why a node may exit, or must stay down.
+type nodeFaults struct {
+	failedSyncCount int // Each permits one exit.
+	hasBadDisk      bool
+	restartCount    int
+	isDraining      bool
+	isRemoved       bool
+}
+
+func (s *simulation) updateNode(n *testcluster.Node, update func(*nodeFaults)) {
+	s.faults.mutex.Lock()
+	defer s.faults.mutex.Unlock()
+	if s.faults.nodes[n] == nil {
+		s.faults.nodes[n] = &nodeFaults{}
+	}
+	update(s.faults.nodes[n])
+}
+
+// injectFaults runs a random subset of the faults, and administrative changes, for faultPhaseDuration.
+// A subset reaches deeper states than a uniform mix of all faults does.
+func (s *simulation) injectFaults(random *rand.Rand) {
+	s.faults.slots = semaphore.NewWeighted(maxInjectorCount)
+	s.faults.nodes, s.faults.damagedRoles = map[*testcluster.Node]*nodeFaults{}, map[testcluster.Role]bool{}
+	faults := listFaults()
+	random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
+	faults = faults[:2+random.IntN(len(faults)-1)]
+	maxPause := drawElement(random, 500*time.Millisecond, 3*time.Second)
+
+	ctx, cancel := context.WithTimeout(context.Background(), faultPhaseDuration)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() { s.changeRanges(ctx, s.newRandom(streamAdmin)) })
+	for index := range 1 + random.Uint64N(maxInjectorCount) {
+		group.Go(func() { s.runInjector(ctx, s.newRandom(streamFaults+index), faults, maxPause) })
+	}
+	_ = s.runSupervised(func() error {
+		group.Wait()
+		return nil
+	})
+	s.cluster.Logger.Info("simulation: faults have ended")
+	for _, n := range s.cluster.ListNodes() {
+		n.CancelScheduledFaults()
+	}
+	s.startAllNodes()
+}
+
+func (s *simulation) runInjector(ctx context.Context, random *rand.Rand, faults []fault, maxPause time.Duration) {
+	for {
+		time.Sleep(drawDuration(random, 0, maxPause))
+		selected, slotCount := drawElement(random, faults...), int64(1)
+		if selected.isExclusive {
+			slotCount = maxInjectorCount
+		}
+		faultRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		if s.faults.slots.Acquire(ctx, slotCount) != nil {
+			return
+		}
+		s.faults.injectedCount.Add(1)
+		s.cluster.Logger.Warn("simulation: begin " + selected.name)
+		selected.inject(s, faultRandom)
+		s.cluster.Logger.Warn("simulation: end " + selected.name)
+		s.faults.slots.Release(slotCount)
+	}
+}
+
+// runSupervised calls run, and meanwhile restarts the nodes that exit.
+func (s *simulation) runSupervised(run func() error) error {
+	result := make(chan error)
+	go func() { result <- run() }()
+	for {
+		for _, n := range s.cluster.ListNodes() {
+			if n.GetExitError() != nil {
+				s.startNode(n)
+			}
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(300 * time.Millisecond):
+		}
+	}
+}
+
+func (s *simulation) startAllNodes() {
+	for _, n := range s.cluster.ListNodes() {
+		s.startNode(n)
+	}
+}
+
+// startNode starts n unless it was removed. It fails the test if n has exited without an injected cause.
+func (s *simulation) startNode(n *testcluster.Node) {
+	var isRemoved, needsNewDisk bool
+	s.updateNode(n, func(state *nodeFaults) {
+		switch exitErr := n.TakeExitError(); {
+		case state.isRemoved, exitErr == nil:
+		case state.isDraining && kv.HasCode(exitErr, pb.Code_CODE_NODE_REMOVED):
+			state.isRemoved = true
+		case state.failedSyncCount > 0:
+			state.failedSyncCount--
+		case state.hasBadDisk:
+			state.restartCount++
+			needsNewDisk = state.restartCount > maxRestartCount
+		default:
+			s.t.Errorf("%s exited without an injected cause: %v", n.Name, exitErr)
+			state.isRemoved = true
+		}
+		if isRemoved = state.isRemoved; needsNewDisk {
+			state.hasBadDisk = false
+		}
+	})
+	if needsNewDisk {
+		n.WipeDisk()
+	}
+	if !isRemoved {
+		_ = n.Start() // An error is the exit error that the next call judges.
+	}
+}
+
+// changeRanges splits ranges, moves replicas and transfers leaders. Under faults, any of these may fail.
+func (s *simulation) changeRanges(ctx context.Context, random *rand.Rand) {
+	maxPause := drawElement(random, 200*time.Millisecond, time.Second)
+	for splitCount := drawElement(random, 2, 6, 12); ctx.Err() == nil; {
+		time.Sleep(drawDuration(random, 0, maxPause))
+		key, choice := s.drivers[0].GetKey(random.IntN(s.keyCount)), random.IntN(3)
+		changeRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		callCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		if choice == 0 && splitCount > 0 {
+			splitCount--
+			s.cluster.Logger.Info("simulation: split", "key", string(key), "error", s.cluster.SplitRange(callCtx, key))
+		} else if err := s.changeReplicas(callCtx, changeRandom, key, choice == 1); err != nil {
+			s.cluster.Logger.Info("simulation: move or transfer failed", "key", string(key), "error", err)
+		}
+		cancel()
+	}
+}
+
+func (s *simulation) changeReplicas(ctx context.Context, random *rand.Rand, key []byte, isMove bool) error {
+	route, err := s.cluster.LocateKey(ctx, key)
+	if err != nil {
+		return err
+	}
+	status, err := s.cluster.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var targetIDs []kv.NodeID
+	for _, store := range status.Stores {
+		if store.State == "up" && kv.FindReplica(route.Range.Membership, store.NodeId) == 0 {
+			targetIDs = append(targetIDs, store.NodeId)
+		}
+	}
+	slices.Sort(targetIDs)
+	voterID := kv.GetNodeID(drawElement(random, route.Range.Membership.Voters...))
+	if isMove && len(targetIDs) > 0 {
+		targetID := drawElement(random, targetIDs...)
+		s.cluster.Logger.Info("simulation: move", "range_id", route.Range.RangeId, "from", voterID, "to", targetID)
+		return s.cluster.MoveReplica(ctx, key, voterID, targetID)
+	}
+	s.cluster.Logger.Info("simulation: transfer the leader", "range_id", route.Range.RangeId, "to", voterID)
+	return s.cluster.TransferLeader(ctx, key, voterID)
+}

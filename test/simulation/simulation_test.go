@@ -1,0 +1,262 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/history/driver"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// All durations are virtual time.
+const (
+	faultPhaseDuration   = 20 * time.Second
+	recoveryTimeout      = 90 * time.Second // From the end of the faults to a healthy cluster.
+	settlingDuration     = 2 * time.Second  // For the reconnects and backoffs that the faults began.
+	healthyPhaseDuration = 2 * time.Second
+	maxReadLatency       = time.Second
+	livenessTimeout      = 15 * time.Second // For each check on the recovered cluster.
+	clientCount          = 3
+)
+
+type simulation struct {
+	t         *testing.T
+	seed      uint64
+	cluster   *testcluster.Cluster
+	network   *simnet.Network
+	recorder  *history.Recorder
+	link      simnet.Link
+	syncDelay time.Duration
+	keyCount  int
+	clients   []*client.Client
+	drivers   []*driver.Driver
+	faults    faultState
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}
+
+// Each goroutine has its own random stream, so that the schedule does not change what it draws.
+const (
+	streamConfig = iota
+	streamAdmin
+	streamFaults
+)
+
+func (s *simulation) newRandom(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(s.seed, stream))
+}
+
+func createFile(t *testing.T, directory, name string) *os.File {
+	file, err := os.Create(filepath.Join(directory, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { file.Close() })
+	return file
+}
+
+func runSimulation(t *testing.T, seed uint64, directory string) {
+	logFile, historyFile := createFile(t, directory, "cluster.log"), createFile(t, directory, "history.jsonl")
+	var summary string
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulation{t: t, seed: seed, network: simnet.New(seed), recorder: history.NewRecorder(historyFile, "write")}
+		startTime, random := time.Now(), s.newRandom(streamConfig)
+		s.startCluster(random, logFile)
+		defer s.cluster.Close()
+		s.createDrivers(random)
+		s.runWorkload(random)
+		rangeCount := s.checkRecoveredCluster()
+		summary = fmt.Sprintf("virtual_time=%v ranges=%d faults=%d", time.Since(startTime).Round(time.Second), rangeCount,
+			s.faults.injectedCount.Load())
+	})
+	// A failure in the bubble ends the test, so the history is checked here only after a complete run.
+	result := checkHistory(t, historyFile.Name())
+	if result.CommitCount == 0 || result.CheckedKeyCount == 0 {
+		t.Errorf("the history proves nothing: %v", result)
+	}
+	fmt.Printf("%s%s %v\n", summaryPrefix, summary, result)
+}
+
+func (s *simulation) requireNoError(step string, err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatalf("%s (at %s): %v", step, time.Now().UTC().Format("15:04:05.000"), err)
+	}
+}
+
+func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
+	latency := drawElement(random, 100*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)
+	s.link = simnet.Link{Latency: latency, Jitter: latency * drawElement[time.Duration](random, 0, 1, 2)}
+	s.network.SetDefaultLink(s.link)
+	s.syncDelay = drawElement(random, 200*time.Microsecond, time.Millisecond, 5*time.Millisecond)
+	config := testcluster.Config{
+		MetaCount:  drawElement(random, 3, 3, 3, 3, 5),
+		StoreCount: drawElement(random, 3, 4, 4, 5),
+		Settings: &pb.ClusterSettings{
+			RangeSizeBytes:     drawElement[uint64](random, 64<<10, 256<<10, 64<<20),
+			GcRetentionMs:      drawElement[uint64](random, 2000, 5000, 10_000),
+			StoreRepairDelayMs: drawElement[uint64](random, 2000, 5000, 60_000),
+		},
+		Seed: s.seed, SyncDelay: s.syncDelay, Network: s.network, LogOutput: logFile,
+	}
+	if *isDebugLog {
+		config.LogLevel = slog.LevelDebug
+	}
+	var err error
+	s.cluster, err = testcluster.Start(config)
+	s.requireNoError("start the cluster", err)
+	s.cluster.Logger.Info("simulation: start", "seed", s.seed, "settings", config.Settings, "link", s.link,
+		"sync_delay", s.syncDelay)
+}
+
+func getClientHost(index int) string { return fmt.Sprint("client", index) }
+
+func (s *simulation) createDrivers(random *rand.Rand) {
+	s.keyCount = drawElement(random, 20, 100, 400)
+	config := driver.Config{
+		KeyCount:         s.keyCount,
+		HotKeyCount:      drawElement(random, 2, 5, 20),
+		WorkerCount:      drawElement(random, 2, 4),
+		CallTimeout:      3 * time.Second,
+		ShortTimeoutRate: drawElement(random, 0, 0.02, 0.1),
+		MaxShortTimeout:  12*s.link.Latency + 3*s.syncDelay,
+		CrashRate:        drawElement(random, 0, 0.05, 0.2),
+		LongValueRate:    drawElement(random, 0.02, 0.3),
+		MaxValueSize:     drawElement(random, 1<<10, 8<<10),
+		MaxSnapshotAge:   drawElement(random, time.Second, 6*time.Second),
+		BatchRate:        drawElement(random, 0, 0.3, 0.7),
+	}
+	config.MeanThinkTime = time.Duration(config.WorkerCount) * 10 * time.Millisecond
+	s.cluster.Logger.Info("simulation: workload", "config", fmt.Sprintf("%+v", config))
+	for index := range clientCount {
+		database, err := s.cluster.NewClient(s.t.Context(), getClientHost(index))
+		s.requireNoError("connect a client", err)
+		config.Seed = s.seed*clientCount + uint64(index)
+		s.clients, s.drivers = append(s.clients, database), append(s.drivers, driver.NewDriver(database, s.recorder, config))
+	}
+}
+
+// startDrivers runs the workload until the returned function is called.
+func (s *simulation) startDrivers() (stopDrivers func()) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	for _, workload := range s.drivers {
+		group.Go(func() {
+			if err := workload.Run(ctx); err != nil {
+				s.t.Errorf("workload: %v", err)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// runWorkload runs the drivers through a phase with faults, and through one without, in which reads must be prompt.
+func (s *simulation) runWorkload(random *rand.Rand) {
+	faultPhase := history.Record{Kind: history.KindFault, InvokeTime: s.recorder.GetTime(), Error: "fault phase"}
+	stopDrivers := s.startDrivers()
+	s.injectFaults(random)
+	stopDrivers()
+	s.waitUntilRecovered()
+	time.Sleep(settlingDuration)
+	s.recorder.Append(faultPhase)
+
+	s.cluster.Logger.Info("simulation: healthy phase")
+	stopDrivers = s.startDrivers()
+	time.Sleep(healthyPhaseDuration)
+	stopDrivers()
+}
+
+// waitUntilRecovered restarts failed nodes, as a service manager would, until the cluster is healthy.
+func (s *simulation) waitUntilRecovered() {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+	defer cancel()
+	err := s.runSupervised(func() error { return s.cluster.WaitUntilHealthy(ctx) })
+	s.requireNoError("wait for a healthy cluster", err)
+}
+
+func (s *simulation) runCheck(step string, check func(context.Context) error) {
+	s.t.Helper()
+	s.cluster.Logger.Info("simulation: " + step)
+	ctx, cancel := context.WithTimeout(context.Background(), livenessTimeout)
+	defer cancel()
+	s.requireNoError(step, s.runSupervised(func() error { return check(ctx) }))
+}
+
+func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
+	// Nothing reads the orphaned locks now, so the stores must find them.
+	s.runCheck("wait until no lock is left", func(ctx context.Context) error {
+		time.Sleep(time.Second) // The status must reflect the last writes.
+		return testcluster.WaitUntil(ctx, func() error {
+			status, err := s.cluster.GetStatus(ctx)
+			if rangeCount = status.RangeCount; err == nil && status.LockCount > 0 {
+				err = fmt.Errorf("lock_count=%d", status.LockCount)
+			}
+			return err
+		})
+	})
+	for index, workload := range s.drivers {
+		s.runCheck("resolve the unknown outcomes", workload.ResolveOutcomes)
+		s.runCheck("commit on every key", func(ctx context.Context) error {
+			_, err := s.clients[index].RunTransaction(ctx, func(transaction *client.Transaction) (err error) {
+				for keyIndex := range s.keyCount {
+					err = errors.Join(err, transaction.LockKey(workload.GetKey(keyIndex)))
+				}
+				return err
+			})
+			return err
+		})
+	}
+	s.runCheck("read the final state", s.drivers[0].ReadFinalState)
+	s.runCheck("compare the replicas", s.cluster.CheckAllRanges)
+	s.runCheck("wait until the GC safe point advances", s.waitForSafePoint)
+
+	// What was read must also be on the disks.
+	restart := history.Record{Kind: history.KindFault, InvokeTime: s.recorder.GetTime(), Error: "final power loss"}
+	for _, n := range s.cluster.ListNodes() {
+		n.CutPower(0)
+	}
+	s.startAllNodes()
+	s.waitUntilRecovered()
+	s.runCheck("read the final state after a power loss", s.drivers[1].ReadFinalState)
+	s.runCheck("compare the replicas after a power loss", s.cluster.CheckAllRanges)
+	s.recorder.Append(restart)
+	return rangeCount
+}
+
+func (s *simulation) waitForSafePoint(ctx context.Context) error {
+	initial, err := s.cluster.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return testcluster.WaitUntil(ctx, func() error {
+		status, err := s.cluster.GetStatus(ctx)
+		if err == nil && status.GcSafePoint <= initial.GcSafePoint {
+			err = fmt.Errorf("gc_safe_point=%d read_safe_point=%d holds=%v", status.GcSafePoint, status.ReadSafePoint,
+				status.Holds)
+		}
+		return err
+	})
+}

@@ -116,7 +116,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	}
 	e.background.Go(func() { scheduler.run(e.lifetime) })
 	ranges, err := e.recoverState()
-	if err != nil {
+	if err = errors.Join(err, e.health.getFailure()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
 	}
 	e.health.sampleMetrics(e.db)

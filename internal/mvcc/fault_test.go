@@ -220,6 +220,28 @@ func TestST3FailedManifestSyncStopsEngine(t *testing.T) {
 	})
 }
 
+func TestST3FailedDirectorySyncAtOpenDoesNotPanic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for failedIndex := int32(1); ; failedIndex++ {
+			var syncCount atomic.Int32
+			faultyFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSync && operation.Path == "engine" && syncCount.Add(1) == failedIndex {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			engine, _, err := OpenEngine(Config{FS: faultyFS, Directory: "engine", MemoryLimit: minMemoryLimit})
+			if err != nil {
+				continue
+			}
+			if err := engine.Close(); err != nil || failedIndex == 1 || syncCount.Load() >= failedIndex {
+				t.Fatalf("opened with failed_index=%d sync_count=%d close_error=%v", failedIndex, syncCount.Load(), err)
+			}
+			return
+		}
+	})
+}
+
 func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newHookedFixture(t)

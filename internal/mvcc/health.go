@@ -84,6 +84,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		BackgroundError: h.handleBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			_ = h.delayRetry() // The collector of table statistics rereads a corrupt table without a backoff.
 			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 		FlushEnd:        h.handleFlushEnd,
@@ -198,6 +199,14 @@ func (g *guardedFS) Remove(name string) error {
 	return g.FS.Remove(name)
 }
 
+func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := g.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedDirectory{directory, g.health}, nil
+}
+
 func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
 
 type guardedFile struct {
@@ -217,6 +226,21 @@ func (g *guardedFile) Sync() error {
 		return err
 	}
 	return g.File.Sync()
+}
+
+type guardedDirectory struct {
+	vfs.File
+	health *healthMonitor
+}
+
+// Sync fails the engine instead of returning an error, on which Pebble panics when it rotates its manifest.
+func (g *guardedDirectory) Sync() error {
+	if g.health.getFailure() == nil {
+		if err := g.File.Sync(); err != nil {
+			g.health.reportFailure(fmt.Errorf("sync the directory: %v", err))
+		}
+	}
+	return nil
 }
 
 // classifyOpenError also counts a missing or truncated file as corruption, which Pebble does not mark as such.

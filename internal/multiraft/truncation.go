@@ -31,7 +31,7 @@ func (h *Host) runTruncation() {
 		isDue := time.Since(lastTime) >= checkpointInterval
 		retainedSize := int64(math.MaxInt64)
 		switch {
-		case size > maxSize && (isDue || size > lastSize):
+		case size > maxSize && (isDue || size > lastSize+maxSize/checkpointSizeDivisor): // The log may be pinned.
 			retainedSize = maxSize / 2
 		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
 			retainedSize = maxSize / idleSizeDivisor

@@ -1,0 +1,41 @@
+# Confirming leadership for reads
+
+## Problem
+Every read and every timestamp must confirm leadership with a quorum after it arrives: about 400,000 calls a second.
+Raft's ReadIndex costs 4 to 5 µs and four messages for each call before any transport, and queues behind the applies of
+an event loop.
+
+## Decision
+A confirmation bypasses Raft. The leader asks followers for their terms, and a follower answers on the connection's
+reader goroutine from a value that it publishes before it sends any vote.
+
+- Calls for one group share a question until it is sent. The questions of all groups share one frame for each peer.
+- While a frame is unanswered, the next one waits a quarter of a round trip, and at least 250 µs. One frame at a time
+  would add up to a whole round trip between zones.
+- Only a quorum is asked, fastest peer first. After three round trips, and at least 3 ms, all voters are asked.
+- A reply names the frame's sequence and the asker's incarnation nonce, so a late reply confirms no later call.
+
+## Measurements
+`BenchmarkConfirmLeadership`: three hosts in one process, loopback TCP, 48 groups, 512 calls in flight, 8 threads. The
+variants ran alternately on a 32-vCPU VM at a load average of 40, so only the ratios are meaningful.
+
+| Variant | CPU µs per call, all hosts, three runs |
+| --- | --- |
+| As above | 1.40, 1.40, 1.38 |
+| Ask every follower | 2.35, 1.85, 2.03 |
+| Send each question at once | 11.8, 11.2, 8.9 |
+
+The closed loop batches well. At a low rate each call costs a frame in both directions.
+
+## Membership changes
+The quorum is that of the membership that the leader has applied. The first leader of a later term has every committed
+change in its log, and package raft lets it campaign only after it has applied those that it knows to be committed. The
+old leader proposes a change only after it has applied the previous one. Their memberships are therefore at most one
+change apart, and their quorums intersect. This needs the commit index to be written atomically with appended entries:
+a log with two changes and an older commit index would campaign under a membership that is two changes old.
+
+## Splits
+Bypassing the loop opens a hole that ReadIndex does not have. If a leader announces that a split is committed and then
+stalls before it applies it, the followers can elect a leader of the new range and accept writes, while the old leader
+still confirms reads of those keys. Checking for unapplied entries on each call would make reads wait under load.
+Instead, a leader never announces a commit index above its applied index (`TestRF3FollowersDoNotSplitBeforeTheLeader`).

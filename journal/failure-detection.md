@@ -42,3 +42,8 @@ for each host. In simulated time, 20 groups replace a killed, isolated or deaf l
   is now repeated after 3 s, and the receiver ignores duplicates.
 - **Found by reading package raft:** with asynchronous writes a candidate sends vote requests before its own term is
   durable. It could win, crash, and win the same term again with other entries. Vote requests now wait for the sync.
+- **Connections closed as malformed** while 3,000 ranges were scattered. The probable cause, reproduced in a test: a
+  leader that is deposed in the turn in which it repeats a transfer request makes package raft forward the request, and
+  the decoder refuses that type. The request is now dropped, and every test fails if a host rejects a peer's frame.
+- **A 10 s wait at each start after a node was removed.** The peers to ask about an old disk came from the checkpoints,
+  which can be 30 s old. They now come from the last committed membership in the log, which also includes new members.

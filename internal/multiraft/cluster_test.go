@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -26,11 +27,12 @@ const testLatency = 100 * time.Microsecond
 
 // testCluster runs hosts with list state machines on a simulated network.
 type testCluster struct {
-	t          *testing.T
-	network    *simnet.Network
-	nodes      map[kv.NodeID]*testNode
-	maxLogSize int64
-	oracle     safetyOracle
+	t                     *testing.T
+	network               *simnet.Network
+	nodes                 map[kv.NodeID]*testNode
+	maxLogSize            int64
+	allowsMalformedFrames atomic.Bool
+	oracle                safetyOracle
 }
 
 // testNode outlives the crashes of its process.
@@ -70,6 +72,14 @@ func runSeededCluster(t *testing.T, nodeCount int, seed uint64, maxLogSize int64
 		c.startNodes(c.listNodeIDs()...)
 		test(t, c)
 	})
+}
+
+// Write receives the servers' logs, and fails the test if one host has sent a frame that another rejects.
+func (c *testCluster) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(errMalformedFrame.Error())) && !c.allowsMalformedFrames.Load() {
+		c.t.Errorf("%s", line)
+	}
+	return len(line), nil
 }
 
 func getHostName(id kv.NodeID) string { return fmt.Sprint("node", id) }
@@ -117,7 +127,9 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 	c := n.cluster
 	p := &testProcess{node: n, machines: map[uint64]*listMachine{}, written: map[uint64]listState{}}
 	network := c.network.GetHost(getHostName(n.id))
-	server, err := transport.NewServer(transport.ServerConfig{Network: network, Address: getAddress(n.id)})
+	server, err := transport.NewServer(transport.ServerConfig{
+		Network: network, Address: getAddress(n.id), Logger: slog.New(slog.NewTextHandler(c, nil)),
+	})
 	if err != nil {
 		return err
 	}

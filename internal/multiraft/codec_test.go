@@ -62,6 +62,7 @@ func TestMalformedAndMisaddressedFramesLeaveTheGroupIntact(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2)
 		connection := c.getProcess(3).pool.GetPeer(getAddress(1), transport.LaneRaft)
+		c.allowsMalformedFrames.Store(true)
 		random := rand.NewChaCha8([32]byte{})
 		for i := range 400 {
 			body := make([]byte, i/4)

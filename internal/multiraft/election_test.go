@@ -248,6 +248,19 @@ func TestResignationLeavesNoOutcomeUnknown(t *testing.T) {
 	})
 }
 
+func TestTransferOfADeposedLeaderIsNotForwarded(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.bootstrapGroup(1, 1, 2, 3)
+		c.inspectGroup(1, 1, func(g *Group) {
+			target := g.leader.followers[0]
+			g.handleMessage(&message{kind: raftpb.MsgHeartbeat, from: target.replicaID, to: g.replicaID, term: g.term + 1})
+			g.startTransfer(target)
+		})
+		time.Sleep(time.Millisecond) // A forwarded request would reach the peer as a malformed frame.
+		checkNoError(t, c.waitForLeader(1, 2*failoverTimeout).proposeValue("value"))
+	})
+}
+
 func TestFailedTransferResumesProposals(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2, 3)

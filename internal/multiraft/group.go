@@ -66,7 +66,11 @@ type Group struct {
 	receivedIndex             uint64 // The end of the last append that was stepped.
 	appliedIndex, appliedTerm uint64
 	checkpointIndex           uint64 // Written, but not necessarily flushed.
-	snapshotTick              int    // The loop's tick before which the replica sends no snapshot.
+	isWaitingForSlot          bool   // The group is in snapshotTransfers.waiting.
+
+	// Before the loop's tick splitEndTick, the members of splitMembership get no snapshot.
+	splitMembership *pb.Membership
+	splitEndTick    int
 
 	election election
 	leader   *leaderState // Nil unless role is StateLeader.
@@ -164,7 +168,7 @@ func (g *Group) initialize(checkpoint Checkpoint, stateMachine StateMachine) {
 	g.stateMachine, g.isExcluded = stateMachine, false
 	g.appliedIndex, g.appliedTerm, g.checkpointIndex = checkpoint.Index, checkpoint.Term, checkpoint.Index
 	if checkpoint.Index == InitialIndex {
-		g.snapshotTick = g.loop.tickCount + splitSnapshotDelayTicks
+		g.splitMembership, g.splitEndTick = checkpoint.Membership, g.loop.tickCount+splitSnapshotDelayTicks
 	}
 	g.setMembership(checkpoint.Membership)
 	previous := g.GetLeadership()

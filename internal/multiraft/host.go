@@ -68,13 +68,13 @@ type Host struct {
 	addedGroupCount atomic.Uint64
 	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
 
-	groupMutex sync.RWMutex
-	groups     map[uint64]*Group
-	tombstones map[uint64]kv.ReplicaID
+	groupMutex         sync.RWMutex
+	groups             map[uint64]*Group
+	tombstones         map[uint64]kv.ReplicaID
+	startupCheckpoints map[uint64]Checkpoint // Of the groups that were added before Start.
 
-	peerMutex    sync.RWMutex
-	peers        map[kv.NodeID]*peer
-	startupPeers sync.Map // The set of *peer that Start queries.
+	peerMutex sync.RWMutex
+	peers     map[kv.NodeID]*peer
 }
 
 // OpenHost recovers the log; a corrupt one yields ErrStaleDisk. The host takes no part in Raft until Start.
@@ -85,13 +85,14 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
 	h := &Host{
-		config:     config,
-		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		groups:     map[uint64]*Group{},
-		tombstones: map[uint64]kv.ReplicaID{},
-		peers:      map[kv.NodeID]*peer{},
-		confirmer:  newConfirmer(),
-		snapshots:  newSnapshotTransfers(),
+		config:             config,
+		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		groups:             map[uint64]*Group{},
+		tombstones:         map[uint64]kv.ReplicaID{},
+		startupCheckpoints: map[uint64]Checkpoint{},
+		peers:              map[kv.NodeID]*peer{},
+		confirmer:          newConfirmer(),
+		snapshots:          newSnapshotTransfers(),
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	log, err := wal.Open(wal.Config{

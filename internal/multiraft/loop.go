@@ -122,8 +122,10 @@ func (h *Host) receiveMessages(_ *peer, f frame) error {
 	var storage [32]message
 	messages := storage[:0]
 	for d := (decoder{data: f.body}); len(d.data) > 0; {
-		if messages = append(messages, d.readMessage(&f)); d.err != nil {
-			return fmt.Errorf("%w: message %d from node_id=%d", d.err, len(messages), f.from)
+		m := d.readMessage(&f)
+		if messages = append(messages, m); d.err != nil {
+			return fmt.Errorf("%w: from node_id=%d: type=%v group_id=%d term=%d index=%d log_term=%d",
+				d.err, f.from, m.kind, m.groupID, m.term, m.index, m.logTerm)
 		}
 	}
 	for len(messages) > 0 {

@@ -219,8 +219,12 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE,
 					"a concurrent change removed node_id=%d from group_id=%d", addNodeID, g.id)
 			}
+			isDone, err := g.advanceChange(addNodeID, removeNodeID)
 			learnerID = kv.FindReplica(g.membership, addNodeID)
-			return g.advanceChange(addNodeID, removeNodeID)
+			if learnerID == 0 && addNodeID != 0 && g.leader.changeIndex > g.appliedIndex {
+				learnerID = kv.NewReplicaID(g.membership.NextReplicaNumber, addNodeID) // It has just been proposed.
+			}
+			return isDone, err
 		})
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -107,16 +108,63 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 	if !hasStartedBefore {
 		return nil
 	}
+	nodeIDs, err := h.listStartupPeers()
+	if err != nil {
+		return classifyFailure(err)
+	}
 	queryContext, cancel := context.WithTimeout(ctx, absentPeerTimeout)
 	defer cancel()
 	queries, queryContext := errgroup.WithContext(queryContext)
-	for p := range h.startupPeers.Range {
-		queries.Go(func() error { return h.CheckPosition(p.(*peer).queryPosition(queryContext)) })
+	for nodeID := range nodeIDs {
+		queries.Go(func() error { return h.CheckPosition(h.getPeer(nodeID).queryPosition(queryContext)) })
 	}
 	if err := queries.Wait(); err != nil {
 		return err
 	}
 	return ctx.Err()
+}
+
+// listStartupPeers returns the other nodes of each group's last committed membership. The loops are not running yet.
+func (h *Host) listStartupPeers() (map[kv.NodeID]bool, error) {
+	h.groupMutex.Lock()
+	checkpoints := h.startupCheckpoints
+	h.startupCheckpoints = map[uint64]Checkpoint{}
+	h.groupMutex.Unlock()
+	nodeIDs := map[kv.NodeID]bool{}
+	for groupID, checkpoint := range checkpoints {
+		membership, err := readCommittedMembership(h.log.GetGroup(groupID), checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range kv.ListReplicas(membership) {
+			nodeIDs[kv.GetNodeID(member)] = true
+		}
+	}
+	delete(nodeIDs, h.config.NodeID)
+	return nodeIDs, nil
+}
+
+func readCommittedMembership(log *wal.GroupLog, checkpoint Checkpoint) (*pb.Membership, error) {
+	firstIndex, _ := log.FirstIndex()
+	lastIndex, _ := log.LastIndex()
+	_, _, commit := log.GetHardState()
+	membership, endIndex := checkpoint.Membership, min(commit, lastIndex)+1
+	for index := max(checkpoint.Index+1, firstIndex); index < endIndex; {
+		entries, err := log.Entries(index, endIndex, maxApplySize)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if entry.GetType() != raftpb.EntryConfChangeV2 {
+				continue
+			}
+			if _, membership, err = decodeMembershipChange(entry.Data); err != nil {
+				return nil, err
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return membership, nil
 }
 
 // queryPosition returns this node's position as the peer remembers it, or nil if ctx ends first.

@@ -56,6 +56,20 @@ func TestOldDiskIsDetectedAfterAnIsolatedStart(t *testing.T) {
 	})
 }
 
+func TestStartDoesNotWaitForANodeThatTheLogRemoved(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		c.bootstrapGroup(1, 1, 2, 3)
+		checkNoError(t, c.changeReplicas(1, 4, 3))
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.nodes[1].crash(simnet.CrashSilently) // Its checkpoint still has node 3.
+		start := time.Now()
+		c.startNodes(1)
+		if wait := time.Since(start); wait > time.Second {
+			t.Errorf("wait=%v: expected at most 1s", wait)
+		}
+	})
+}
+
 func TestEmptyLogUnderAnOldIDIsDetected(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.bootstrapGroup(1, 1, 2, 3)

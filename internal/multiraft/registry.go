@@ -58,11 +58,7 @@ func (h *Host) AddGroup(
 	g.isClaimed, h.groups[groupID] = true, g
 	h.addedGroupCount.Add(1)
 	if !h.isStarted.Load() {
-		for _, member := range kv.ListReplicas(checkpoint.Membership) {
-			if member != replicaID {
-				h.startupPeers.Store(h.getPeer(kv.GetNodeID(member)), nil)
-			}
-		}
+		h.startupCheckpoints[groupID] = checkpoint
 	}
 	g.loop.postTask(func() {
 		g.open()

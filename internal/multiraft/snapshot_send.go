@@ -13,7 +13,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -35,16 +34,16 @@ const (
 
 // snapshotTransfers bounds the snapshots that a node sends and receives.
 type snapshotTransfers struct {
-	sendSlots                   *semaphore.Weighted
 	sendLimiter, receiveLimiter *rate.Limiter
 
-	mutex    sync.Mutex
-	incoming map[uint64]*incomingSnapshot // By transfer id.
+	mutex     sync.Mutex
+	incoming  map[uint64]*incomingSnapshot // By transfer id.
+	sentCount int                          // Outgoing transfers in progress.
+	waiting   []*Group
 }
 
 func newSnapshotTransfers() *snapshotTransfers {
 	return &snapshotTransfers{
-		sendSlots:      semaphore.NewWeighted(maxSentSnapshotCount),
 		sendLimiter:    rate.NewLimiter(snapshotBytesPerSecond, transport.MaxMessageSize),
 		receiveLimiter: rate.NewLimiter(snapshotBytesPerSecond, transport.MaxMessageSize),
 		incoming:       map[uint64]*incomingSnapshot{},
@@ -53,19 +52,50 @@ func newSnapshotTransfers() *snapshotTransfers {
 
 // startSnapshots starts a transfer to each follower that needs one, as far as slots are free. Ticks repeat the call.
 func (g *Group) startSnapshots() {
-	if !g.isLeader() || g.loop.tickCount < g.snapshotTick {
+	if !g.isLeader() {
 		return
 	}
 	firstIndex, _ := g.log.FirstIndex()
 	for _, f := range g.leader.followers {
-		if f.snapshotIndex != 0 || g.loop.tickCount < f.snapshotTick || !f.peer.isReachable() {
+		isSplitting := g.loop.tickCount < g.splitEndTick && slices.Contains(g.splitMembership.Voters, f.replicaID)
+		if isSplitting || f.snapshotIndex != 0 || g.loop.tickCount < f.snapshotTick || !f.peer.isReachable() {
 			continue
 		}
 		isPaused := f.match+1 < firstIndex && slices.Contains(g.listPausedFollowers(), f.replicaID)
-		if (isPaused || f.isUninitialized) && g.host.snapshots.sendSlots.TryAcquire(1) {
+		if (isPaused || f.isUninitialized) && g.acquireSendSlot() {
 			g.startSnapshot(f)
 		}
 	}
+}
+
+// acquireSendSlot queues the group if no slot is free.
+func (g *Group) acquireSendSlot() bool {
+	t := g.host.snapshots
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sentCount < maxSentSnapshotCount {
+		t.sentCount++
+		return true
+	}
+	if !g.isWaitingForSlot {
+		g.isWaitingForSlot, t.waiting = true, append(t.waiting, g)
+	}
+	return false
+}
+
+// releaseSendSlot wakes two groups, because one may no longer need a slot.
+func (t *snapshotTransfers) releaseSendSlot() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sentCount--
+	count := min(len(t.waiting), 2)
+	for _, g := range t.waiting[:count] {
+		g.loop.postTask(func() {
+			g.isWaitingForSlot = false
+			g.startSnapshots()
+		})
+	}
+	t.waiting = slices.Delete(t.waiting, 0, count)
 }
 
 // startSnapshot releases the caller's slot when the transfer ends.
@@ -85,7 +115,7 @@ func (g *Group) startSnapshot(f *follower) {
 		err := h.sendSnapshot(ctx, f.peer, start, source)
 		cancel()
 		source.Close()
-		h.snapshots.sendSlots.Release(1)
+		h.snapshots.releaseSendSlot()
 		g.loop.postTask(func() { g.finishSnapshot(f, err) })
 	}) {
 		source.Close()

@@ -141,6 +141,28 @@ func TestSnapshotsRunInParallelWithinTheLimit(t *testing.T) {
 	})
 }
 
+func TestQueuedSnapshotsDoNotWaitForTicks(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		var leaders []*listMachine
+		for i := range uint64(10 * maxSentSnapshotCount) {
+			leaders = append(leaders, c.bootstrapGroup(i+1, 1))
+		}
+		start := time.Now()
+		var changes sync.WaitGroup
+		for _, leader := range leaders {
+			changes.Go(func() {
+				if err := leader.group.ChangeReplicas(t.Context(), 2, 0); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		changes.Wait()
+		if duration := time.Since(start); duration > 3*tickInterval {
+			t.Errorf("duration=%v: expected at most 3 ticks", duration)
+		}
+	})
+}
+
 func TestTruncationSparesASnapshotInFlight(t *testing.T) {
 	runSeededCluster(t, 2, 1, 1<<20, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1)

@@ -17,13 +17,19 @@ const (
 	entryHeaderSize = 14
 	maxEntrySize    = 255
 
+	// A write of an entry up to maxWriteFillSize fills the cache while that evicts nothing. Such an entry is cheap to
+	// keep, and saves a read of Pebble after a load and after a leader change.
+	maxWriteFillSize = 64
+	// growthPercent is the occupancy above which buckets begin to overflow.
+	growthPercent = 45
+
 	writeCounterCount = 32
 )
 
 // versionCache holds the newest version of keys whose entries fit maxEntrySize. It contains no pointer for each
 // entry, and grows on demand.
 //
-// Reads fill it. Apply updates the entries that are present, after it has written to Pebble. An entry serves only
+// Reads and small writes fill it. Apply updates the entries that are present, after it has written to Pebble. An entry serves only
 // ranges of its generation: a split inherits the generation, and a range whose data did not arrive through Apply
 // gets a new one.
 type versionCache struct {
@@ -169,8 +175,7 @@ func (c *versionCache) insertEntry(shard *cacheShard, key *cacheKey, newest *ver
 	if size > maxEntrySize {
 		return
 	}
-	// Above 45% of the capacity, buckets begin to overflow.
-	if count := len(shard.buckets); count < c.maxBucketCount && 100*shard.usedSize >= 45*count*bucketDataSize {
+	if count := len(shard.buckets); count < c.maxBucketCount && 100*shard.usedSize >= growthPercent*count*bucketDataSize {
 		shard.resize(min(max(2*count, 4), c.maxBucketCount))
 	}
 	encodeEntry(shard.allocateEntry(key.hash, size), key, newest)
@@ -219,6 +224,10 @@ func (c *versionCache) updateVersion(key *cacheKey, written *version, isLong boo
 	*shard.getWriteCounter(key.hash)++
 	bucket, index, entry := shard.findEntry(key)
 	if entry == nil {
+		if written.hasValue && !isLong && entryHeaderSize+len(key.key)+len(written.value) <= maxWriteFillSize &&
+			100*shard.usedSize < growthPercent*c.maxBucketCount*bucketDataSize {
+			c.insertEntry(shard, key, written)
+		}
 		return
 	}
 	switch cached := decodeEntry(entry); {

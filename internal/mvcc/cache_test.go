@@ -12,10 +12,20 @@ func newCacheKey(name string) *cacheKey { return &cacheKey{[]byte(name), hashKey
 func TestCacheDropsFillThatRacedWithWrite(t *testing.T) {
 	cache, key := newVersionCache(1<<20), newCacheKey("a")
 	_, _, fillToken := cache.getVersion(key, nil)
-	cache.updateVersion(key, &version{[]byte("new"), 20, true}, false)
+	cache.updateVersion(key, &version{make([]byte, maxWriteFillSize), 20, true}, false) // Too large to fill the cache.
 	cache.fillVersion(key, &version{[]byte("old"), 10, true}, fillToken)
 	if cached, isHit, _ := cache.getVersion(key, &byteArena{}); isHit {
 		t.Fatalf("the cache holds %+v", cached)
+	}
+}
+
+func TestSmallWriteFillsCacheAheadOfOlderFill(t *testing.T) {
+	cache, key := newVersionCache(1<<20), newCacheKey("a")
+	_, _, fillToken := cache.getVersion(key, nil)
+	cache.updateVersion(key, &version{[]byte("new"), 20, true}, false)
+	cache.fillVersion(key, &version{[]byte("old"), 10, true}, fillToken)
+	if cached, isHit, _ := cache.getVersion(key, &byteArena{}); !isHit || string(cached.value) != "new" {
+		t.Fatalf("the cache holds %+v: expected the written version", cached)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/kv"
 )
@@ -41,6 +42,7 @@ type Client struct {
 	connection     *connection.Connection
 	ownsConnection bool
 	holder         *snapshotHolder
+	batchSender    *batch.Sender
 	isClosed       atomic.Bool
 	closeOnce      sync.Once
 }
@@ -52,7 +54,10 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &Client{connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta)}, nil
+	return &Client{
+		connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta),
+		batchSender: batch.NewSender(opened),
+	}, nil
 }
 
 // Close gives background commits of secondary keys up to a second, releases the client's hold on garbage collection

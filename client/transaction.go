@@ -2,30 +2,24 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
-)
-
-const (
-	initialConflictBackoff = 500 * time.Microsecond
-	maximumConflictBackoff = 100 * time.Millisecond
 )
 
 // Transaction reads one snapshot and buffers its writes until Commit. Its reads may run concurrently with each other,
 // but not with its other methods. It holds back GC until Commit or Rollback.
 type Transaction struct {
-	snapshot     Snapshot
-	buffer       writeBuffer
-	attemptCount int   // Earlier aborted attempts of the same RunTransaction.
-	insertError  error // A failed InsertValue, which Commit repeats.
+	snapshot         Snapshot
+	buffer           writeBuffer
+	attemptCount     int // Earlier aborted attempts of the same RunTransaction.
+	reservationOwner uint64
+	insertError      error // A failed InsertValue, which Commit repeats.
 
-	hasOutcome  bool // Commit was called.
+	hasOutcome  bool      // Commit was called.
+	commitTime  time.Time // When Commit was first called.
 	commitTS    Timestamp
 	commitError error
 }
@@ -38,35 +32,6 @@ func (c *Client) BeginTransaction(ctx context.Context) (*Transaction, error) {
 		return nil, err
 	}
 	return transaction, nil
-}
-
-// RunTransaction calls fn and commits what it wrote. After a conflict, which is a definite abort, it calls fn again on
-// a new snapshot, until ctx ends. It never does so after ErrCommitUnknown. If fn returns an error or panics, nothing is
-// written, and the error is returned as it is.
-func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
-	backoff := retry.Backoff{Initial: initialConflictBackoff, Maximum: maximumConflictBackoff}
-	for attemptCount := 0; ; attemptCount++ {
-		transaction, err := c.BeginTransaction(ctx)
-		if err != nil {
-			return 0, err
-		}
-		transaction.attemptCount = attemptCount
-		commitTS, err := transaction.runAndCommit(ctx, fn)
-		if err == nil || !errors.Is(transaction.commitError, ErrConflict) {
-			return commitTS, err
-		}
-		if backoff.Wait(ctx) != nil {
-			return 0, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), attemptCount+1, err)
-		}
-	}
-}
-
-func (t *Transaction) runAndCommit(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
-	defer t.Rollback()
-	if err := fn(t); err != nil {
-		return 0, err
-	}
-	return t.Commit(ctx)
 }
 
 // SetValue writes a copy of value to key.
@@ -132,6 +97,7 @@ func (t *Transaction) GetCommitToken() (CommitToken, error) {
 // means that it never does. Calling Commit again returns the same result.
 func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	if !t.hasOutcome {
+		t.commitTime = time.Now()
 		t.commitTS, t.commitError = t.commitWrites(ctx)
 		t.hasOutcome = true
 		t.snapshot.Close()
@@ -151,6 +117,7 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	}
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
+		ReservationOwner: t.reservationOwner,
 	})
 	if err != nil {
 		token, _ := t.GetCommitToken() // The buffer is not empty.

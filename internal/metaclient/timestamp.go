@@ -30,6 +30,7 @@ const (
 // timestampBatch is one oracle request and the callers that wait for it.
 type timestampBatch struct {
 	count       uint32 // Constant once the batch has left the queue.
+	extraCount  uint32 // The last timestamps, which go to prefetchedBlock.
 	waiterCount int
 	done        chan struct{} // Closed after firstTS or err is set.
 	firstTS     kv.Timestamp
@@ -47,6 +48,7 @@ type timestampBatcher struct {
 	timer        *time.Timer
 	isTimerArmed bool
 	isClosed     bool
+	prefetched   prefetchedBlock
 
 	roundTripTime atomic.Int64 // Moving average, in nanoseconds.
 	highestTS     atomic.Uint64
@@ -135,6 +137,7 @@ func (c *Client) sendNextAndUnlock() {
 	}
 	batch := b.queue[0]
 	b.queue = slices.Delete(b.queue, 0, 1)
+	b.prefetched.extendBatch(batch, now)
 	b.inFlight = append(b.inFlight, batch)
 	b.lastSendTime = now
 	if b.lastFailure != nil {
@@ -252,6 +255,7 @@ func (c *Client) completeBatch(batch *timestampBatch, lastTS kv.Timestamp, err e
 	batch.err, b.lastFailure = err, err
 	if err == nil {
 		batch.firstTS = lastTS - kv.Timestamp(batch.count) + 1
+		b.prefetched.storeExtras(batch, lastTS)
 		b.highestTS.Store(max(b.highestTS.Load(), lastTS))
 	}
 	c.sendNextAndUnlock()

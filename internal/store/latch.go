@@ -20,6 +20,14 @@ type latchGuard struct {
 	released     chan struct{} // Created by the first successor.
 }
 
+// watchRelease returns a channel that releaseLatches closes. The caller holds the table's mutex.
+func (g *latchGuard) watchRelease() chan struct{} {
+	if g.released == nil {
+		g.released = make(chan struct{})
+	}
+	return g.released
+}
+
 // acquireLatches returns once no earlier request holds any of keys. A holder waits only for one Raft proposal and one
 // oracle call, both bounded, so the wait needs no cancellation.
 func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
@@ -35,10 +43,7 @@ func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
 	}
 	for _, hash := range guard.hashes {
 		if holder := t.newest[hash]; holder != nil && holder != guard {
-			if holder.released == nil {
-				holder.released = make(chan struct{})
-			}
-			predecessors = append(predecessors, holder.released)
+			predecessors = append(predecessors, holder.watchRelease())
 		}
 		t.newest[hash] = guard
 	}

@@ -25,15 +25,19 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 	if size > maxPrewriteSize {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "prewrite request has %d bytes: the limit is %d bytes", size, maxPrewriteSize)
 	}
+	defer s.releaseReservations(keys, request.ReservationOwner)
 	var deadline time.Time
 	for {
 		var lock *mvcc.Lock
 		var lockView *rangeView
+		var reserved foreignReservation
 		err := s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
+			reserved = foreignReservation{}
 			if err := s.admitPrewrite(request); err != nil {
 				return err
 			}
 			view.recordWrite(keys)
+			headerSize := len(effects.Data)
 			response.CommitTs, lock, err = view.columns.EvaluatePrewrite(effects, request, s.meta.GetHighestTimestamp()+1)
 			if response.CommitTs != 0 {
 				return err
@@ -44,10 +48,14 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 			}
 			if lock != nil {
 				lockView, err = view, errLockFound
+			} else if err == nil && len(effects.Data) > headerSize {
+				if reserved = s.findForeignReservation(keys, request.ReservationOwner); reserved.key != nil {
+					err = errKeyReserved
+				}
 			}
 			return err
 		})
-		if !errors.Is(err, errLockFound) {
+		if !errors.Is(err, errLockFound) { // errKeyReserved wraps it.
 			return err
 		}
 		if deadline.IsZero() {
@@ -56,7 +64,12 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 				deadline = time.Now().Add(time.Duration(request.MaxWaitMs) * time.Millisecond)
 			}
 		}
-		if err := lockView.settleLockForWrite(ctx, lock, keys, request.StartTs, deadline); err != nil {
+		if reserved.key != nil {
+			err = s.waitForReservation(ctx, reserved, request.StartTs, deadline)
+		} else {
+			err = lockView.settleLockForWrite(ctx, lock, keys, request.StartTs, deadline)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -10,12 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -55,6 +57,9 @@ type store struct {
 	statuses      statusTable
 	reporter      reporter
 	checksums     checksumTable
+	reservations  reservation.Table
+	ranks         reservation.RankTable
+	executor      *batch.Executor
 	statistics    *statistics
 	metrics       *scopedRegisterer
 
@@ -113,6 +118,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		return err
 	}
 	s.registerHandlers()
+	s.startBatches()
 	s.tasks.Go(s.sendHeartbeats)
 	s.runPeriodically(time.Second, s.checkDiskSpace)
 	s.runPeriodically(metaPositionsSaveInterval, func() {
@@ -172,6 +178,9 @@ func (s *store) closeComponents() {
 	}
 	s.listener.Close() // Waits for the handlers.
 	s.tasks.Wait()
+	if s.executor != nil {
+		s.executor.Close()
+	}
 	s.router.Close()
 	if s.engine != nil {
 		err = errors.Join(err, s.engine.Close())

@@ -11,6 +11,7 @@ import (
 type database interface {
 	OpenSnapshot(ctx context.Context) (snapshot, error)
 	RunTransaction(ctx context.Context, run func(transaction) error) (client.Timestamp, error)
+	ExecuteBatch(ctx context.Context, operations ...client.Operation) (client.BatchResult, error)
 	// ResolveCommit decides the commit that failed with unknownErr, an ErrCommitUnknown.
 	ResolveCommit(ctx context.Context, unknownErr error) (commitTS client.Timestamp, isCommitted bool, err error)
 	SplitRanges(ctx context.Context, keys [][]byte) error

@@ -86,6 +86,11 @@ func (d *memoryDatabase) RunTransaction(ctx context.Context, run func(transactio
 	return d.ts, nil
 }
 
+// ExecuteBatch fails, because operations are opaque. The cluster tests cover the batch API.
+func (d *memoryDatabase) ExecuteBatch(context.Context, ...client.Operation) (client.BatchResult, error) {
+	return client.BatchResult{}, errors.ErrUnsupported
+}
+
 func (d *memoryDatabase) ResolveCommit(ctx context.Context, unknownErr error) (client.Timestamp, bool, error) {
 	unknown, _ := errors.AsType[memoryUnknownError](unknownErr)
 	return unknown.commitTS, unknown.commitTS != 0, errors.Join(d.resolveErr, ctx.Err())

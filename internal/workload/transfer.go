@@ -13,7 +13,8 @@ import (
 // The values of Config.API.
 const (
 	APIInteractive = "interactive"
-	DefaultAPI     = APIInteractive
+	APIBatch       = "batch"
+	DefaultAPI     = APIBatch
 )
 
 var (
@@ -77,10 +78,12 @@ type transferAPI func(ctx context.Context, database database, t *transfer) (rece
 
 func selectTransferAPI(name string) (transferAPI, error) {
 	switch name {
+	case APIBatch:
+		return executeBatchTransfer, nil
 	case APIInteractive:
 		return executeInteractiveTransfer, nil
 	default:
-		return nil, fmt.Errorf("--api is %q: expected interactive", name)
+		return nil, fmt.Errorf("--api is %q: expected batch or interactive", name)
 	}
 }
 
@@ -111,6 +114,32 @@ func executeInteractiveTransfer(ctx context.Context, database database, t *trans
 			transaction.SetValue(rows.ledgerKeys[payeeSide], rows.ledgerValues[payeeSide]))
 	})
 	return receipt{commitTS: commitTS, hasBalances: true, balances: balances}, err
+}
+
+func executeBatchTransfer(ctx context.Context, database database, t *transfer) (receipt, error) {
+	const debitIndex, creditIndex = 1, 2
+	rows := t.encodeRows()
+	result, err := database.ExecuteBatch(ctx,
+		client.InsertValue(rows.ledgerKeys[payerSide], rows.ledgerValues[payerSide]),
+		client.AddInt64WithMinimum(rows.balanceKeys[payerSide], -t.amount, 0),
+		client.AddInt64WithMinimum(rows.balanceKeys[payeeSide], t.amount, t.amount),
+		client.SetValue(rows.ledgerKeys[payeeSide], rows.ledgerValues[payeeSide]))
+	if failed, ok := errors.AsType[*client.OperationError](err); ok && errors.Is(err, client.ErrConditionFailed) {
+		if balance, isValid := decodeBalance(failed.Value); failed.Index == debitIndex && isValid && balance >= 0 {
+			return receipt{}, errInsufficientFunds
+		}
+		return receipt{}, fmt.Errorf("%w: key=%q value=%x", errInvalidBalance, failed.Key, failed.Value)
+	}
+	outcome := receipt{commitTS: result.CommitTS, hasBalances: result.Values != nil}
+	if outcome.hasBalances {
+		for side, index := range [2]int{payerSide: debitIndex, payeeSide: creditIndex} {
+			var isValid bool
+			if outcome.balances[side], isValid = decodeBalance(result.Values[index]); !isValid || outcome.balances[side] < 0 {
+				return receipt{}, fmt.Errorf("%w: key=%q value=%x", errInvalidBalance, rows.balanceKeys[side], result.Values[index])
+			}
+		}
+	}
+	return outcome, err
 }
 
 func drawCrashPoint(stream *randomStream) coordinator.CrashPoint {

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Operation is one step of a batch. It refers to its key and value until ExecuteBatch returns.
+type Operation struct {
+	kind           pb.OperationKind
+	key, value     []byte
+	delta, minimum int64
+}
+
+// SetValue writes value to key.
+func SetValue(key, value []byte) Operation {
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_SET, key: key, value: value}
+}
+
+// InsertValue writes value to key, and fails the batch with ErrKeyExists if key has a value.
+func InsertValue(key, value []byte) Operation {
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_INSERT, key: key, value: value}
+}
+
+// DeleteKey removes key. Removing an absent key succeeds.
+func DeleteKey(key []byte) Operation {
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_DELETE, key: key}
+}
+
+// CompareValue fails the batch with ErrConditionFailed unless key holds expected. A nil expected requires an absent
+// key, and an empty one requires an empty value.
+func CompareValue(key, expected []byte) Operation {
+	if expected == nil {
+		return Operation{kind: pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT, key: key}
+	}
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_COMPARE, key: key, value: expected}
+}
+
+// RequireKey fails the batch with ErrConditionFailed if key is absent.
+func RequireKey(key []byte) Operation {
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_REQUIRE_PRESENT, key: key}
+}
+
+// AddInt64 adds delta to the value of key, which is 8 big-endian bytes. An absent key counts as 0. An overflow, or a
+// value of another length, fails the batch with ErrConditionFailed.
+func AddInt64(key []byte, delta int64) Operation {
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_ADD, key: key, delta: delta}
+}
+
+// AddInt64WithMinimum is AddInt64 that also fails the batch with ErrConditionFailed if the sum is below minimum.
+func AddInt64WithMinimum(key []byte, delta, minimum int64) Operation {
+	return Operation{kind: pb.OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM, key: key, delta: delta, minimum: minimum}
+}
+
+// BatchResult describes a committed batch.
+type BatchResult struct {
+	CommitTS Timestamp
+	Sequence int // Order among the batches that share CommitTS.
+	// Values has, for each operation, its key's value after it, and nil for an absent key. Values itself is nil if the
+	// outcome had to be resolved.
+	Values [][]byte
+}
+
+// OperationError reports the operation that failed a batch. It wraps ErrKeyExists or ErrConditionFailed. The failure
+// held at one point between the call and its return, and the batch never commits.
+type OperationError struct {
+	Index      int    // The first operation that failed.
+	Key, Value []byte // Value is what that operation found, and nil for an absent key.
+	cause      error
+}
+
+func (e *OperationError) Error() string {
+	return fmt.Sprintf("operation %d on key %.64q failed: %v", e.Index, e.Key, e.cause)
+}
+
+// Unwrap returns an error that matches ErrKeyExists or ErrConditionFailed.
+func (e *OperationError) Unwrap() error { return e.cause }
+
+// ExecuteBatch applies operations in order, all or none, as a serializable transaction. It needs one request, never
+// fails with ErrConflict, and sustains tens of thousands of batches per second on one key.
+//
+// A failed operation yields an *OperationError. ErrCommitUnknown means that ctx ended before the outcome was learnt;
+// every other error means that the batch never commits. Without operations, ExecuteBatch returns a current timestamp.
+func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (BatchResult, error) {
+	if err := c.checkOpen(); err != nil {
+		return BatchResult{}, err
+	}
+	exchange := &struct {
+		request  pb.ExecuteBatchRequest
+		response pb.ExecuteBatchResponse
+	}{}
+	request, response := &exchange.request, &exchange.response
+	request.Operations = encodeOperations(operations)
+	size, err := batch.ValidateOperations(request.Operations)
+	if err != nil {
+		return BatchResult{}, convertError(err)
+	}
+	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize {
+		return c.executeBatchLocally(ctx, request.Operations)
+	}
+	response.Values = make([][]byte, 0, len(operations))
+	if err = c.batchSender.SendBatch(ctx, request, response); err == nil {
+		return decodeBatchResponse(request.Operations, response)
+	}
+	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
+		token := c.newCommitToken(tokenKindBatch, unknown.AnchorKey, unknown.BatchID)
+		return BatchResult{}, &CommitUnknownError{Token: token, cause: unknown.Cause}
+	}
+	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch reads large values.
+		return c.executeBatchLocally(ctx, request.Operations)
+	}
+	return BatchResult{}, convertError(err)
+}
+
+func encodeOperations(operations []Operation) []*pb.BatchOperation {
+	messages, encoded := make([]pb.BatchOperation, len(operations)), make([]*pb.BatchOperation, len(operations))
+	for i, operation := range operations {
+		message := &messages[i]
+		message.Kind, message.Key, message.Value = operation.kind, operation.key, operation.value
+		message.Delta, message.Minimum = operation.delta, operation.minimum
+		encoded[i] = message
+	}
+	return encoded
+}
+
+func decodeBatchResponse(operations []*pb.BatchOperation, response *pb.ExecuteBatchResponse) (BatchResult, error) {
+	if failed := response.FailedOperation; failed != nil {
+		err := &OperationError{
+			Index: int(failed.Index), Key: bytes.Clone(operations[failed.Index].Key), cause: convertError(response.Failure),
+		}
+		if failed.Found {
+			err.Value = append([]byte{}, failed.Value...)
+		}
+		return BatchResult{}, err
+	}
+	for i, value := range response.Values {
+		switch kind := operations[i].Kind; {
+		case kind == pb.OperationKind_OPERATION_KIND_DELETE, kind == pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT:
+			response.Values[i] = nil
+		case value == nil:
+			response.Values[i] = []byte{}
+		default:
+			response.Values[i] = slices.Clip(value)
+		}
+	}
+	return BatchResult{CommitTS: Timestamp(response.CommitTs), Sequence: int(response.Sequence), Values: response.Values}, nil
+}
+
+// executeBatchLocally evaluates a batch that is too large for one message in an interactive transaction.
+func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.BatchOperation) (BatchResult, error) {
+	plan, err := batch.NewPlan(operations)
+	if err == nil {
+		err = plan.CheckTransactionLimits()
+	}
+	if err != nil {
+		return BatchResult{}, convertError(err)
+	}
+	var readKeys [][]byte
+	for _, key := range plan.Keys {
+		if key.IsRead {
+			readKeys = append(readKeys, key.Key)
+		}
+	}
+	var result BatchResult
+	commitTS, err := c.RunTransaction(ctx, func(transaction *Transaction) error {
+		stored, err := transaction.GetValues(ctx, readKeys)
+		if err != nil {
+			return err
+		}
+		values, response := make([]batch.Value, len(plan.Keys)), new(pb.ExecuteBatchResponse)
+		for i, key := range plan.Keys {
+			values[i].Bytes, values[i].Found = stored[string(key.Key)]
+		}
+		plan.Evaluate(values, response)
+		if result, err = decodeBatchResponse(operations, response); err != nil {
+			return err
+		}
+		for i, key := range plan.Keys {
+			value := values[i].Bytes
+			if !key.IsWritten {
+				value = nil
+			}
+			if err := transaction.addWrite(batch.GetMutationKind(key.IsWritten, values[i]), key.Key, value, false); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return BatchResult{}, err
+	}
+	for i, value := range result.Values { // They refer to the caller's memory and to each other.
+		result.Values[i] = bytes.Clone(value)
+	}
+	result.CommitTS = commitTS
+	return result, nil
+}

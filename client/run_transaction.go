@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	initialConflictBackoff = 500 * time.Microsecond
+	maximumConflictBackoff = 100 * time.Millisecond
+	minReservationTTL      = 50 * time.Millisecond
+)
+
+// RunTransaction calls fn and commits what it wrote. After a conflict, which is a definite abort, it waits for its turn
+// on the contended keys and calls fn again on a new snapshot, until ctx ends. It never does so after ErrCommitUnknown.
+// If fn returns an error or panics, nothing is written, and the error is returned as it is.
+func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
+	backoff := retry.Backoff{Initial: initialConflictBackoff, Maximum: maximumConflictBackoff}
+	writer := reservation.Writer{Router: c.connection.Router}
+	var committed []*pb.Mutation
+	defer func() { writer.ReleaseKeys(committed) }()
+	for attemptCount := 0; ; attemptCount++ {
+		startTime := time.Now()
+		transaction, err := c.BeginTransaction(ctx)
+		if err != nil {
+			return 0, err
+		}
+		transaction.attemptCount, transaction.reservationOwner = attemptCount, writer.Owner
+		commitTS, err := transaction.runAndCommit(ctx, fn)
+		if err == nil {
+			committed = transaction.buffer.mutations
+		}
+		if err == nil || !errors.Is(transaction.commitError, ErrConflict) {
+			return commitTS, err
+		}
+		if attemptCount == 0 {
+			writer.Owner = transaction.snapshot.hold.ts
+		}
+		// The TTL covers the next attempt up to its prewrite, and grows in case it has proved too short.
+		ttl := (minReservationTTL + 2*transaction.commitTime.Sub(startTime)) * time.Duration(1+attemptCount/2)
+		conflictKey := kv.ConvertError(transaction.commitError).Key
+		if len(conflictKey) == 0 || writer.ReserveKeys(ctx, conflictKey, transaction.buffer.mutations, ttl) != nil {
+			_ = backoff.Wait(ctx) // Reported below.
+		}
+		if ctx.Err() != nil {
+			return 0, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), attemptCount+1, err)
+		}
+	}
+}
+
+func (t *Transaction) runAndCommit(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
+	defer t.Rollback()
+	if err := fn(t); err != nil {
+		return 0, err
+	}
+	return t.Commit(ctx)
+}

@@ -1,0 +1,207 @@
+package batch
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// minReservationTTL plus a few lock times covers the wait for the running group and the prewrite of the next.
+const minReservationTTL = 32 * time.Millisecond
+
+var (
+	errRedirected = errors.New("a contended key outranks the home key")
+	errKeyBusy    = kv.NewError(pb.Code_CODE_KEY_LOCKED, "older writers hold a key of the batch")
+)
+
+type claimState uint8
+
+const (
+	claimUnread   claimState = iota // No member needs the reservation.
+	claimFetching                   // A request for the reservation and the value is in flight.
+	claimReady
+	claimInGroup // The running group consumes the reservation. Other members need a new one afterwards.
+)
+
+// claim is a key, other than the home key, that members of a home use. They share one reservation and one read.
+type claim struct {
+	key         []byte
+	state       claimState
+	read        *pb.ReservedKey // Valid in claimReady.
+	rank        uint32
+	hasRank     bool
+	memberCount int
+	readerCount int // The members that wait for claimReady.
+	cellIndex   int // In the running group, or 0.
+}
+
+func (h *home) attachClaim(key []byte, needsReservation bool) *claim {
+	c := h.claims[string(key)]
+	if c == nil {
+		c = &claim{key: key}
+		h.claims[viewAsString(key)] = c
+	}
+	c.memberCount++
+	if needsReservation {
+		c.readerCount++
+	}
+	return c
+}
+
+// dropUnusedClaim releases the reservation of c if no member needs it, and removes c if no member uses it.
+func (h *home) dropUnusedClaim(c *claim, d *departure) {
+	if c.state == claimReady && c.readerCount == 0 {
+		c.state, d.releasedKeys = claimUnread, append(d.releasedKeys, c.key)
+	}
+	if c.state == claimUnread && c.memberCount == 0 {
+		delete(h.claims, string(c.key))
+	}
+}
+
+// reserveExchange holds a request, its response and the arrays of their repeated fields in one allocation.
+type reserveExchange struct {
+	request  pb.ReserveKeysRequest
+	response pb.ReserveKeysResponse
+	keys     [2][]byte
+	reads    [2]*pb.ReservedKey
+}
+
+func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExchange {
+	exchange := &reserveExchange{request: pb.ReserveKeysRequest{
+		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash), MayRedirect: mayRedirect,
+		TtlMs: uint32((minReservationTTL + 4*h.Host.GetExpectedLockTime()).Milliseconds()),
+	}}
+	exchange.request.Keys, exchange.response.Keys = exchange.keys[:0], exchange.reads[:0]
+	return exchange
+}
+
+// fetchClaims reserves and reads claims, which are in claimFetching: local keys by a direct call, and the others in one
+// parallel round of requests. It reorders claims.
+func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect bool) {
+	localCount := 0
+	for index, c := range claims {
+		if h.Host.IsLeader(c.key) {
+			claims[index], claims[localCount] = claims[localCount], c
+			localCount++
+		}
+	}
+	prepareExchange := func(claims []*claim) *reserveExchange {
+		slices.SortFunc(claims, func(a, b *claim) int { return bytes.Compare(a.key, b.key) })
+		exchange := h.newExchange(priority, mayRedirect)
+		for _, c := range claims {
+			exchange.request.Keys = append(exchange.request.Keys, c.key)
+		}
+		return exchange
+	}
+	ctx := h.Host.GetCallContext()
+	if local := claims[:localCount]; len(local) > 0 {
+		exchange := prepareExchange(local)
+		h.completeClaims(local, &exchange.response, h.Host.ReserveKeys(ctx, &exchange.request, &exchange.response))
+	}
+	if remote := claims[localCount:]; len(remote) > 0 {
+		reservation.SendRequest(ctx, h.Router, &prepareExchange(remote).request,
+			func(start, end int, response *pb.ReserveKeysResponse, err error) {
+				h.completeClaims(remote[start:end], response, err)
+			})
+	}
+}
+
+// checkReservation returns nil if the request for keyCount keys was granted.
+func checkReservation(response *pb.ReserveKeysResponse, keyCount int, err error) error {
+	switch {
+	case kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN):
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "reserve keys: %v", err)
+	case err != nil:
+		return err
+	case len(response.Keys) != keyCount:
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "a store answered %d reserved keys: expected %d",
+			len(response.Keys), keyCount)
+	case response.Status == pb.ReserveStatus_RESERVE_STATUS_REDIRECTED:
+		return errRedirected
+	case response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED:
+		return errKeyBusy
+	}
+	return nil
+}
+
+// completeClaims records the result of a request for claims. A failure ends the attempts of the members that need them.
+func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse, err error) {
+	hasRanks := err == nil && len(response.Keys) == len(claims)
+	err = checkReservation(response, len(claims), err)
+	var d departure
+	h.shard.mutex.Lock()
+	for index, c := range claims {
+		if hasRanks {
+			c.read = response.Keys[index]
+			if c.rank, c.hasRank = c.read.Rank, true; c.rank > 0 {
+				h.Ranks.RecordPartner(h.hash, reservation.HashKey(c.key))
+			}
+		}
+		if c.state = claimReady; err != nil {
+			c.state = claimUnread
+		}
+		h.dropUnusedClaim(c, &d)
+	}
+	if err != nil {
+		h.failReaders(err, &d)
+	}
+	h.advanceAndUnlock(&d)
+}
+
+// failReaders detaches the members that need a claim whose request has failed with err.
+func (h *home) failReaders(err error, d *departure) {
+	homeRank := h.Ranks.GetRank(h.hash)
+	for _, m := range h.members {
+		if m.isInGroup || !m.hasFailedClaim() {
+			continue
+		}
+		switch {
+		case !errors.Is(err, errRedirected):
+			m.setFailure(err)
+		case m.request.MayRedirect:
+			m.response.IsRedirected = true
+		default:
+			m.retryCause = err
+		}
+		h.detachMember(m, homeRank, d)
+	}
+}
+
+func (m *member) hasFailedClaim() bool {
+	for index, c := range m.claims {
+		if c != nil && c.state == claimUnread && m.needsReservation(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// refetchClaim renews c, which a group has consumed, for the members that remain. Each claim has a request of its own,
+// so that a busy key delays only the members that use it.
+func (h *home) refetchClaim(c *claim) {
+	priority := ^kv.Timestamp(0)
+	for _, m := range h.members {
+		if !m.hasLeft && m.priority < priority && slices.Contains(m.claims, c) {
+			priority = m.priority
+		}
+	}
+	c.state = claimFetching
+	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, false) })
+}
+
+// releaseKeys releases reservations that no prewrite has consumed. It reorders keys.
+func (h *home) releaseKeys(keys [][]byte) {
+	if len(keys) == 0 {
+		return
+	}
+	// A release needs no leadership, so it is applied here to every key.
+	_ = h.Host.ReleaseKeys(h.Host.GetCallContext(), &pb.ReleaseKeysRequest{Keys: keys, Owner: h.owner}, nil)
+	keys = slices.DeleteFunc(keys, h.Host.IsLeader)
+	slices.SortFunc(keys, bytes.Compare)
+	reservation.SendRelease(h.Router, keys, h.owner)
+}

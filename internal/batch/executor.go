@@ -1,0 +1,169 @@
+// Package batch executes lists of operations atomically. The leader of a batch's home key coordinates it: it reserves
+// and reads the batch's other keys, then commits the batches that are ready at that home as one Percolator
+// transaction, a group. A hot key thus takes one lock and one version for each group.
+//
+// Invariants:
+//  1. Reads need no timestamp and no quorum. Prewrite refuses a group if a key has a newer version than was read.
+//  2. The home key is the group's primary. Its lock and commit record list the ids of the group's batches.
+//  3. A client sends an id once, and a store executes it at most once: a duplicate frame reaches the same process,
+//     which answers it with an unknown outcome. An id joins another group only after the previous one has aborted.
+//  4. A failed condition is reported only if it holds at a timestamp that was fetched after the batch arrived, and only
+//     after the batches that precede it in its group have committed.
+package batch
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/routing"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// maxBatchCount is below the transport's handler limit, so that waiting batches cannot exclude prewrites.
+	maxBatchCount     = 8192
+	maxHomeBatchCount = 4096
+	// retryTimeout is the age at which a batch starts no further attempt. Its client then retries with a new id.
+	retryTimeout   = time.Second
+	homeShardCount = 256
+)
+
+// Host is the store of an Executor.
+type Host interface {
+	// CheckLeader returns a routing error unless the store leads the range of key.
+	CheckLeader(ctx context.Context, key []byte) error
+	// IsLeader is CheckLeader without the wait for a split and without the error.
+	IsLeader(key []byte) bool
+	// ReserveKeys and ReleaseKeys serve keys of any ranges that the store leads.
+	ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest, response *pb.ReserveKeysResponse) error
+	ReleaseKeys(ctx context.Context, request *pb.ReleaseKeysRequest, response *pb.Empty) error
+	// GetCallContext returns a context that ends within seconds, and when the store stops.
+	GetCallContext() context.Context
+	// GetExpectedLockTime returns how long a healthy transaction holds a lock.
+	GetExpectedLockTime() time.Duration
+	// RecordGroup accounts for a committed group of batchCount batches.
+	RecordGroup(homeKey []byte, batchCount int)
+}
+
+// Config holds the dependencies of an Executor.
+type Config struct {
+	Host   Host
+	Meta   *metaclient.Client
+	Router *routing.Router
+	Ranks  *reservation.RankTable
+}
+
+// Executor coordinates the batches whose home keys one store leads. It is safe for concurrent use.
+type Executor struct {
+	Config
+	coordinator *coordinator.Coordinator
+	ownerSeed   uint64
+	batchCount  atomic.Int32
+	signals     sync.Pool // Of chan signal, with capacity 1 and empty.
+	goroutines  sync.WaitGroup
+	shards      [homeShardCount]homeShard
+	ids         idFilter
+	minID       atomic.Uint64 // 0 until AdmitNewIDs has set it.
+}
+
+// NewExecutor returns an Executor.
+func NewExecutor(config Config) *Executor {
+	e := &Executor{Config: config, coordinator: coordinator.NewCoordinator(config.Router, config.Meta), ownerSeed: rand.Uint64()}
+	e.signals.New = func() any { return make(chan signal, 1) }
+	return e
+}
+
+// Close waits for background work. The store has stopped, and every ExecuteBatch has returned.
+func (e *Executor) Close() {
+	e.goroutines.Wait()
+	e.coordinator.Close()
+}
+
+// ExecuteBatch serves request. It returns an error only before the batch has started, or if the store does not lead
+// the home key; response.Failure holds the other failures, which say nothing about the client's route.
+func (e *Executor) ExecuteBatch(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+	m, err := newMember(request, response)
+	if err != nil {
+		return err
+	}
+	if err := e.Host.CheckLeader(ctx, m.getHomeKey()); err != nil {
+		return err
+	}
+	defer e.batchCount.Add(-1)
+	if e.batchCount.Add(1) > maxBatchCount {
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "the store has too many batches: the limit is %d: retry later",
+			maxBatchCount)
+	}
+	if m.priority = request.Priority; m.priority == 0 {
+		// Ids are fetched in advance, so they do not give the order of arrival.
+		m.priority = max(request.BatchId, e.Meta.GetHighestTimestamp())
+	}
+	m.signals = e.signals.Get().(chan signal)
+	defer e.signals.Put(m.signals)
+
+	for startTime := time.Now(); ; {
+		if err := e.runAttempt(m); err != nil {
+			return err
+		}
+		if m.retryCause == nil && response.FailedOperation != nil {
+			m.retryCause = e.validateFailure(m)
+		}
+		if m.retryCause == nil {
+			return nil
+		}
+		*response = pb.ExecuteBatchResponse{Ranks: response.Ranks}
+		if err := e.Host.CheckLeader(ctx, m.getHomeKey()); err != nil {
+			return err
+		}
+		if time.Since(startTime) >= retryTimeout || ctx.Err() != nil {
+			response.Failure = kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d timed out after %d aborts: %v",
+				request.BatchId, m.abortCount, m.retryCause)
+			return nil
+		}
+		m.retryCause, m.unvalidated = nil, nil
+	}
+}
+
+// runAttempt queues m at its home and returns once it has left.
+func (e *Executor) runAttempt(m *member) error {
+	h, unread, err := e.joinHome(m)
+	if err != nil {
+		return err
+	}
+	h.fetchClaims(unread, m.priority, m.request.MayRedirect)
+	for <-m.signals == signalLead {
+		h.runGroup(m)
+	}
+	return nil
+}
+
+// validateFailure returns nil if the values on which the failed condition of m depends hold at m.failureTS.
+func (e *Executor) validateFailure(m *member) error {
+	if len(m.unvalidated) == 0 {
+		return nil
+	}
+	keys, values := make([][]byte, len(m.unvalidated)), make(map[string]Value)
+	for i, read := range m.unvalidated {
+		keys[i] = read.key
+	}
+	err := e.coordinator.GetValues(e.Host.GetCallContext(), m.failureTS, keys, func(key, value []byte) {
+		values[string(key)] = Value{value, true}
+	})
+	if err != nil {
+		return err
+	}
+	for _, read := range m.unvalidated {
+		if !values[string(read.key)].isEqual(read.value) {
+			m.abortCount++
+			return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q changed before timestamp %d", read.key, m.failureTS)
+		}
+	}
+	return nil
+}

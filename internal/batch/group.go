@@ -1,0 +1,238 @@
+package batch
+
+import (
+	"context"
+	"time"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxGroupBatchCount = 1024
+	maxGroupKeyCount   = 8192
+	// minPrewriteTimeout plus a few lock times bounds the delay that an unreachable range causes at a contended home.
+	minPrewriteTimeout = 200 * time.Millisecond
+)
+
+// cell is one key of a group.
+type cell struct {
+	mutation  pb.Mutation
+	claim     *claim          // Nil for the home key.
+	read      *pb.ReservedKey // Nil if the key is not reserved.
+	value     Value           // After the members that have been evaluated.
+	isUsed    bool            // By a member that succeeded.
+	isWritten bool
+}
+
+// group is the batches that one transaction commits.
+type group struct {
+	*home
+	members     []*member
+	cells       []cell // The home key is first.
+	isContended bool
+	transaction coordinator.Transaction
+
+	inlineMembers   [1]*member
+	inlineMutations [4]*pb.Mutation
+	inlineIDs       [1]kv.Timestamp
+}
+
+// runGroup commits the members that are ready. The caller is the goroutine of leader, which is ready.
+func (h *home) runGroup(leader *member) {
+	ctx := h.Host.GetCallContext()
+	exchange := h.newExchange(leader.priority, false)
+	exchange.request.Keys = append(exchange.request.Keys, h.key)
+	err := checkReservation(&exchange.response, 1, h.Host.ReserveKeys(ctx, &exchange.request, &exchange.response))
+
+	g := h.collectGroup()
+	if err == nil {
+		g.cells[0].setRead(exchange.response.Keys[0])
+		g.evaluateMembers()
+		err = g.commitMembers(h.Host.GetCallContext())
+	}
+	if err != nil {
+		for _, m := range g.members {
+			m.setFailure(err)
+		}
+	}
+	g.finishGroup(err)
+}
+
+func (c *cell) setRead(read *pb.ReservedKey) { c.read, c.value = read, Value{read.Value, read.Found} }
+
+// collectGroup takes the ready members, in order, up to the limits.
+func (h *home) collectGroup() *group {
+	g := &group{home: h}
+	g.members = g.inlineMembers[:0]
+	h.shard.mutex.Lock()
+	defer h.shard.mutex.Unlock()
+	g.isContended = len(h.members) > 1
+	limit, size, keyCount := maxGroupBatchCount, 0, 1
+	for _, m := range h.members {
+		if !m.isReady() {
+			continue
+		}
+		limit, size = min(limit, m.getGroupLimit()), size+m.Size
+		if len(g.members) > 0 && (len(g.members) >= limit || size > MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
+			break
+		}
+		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)-1
+	}
+	g.cells = make([]cell, 1, keyCount)
+	g.cells[0].mutation.Key = h.key
+	for _, m := range g.members {
+		for _, c := range m.claims {
+			if c == nil || c.cellIndex != 0 {
+				continue
+			}
+			c.cellIndex, g.cells = len(g.cells), g.cells[:len(g.cells)+1]
+			added := &g.cells[c.cellIndex]
+			added.claim, added.mutation.Key = c, c.key
+			if c.state == claimReady {
+				c.state = claimInGroup
+				added.setRead(c.read)
+			}
+		}
+	}
+	return g
+}
+
+func (g *group) getCell(m *member, keyIndex int) *cell {
+	if c := m.claims[keyIndex]; c != nil {
+		return &g.cells[c.cellIndex]
+	}
+	return &g.cells[0]
+}
+
+// evaluateMembers applies the members to the cells in order, and lists the ids of those that succeed.
+func (g *group) evaluateMembers() {
+	g.transaction.BatchIDs = g.inlineIDs[:0]
+	values := make([]Value, 0, 8)
+	for _, m := range g.members {
+		values = values[:0]
+		for index := range m.Keys {
+			values = append(values, g.getCell(m, index).value)
+		}
+		if !m.Evaluate(values, m.response) {
+			continue
+		}
+		if size := measureValues(m.response.Values); size > MaxSize {
+			m.setFailure(kv.NewError(pb.Code_CODE_TOO_LARGE, "results have %d bytes: the limit of one reply is %d bytes",
+				size, MaxSize))
+			continue
+		}
+		for index, value := range values {
+			c := g.getCell(m, index)
+			c.value, c.isUsed, c.isWritten = value, true, c.isWritten || m.Keys[index].IsWritten
+		}
+		m.response.Sequence = uint32(len(g.transaction.BatchIDs))
+		g.transaction.BatchIDs = append(g.transaction.BatchIDs, m.request.BatchId)
+		g.transaction.AttemptCount = max(g.transaction.AttemptCount, m.abortCount)
+	}
+}
+
+func measureValues(values [][]byte) (size int) {
+	for _, value := range values {
+		size += len(value)
+	}
+	return size
+}
+
+// commitMembers commits the members that succeeded, and gives the others the timestamp of their failure.
+func (g *group) commitMembers(ctx context.Context) (err error) {
+	var ts kv.Timestamp
+	if len(g.transaction.BatchIDs) > 0 {
+		ts, err = g.commitTransaction(ctx)
+	} else {
+		// The home key is still reserved, so the next group does not invalidate the failures.
+		ts, err = g.Meta.GetTimestamp(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, m := range g.members {
+		if m.response.Failure == nil {
+			m.response.CommitTs = ts
+		} else if failed := m.response.FailedOperation; failed != nil {
+			m.failureTS = ts
+			for index, key := range m.Keys[:m.countKeysThrough(int(failed.Index))] {
+				if c := g.getCell(m, index); key.IsRead && !c.isUsed { // Prewrite has validated the used cells.
+					m.unvalidated = append(m.unvalidated, keyValue{key.Key, c.value})
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, err error) {
+	transaction := &g.transaction
+	transaction.Mutations, transaction.ReservationOwner = g.inlineMutations[:0], g.owner
+	var newestTS kv.Timestamp
+	for index := range g.cells {
+		c := &g.cells[index]
+		if !c.isUsed {
+			continue
+		}
+		if c.mutation.Kind = GetMutationKind(c.isWritten, c.value); c.isWritten {
+			c.mutation.Value = c.value.Bytes
+		}
+		if c.read != nil {
+			c.mutation.HasReadTs, c.mutation.ReadTs, newestTS = true, c.read.ReadTs, max(newestTS, c.read.CommitTs)
+			if transaction.AttemptCount > 0 { // The conflict may have been a lock record, which CommitTs omits.
+				newestTS = max(newestTS, c.read.ReadTs)
+			}
+		}
+		transaction.Mutations = append(transaction.Mutations, &c.mutation)
+	}
+	if g.isContended {
+		transaction.PrewriteTimeout = (minPrewriteTimeout + 4*g.Host.GetExpectedLockTime()) << min(transaction.AttemptCount, 3)
+	}
+	if transaction.StartTS, err = g.Meta.GetPrefetchedTimestamp(ctx, newestTS); err != nil {
+		return 0, err
+	}
+	if commitTS, err = g.coordinator.Commit(ctx, transaction); err == nil {
+		g.Host.RecordGroup(g.key, len(transaction.BatchIDs))
+	}
+	return commitTS, err
+}
+
+// finishGroup answers the members and starts the next group. err is the failure of the whole group, or nil.
+func (g *group) finishGroup(err error) {
+	// After an abort the members retry at once and find their reservations; the others expire.
+	keepsReservations := err != nil && g.members[0].retryCause != nil
+	isUnconsumed := func(c *cell) bool { return c.read != nil && (!c.isUsed || err != nil) && !keepsReservations }
+	// This precedes the next requests for the keys, which have the same owner.
+	var unconsumedKeys [][]byte
+	for index := range g.cells {
+		if c := &g.cells[index]; isUnconsumed(c) {
+			unconsumedKeys = append(unconsumedKeys, c.mutation.Key)
+		}
+	}
+	g.releaseKeys(unconsumedKeys)
+
+	d := departure{members: g.members[:0]}
+	homeRank := g.Ranks.GetRank(g.hash)
+	g.shard.mutex.Lock()
+	for _, m := range g.members {
+		g.detachMember(m, homeRank, &d)
+		if err != nil && g.transaction.StartTS != 0 {
+			m.abortCount++
+		}
+	}
+	for index := 1; index < len(g.cells); index++ {
+		c := g.cells[index].claim
+		switch c.cellIndex = 0; {
+		case c.state != claimInGroup:
+		case c.readerCount > 0:
+			g.refetchClaim(c)
+		default:
+			c.state = claimUnread
+			g.dropUnusedClaim(c, &d)
+		}
+	}
+	g.leader = nil
+	g.advanceAndUnlock(&d)
+}

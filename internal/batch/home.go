@@ -1,0 +1,135 @@
+package batch
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// maxReusedClaimCount is the number of claims that the map of a reused home may have held.
+const maxReusedClaimCount = 64
+
+type homeShard struct {
+	mutex sync.Mutex // Guards the shard's homes, with their claims and queued members.
+	homes map[string]*home
+	// spareClaims is the empty map of a former home. Most homes serve a single batch.
+	spareClaims map[string]*claim
+}
+
+// home is the queue of one home key. It exists while it has a member or a claim.
+type home struct {
+	*Executor
+	shard *homeShard
+	key   []byte
+	hash  reservation.KeyHash
+	// owner is the same for every home of key on this store, so that a retry finds its reservations.
+	owner uint64
+
+	members       []*member // In the order of arrival. The members of the running group are included.
+	inlineMembers [1]*member
+	claims        map[string]*claim
+	maxClaimCount int
+	leader        *member // The member whose goroutine runs a group, or nil.
+}
+
+// viewAsString returns key, which is never modified, as a map key without a copy.
+func viewAsString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+// joinHome queues m, and returns the claims that the caller must fetch.
+func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
+	key := m.getHomeKey()
+	hash := reservation.HashKey(key)
+	shard := &e.shards[hash%homeShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if h = shard.homes[string(key)]; h == nil {
+		h = shard.addHome(&home{Executor: e, shard: shard, key: key, hash: hash, owner: (uint64(hash) ^ e.ownerSeed) | 1})
+	} else if len(h.members) >= maxHomeBatchCount {
+		return nil, nil, kv.NewError(pb.Code_CODE_OVERLOADED, "key=%.64q has too many batches: the limit is %d: retry later",
+			key, maxHomeBatchCount)
+	} else {
+		e.Ranks.RecordContention(hash)
+	}
+	h.members = append(h.members, m)
+	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
+	unread = make([]*claim, 0, len(m.Keys)-1)
+	for index, planKey := range m.Keys {
+		var c *claim
+		if index != m.homeKeyIndex {
+			c = h.attachClaim(planKey.Key, m.needsReservation(index))
+			if c.state == claimUnread && c.readerCount > 0 {
+				c.state, unread = claimFetching, append(unread, c)
+			}
+		}
+		m.claims = append(m.claims, c)
+	}
+	h.maxClaimCount = max(h.maxClaimCount, len(h.claims))
+	if h.leader == nil && m.isReady() {
+		h.appointLeader(m)
+	}
+	return h, unread, nil
+}
+
+func (s *homeShard) addHome(h *home) *home {
+	if s.homes == nil {
+		s.homes = make(map[string]*home)
+	}
+	if h.claims, s.spareClaims = s.spareClaims, nil; h.claims == nil {
+		h.claims = make(map[string]*claim)
+	}
+	h.members = h.inlineMembers[:0]
+	s.homes[viewAsString(h.key)] = h
+	return h
+}
+
+func (h *home) appointLeader(m *member) {
+	h.leader = m
+	m.signals <- signalLead
+}
+
+// departure collects the work that follows a change of a home, for after its mutex is released.
+type departure struct {
+	members      []*member
+	releasedKeys [][]byte
+}
+
+// detachMember makes m, whose result is set, leave. The caller calls advanceAndUnlock.
+func (h *home) detachMember(m *member, homeRank uint32, d *departure) {
+	m.setRanks(homeRank)
+	for index, c := range m.claims {
+		if c != nil {
+			c.memberCount--
+			if m.needsReservation(index) {
+				c.readerCount--
+			}
+			h.dropUnusedClaim(c, d)
+		}
+	}
+	m.hasLeft, d.members = true, append(d.members, m)
+}
+
+// advanceAndUnlock removes the members of d, starts the next group if one is ready, and removes h if it is empty.
+func (h *home) advanceAndUnlock(d *departure) {
+	if len(d.members) > 0 {
+		h.members = slices.DeleteFunc(h.members, func(m *member) bool { return m.hasLeft })
+	}
+	if h.leader == nil {
+		if index := slices.IndexFunc(h.members, (*member).isReady); index >= 0 {
+			h.appointLeader(h.members[index])
+		} else if len(h.members) == 0 && len(h.claims) == 0 {
+			delete(h.shard.homes, string(h.key))
+			if h.maxClaimCount <= maxReusedClaimCount {
+				h.shard.spareClaims = h.claims
+			}
+		}
+	}
+	h.shard.mutex.Unlock()
+	h.releaseKeys(d.releasedKeys)
+	for _, m := range d.members {
+		m.signals <- signalDone
+	}
+}

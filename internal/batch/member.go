@@ -1,0 +1,117 @@
+package batch
+
+import (
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// signal wakes the goroutine of a member.
+type signal uint8
+
+const (
+	signalDone signal = iota // The member has left its home, with a result in its response or with a retryCause.
+	signalLead               // The member's goroutine runs the next group.
+)
+
+// keyValue is a key with the value that was read for it.
+type keyValue struct {
+	key   []byte
+	value Value
+}
+
+// member is a batch at its home. While it is queued, its fields belong to the home's mutex; while it is in a group, to
+// the goroutine that runs the group.
+type member struct {
+	Plan
+	request      *pb.ExecuteBatchRequest
+	response     *pb.ExecuteBatchResponse
+	homeKeyIndex int
+	priority     kv.Timestamp
+	signals      chan signal
+
+	claims       []*claim // For each of Keys. Nil for the home key.
+	inlineClaims [4]*claim
+	isInGroup    bool
+	hasLeft      bool
+	abortCount   int
+	retryCause   error // Not nil if the attempt had no effect and another may succeed.
+
+	// A failed condition holds at failureTS if the keys of unvalidated have their values there.
+	failureTS   kv.Timestamp
+	unvalidated []keyValue
+}
+
+func newMember(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (*member, error) {
+	operationCount := len(request.Operations)
+	if request.BatchId == 0 || int(request.HomeIndex) >= operationCount {
+		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"batch has batch_id=%d and home_index=%d: expected an oracle timestamp and an index below %d",
+			request.BatchId, request.HomeIndex, operationCount)
+	}
+	plan, err := NewPlan(request.Operations)
+	if err != nil {
+		return nil, err
+	}
+	if operationCount > MaxOperationCount || plan.Size > MaxSize {
+		return nil, kv.NewError(pb.Code_CODE_TOO_LARGE,
+			"batch has %d operations and %d bytes: the limits of one request are %d operations and %d bytes",
+			operationCount, plan.Size, MaxOperationCount, MaxSize)
+	}
+	return &member{Plan: plan, request: request, response: response, homeKeyIndex: plan.keyIndexes[request.HomeIndex]}, nil
+}
+
+func (m *member) getHomeKey() []byte { return m.Keys[m.homeKeyIndex].Key }
+
+// needsReservation reports whether m waits for the claim of m.Keys[index]. After an abort it also reserves the keys of
+// its blind writes, so that a contended or unreachable one keeps it out of groups instead of aborting them.
+func (m *member) needsReservation(index int) bool { return m.Keys[index].IsRead || m.abortCount > 0 }
+
+func (m *member) isReady() bool {
+	for index, c := range m.claims {
+		if c != nil && c.state != claimReady && m.needsReservation(index) {
+			return false
+		}
+	}
+	return true
+}
+
+// getGroupLimit returns the size of the largest group that m joins. It shrinks with each abort, so that the oldest
+// batch eventually depends on no other.
+func (m *member) getGroupLimit() int { return max(maxGroupBatchCount>>(2*m.abortCount), 1) }
+
+// setFailure ends the attempt of m with err, which proves that it had no effect unless it is an unknown outcome.
+func (m *member) setFailure(err error) {
+	*m.response = pb.ExecuteBatchResponse{}
+	switch coded := kv.ConvertError(err); coded.Code {
+	case pb.Code_CODE_WRITE_CONFLICT, pb.Code_CODE_KEY_LOCKED, pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_NOT_LEADER,
+		pb.Code_CODE_RANGE_MISMATCH, pb.Code_CODE_ROLLED_BACK, pb.Code_CODE_SNAPSHOT_TOO_OLD:
+		isRefused := coded.Code == pb.Code_CODE_ROLLED_BACK && coded.Timestamp == m.request.BatchId ||
+			coded.Code == pb.Code_CODE_SNAPSHOT_TOO_OLD && coded.Timestamp > m.request.BatchId
+		if isRefused {
+			m.response.Failure = kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d is refused: %v", m.request.BatchId, err)
+		} else {
+			m.retryCause = err
+		}
+	default:
+		m.response.Failure = coded
+	}
+}
+
+// setRanks teaches the client the ranks of m's keys, if any of them is hot or the client believes so.
+func (m *member) setRanks(homeRank uint32) {
+	hasRank := homeRank > 0 || m.request.HomeRank > 0
+	for _, c := range m.claims {
+		hasRank = hasRank || c != nil && c.rank > 0
+	}
+	if !hasRank {
+		return
+	}
+	m.response.Ranks = make([]uint32, len(m.keyIndexes))
+	for i, keyIndex := range m.keyIndexes {
+		if c := m.claims[keyIndex]; c == nil {
+			m.response.Ranks[i] = 1 + homeRank
+		} else if c.hasRank {
+			m.response.Ranks[i] = 1 + c.rank
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Limits of a batch that a store coordinates. A client evaluates a larger one in a transaction of its own.
+const (
+	MaxOperationCount = 1024
+	// MaxSize bounds each of the operations, the values that one range returns, and the results.
+	MaxSize = 1 << 20
+)
+
+const (
+	int64Size = 8
+	// maxUnindexedCount is the number of operations up to which a linear search finds repeated keys.
+	maxUnindexedCount = 16
+)
+
+// Value is the state of a key.
+type Value struct {
+	Bytes []byte
+	Found bool
+}
+
+func (v Value) isEqual(other Value) bool {
+	return v.Found == other.Found && bytes.Equal(v.Bytes, other.Bytes)
+}
+
+// PlanKey is a distinct key of a batch.
+type PlanKey struct {
+	Key       []byte
+	IsRead    bool // The batch depends on the key's previous value.
+	IsWritten bool
+}
+
+// Plan is a validated batch.
+type Plan struct {
+	Keys []PlanKey // In the order of their first operations.
+	Size int       // Bytes of the keys and values of all operations.
+
+	operations []*pb.BatchOperation
+	keyIndexes []int // For each operation, its index in Keys.
+}
+
+// ValidateOperations checks each operation against the limits, and returns the bytes of their keys and values.
+func ValidateOperations(operations []*pb.BatchOperation) (size int, err error) {
+	for index, operation := range operations {
+		if kind := operation.Kind; kind < 0 || kind > pb.OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM {
+			return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "operation %d has the unknown kind %d", index, kind)
+		}
+		if err = kv.ValidateKey(operation.Key); err == nil {
+			err = kv.ValidateValue(operation.Value)
+		}
+		if err != nil {
+			return 0, kv.NewError(kv.ConvertError(err).Code, "operation %d: %v", index, err)
+		}
+		size += len(operation.Key) + len(operation.Value)
+	}
+	return size, nil
+}
+
+// NewPlan validates operations and lists their keys.
+func NewPlan(operations []*pb.BatchOperation) (Plan, error) {
+	size, err := ValidateOperations(operations)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan := Plan{
+		Keys: make([]PlanKey, 0, len(operations)), Size: size,
+		operations: operations, keyIndexes: make([]int, len(operations)),
+	}
+	var indexByKey map[string]int
+	if len(operations) > maxUnindexedCount {
+		indexByKey = make(map[string]int, len(operations))
+	}
+	for i, operation := range operations {
+		index, isKnown := indexByKey[string(operation.Key)]
+		if indexByKey == nil {
+			index = slices.IndexFunc(plan.Keys, func(key PlanKey) bool { return bytes.Equal(key.Key, operation.Key) })
+			isKnown = index >= 0
+		}
+		if !isKnown {
+			index = len(plan.Keys)
+			plan.Keys = append(plan.Keys, PlanKey{Key: operation.Key, IsRead: !isBlindWrite(operation.Kind)})
+			if indexByKey != nil {
+				indexByKey[string(operation.Key)] = index
+			}
+		}
+		plan.keyIndexes[i] = index
+		plan.Keys[index].IsWritten = plan.Keys[index].IsWritten || !isCondition(operation.Kind)
+	}
+	return plan, nil
+}
+
+func isBlindWrite(kind pb.OperationKind) bool {
+	return kind == pb.OperationKind_OPERATION_KIND_SET || kind == pb.OperationKind_OPERATION_KIND_DELETE
+}
+
+func isCondition(kind pb.OperationKind) bool {
+	return kind == pb.OperationKind_OPERATION_KIND_COMPARE || kind == pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT ||
+		kind == pb.OperationKind_OPERATION_KIND_REQUIRE_PRESENT
+}
+
+func isAddition(kind pb.OperationKind) bool {
+	return kind == pb.OperationKind_OPERATION_KIND_ADD || kind == pb.OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM
+}
+
+// Evaluate applies the operations to values, which has an element for each of p.Keys, and reports whether all of them
+// succeeded. It sets response.Values if so. Otherwise it sets response.Failure and response.FailedOperation, and the
+// caller discards values.
+func (p *Plan) Evaluate(values []Value, response *pb.ExecuteBatchResponse) bool {
+	results := make([][]byte, len(p.operations))
+	for index, operation := range p.operations {
+		value := &values[p.keyIndexes[index]]
+		if failure := applyOperation(operation, value); failure != nil {
+			response.Failure = failure
+			response.FailedOperation = &pb.FailedOperation{Index: uint32(index), Value: value.Bytes, Found: value.Found}
+			return false
+		}
+		results[index] = value.Bytes
+	}
+	response.Values = results
+	return true
+}
+
+// countKeysThrough returns the number of keys that the operations up to index use. They are a prefix of p.Keys.
+func (p *Plan) countKeysThrough(index int) int { return slices.Max(p.keyIndexes[:index+1]) + 1 }
+
+// applyOperation changes value, or returns the reason why operation fails.
+func applyOperation(operation *pb.BatchOperation, value *Value) *pb.Error {
+	switch operation.Kind {
+	case pb.OperationKind_OPERATION_KIND_INSERT:
+		if value.Found {
+			return kv.NewError(pb.Code_CODE_KEY_EXISTS, "the key has a value: expected none")
+		}
+		fallthrough
+	case pb.OperationKind_OPERATION_KIND_SET:
+		*value = Value{operation.Value, true}
+	case pb.OperationKind_OPERATION_KIND_DELETE:
+		*value = Value{}
+	case pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT:
+		if value.Found {
+			return newConditionError("the key has a value: expected none")
+		}
+	case pb.OperationKind_OPERATION_KIND_COMPARE:
+		if value.Found && !bytes.Equal(value.Bytes, operation.Value) {
+			return newConditionError("value is %.64q: expected %.64q", value.Bytes, operation.Value)
+		}
+		fallthrough
+	case pb.OperationKind_OPERATION_KIND_REQUIRE_PRESENT:
+		if !value.Found {
+			return newConditionError("the key is absent: expected a value")
+		}
+	default:
+		return applyAddition(operation, value)
+	}
+	return nil
+}
+
+func applyAddition(operation *pb.BatchOperation, value *Value) *pb.Error {
+	var current int64
+	if value.Found {
+		if len(value.Bytes) != int64Size {
+			return newConditionError("value has %d bytes: expected an int64 of %d bytes", len(value.Bytes), int64Size)
+		}
+		current = int64(binary.BigEndian.Uint64(value.Bytes))
+	}
+	sum := current + operation.Delta
+	if (sum < current) != (operation.Delta < 0) {
+		return newConditionError("value=%d plus delta=%d overflows int64", current, operation.Delta)
+	}
+	if operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM && sum < operation.Minimum {
+		return newConditionError("value=%d plus delta=%d is below minimum=%d", current, operation.Delta, operation.Minimum)
+	}
+	*value = Value{binary.BigEndian.AppendUint64(nil, uint64(sum)), true}
+	return nil
+}
+
+func newConditionError(format string, arguments ...any) *pb.Error {
+	return kv.NewError(pb.Code_CODE_CONDITION_FAILED, format, arguments...)
+}
+
+// GetMutationKind returns the mutation that leaves a key with value. A key that is only read takes a lock record, so
+// that the condition holds at the commit timestamp.
+func GetMutationKind(isWritten bool, value Value) pb.MutationKind {
+	switch {
+	case !isWritten:
+		return pb.MutationKind_MUTATION_KIND_LOCK
+	case value.Found:
+		return pb.MutationKind_MUTATION_KIND_PUT
+	}
+	return pb.MutationKind_MUTATION_KIND_DELETE
+}
+
+// CheckTransactionLimits returns CODE_TOO_LARGE if the batch exceeds the limits of a transaction.
+func (p *Plan) CheckTransactionLimits() error {
+	switch {
+	case len(p.Keys) > kv.MaxTransactionKeyCount:
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch has %d keys: the limit is %d keys",
+			len(p.Keys), kv.MaxTransactionKeyCount)
+	case p.Size > kv.MaxTransactionSize:
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch has %d bytes: the limit is %d bytes (100 MiB)",
+			p.Size, kv.MaxTransactionSize)
+	}
+	return nil
+}

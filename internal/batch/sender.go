@@ -1,0 +1,221 @@
+package batch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxRedirectCount    = 3
+	immediateRetryCount = 2
+	maxHotKeyCount      = 16384
+	// hotKeyTTL is how long a rank is used without a reply that repeats it.
+	hotKeyTTL = 30 * time.Second
+)
+
+// UnknownError reports that the batch with BatchID may commit. Resolving the id at AnchorKey decides it.
+type UnknownError struct {
+	AnchorKey []byte
+	BatchID   kv.Timestamp
+	Cause     error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("the outcome of batch_id=%d is unknown: %v", e.BatchID, e.Cause)
+}
+
+type hotKey struct {
+	rank       uint32
+	updateTime time.Time
+}
+
+// Sender is the client side of batches. It is safe for concurrent use.
+type Sender struct {
+	connection *connection.Connection
+	mutex      sync.RWMutex
+	hotKeys    map[reservation.KeyHash]hotKey
+	pruneTime  time.Time
+}
+
+// NewSender returns a Sender that knows no hot key.
+func NewSender(connection *connection.Connection) *Sender {
+	return &Sender{connection: connection, hotKeys: make(map[reservation.KeyHash]hotKey)}
+}
+
+// SendBatch executes the non-empty request.Operations at most once, and sets the other fields of request. It retries
+// until ctx ends. A nil error leaves either CommitTs or FailedOperation in response; Values is nil if the commit had to
+// be resolved. Any error other than *UnknownError means that the batch never commits.
+func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+	backoff := routing.NewBackoff()
+	var cause error
+	for retryCount, redirectCount := 0, 0; ; response.Reset() {
+		request.Priority = cmp.Or(request.Priority, request.BatchId)
+		request.MayRedirect = redirectCount < maxRedirectCount
+		err := s.sendAttempt(ctx, request, response)
+		switch {
+		case err == nil && response.IsRedirected:
+			redirectCount++
+			continue
+		case err == nil:
+			return nil
+		case isUnknown(err):
+			return err
+		case ctx.Err() != nil:
+			if !errors.Is(err, ctx.Err()) {
+				cause = err
+			} else if cause == nil {
+				return err
+			}
+			return retry.NewError(ctx, "execute a batch", cause)
+		case !routing.IsTransient(err):
+			return err
+		}
+		cause = err
+		isOverloaded := kv.HasCode(err, pb.Code_CODE_OVERLOADED)
+		if isOverloaded && !s.connection.Router.AllowOverloadRetry() {
+			return err
+		}
+		if retryCount++; retryCount > immediateRetryCount || isOverloaded {
+			_ = backoff.Wait(ctx) // The next attempt reports the end of ctx.
+		}
+	}
+}
+
+func isUnknown(err error) bool {
+	_, isUnknown := errors.AsType[*UnknownError](err)
+	return isUnknown
+}
+
+// sendAttempt sends request once, under a new id, and resolves an unknown outcome.
+func (s *Sender) sendAttempt(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+	request.HomeIndex, request.HomeRank = s.selectHome(request.Operations)
+	homeKey := request.Operations[request.HomeIndex].Key
+	route, err := s.connection.Router.LocateKey(ctx, homeKey)
+	if err != nil {
+		return err
+	}
+	if request.BatchId, err = s.connection.Meta.GetPrefetchedTimestamp(ctx, 0); err != nil {
+		return err
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err = s.connection.Router.CallRoute(ctx, route, transport.MethodExecuteBatch, request, response); err == nil {
+		s.learnRanks(request.Operations, response.Ranks)
+		if err = checkResponse(request, response); err == nil {
+			return nil
+		}
+	}
+	if !routing.MayHaveApplied(err) {
+		return err
+	}
+	return s.resolveAttempt(ctx, &UnknownError{AnchorKey: homeKey, BatchID: request.BatchId, Cause: err}, response)
+}
+
+// checkResponse returns nil for a commit, a failed operation or a redirect.
+func checkResponse(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+	operationCount, failed := len(request.Operations), response.FailedOperation
+	switch {
+	case response.CommitTs != 0 && len(response.Values) == operationCount, response.IsRedirected,
+		response.Failure != nil && failed != nil && int(failed.Index) < operationCount:
+		return nil
+	case response.Failure != nil:
+		return response.Failure
+	}
+	return kv.NewError(pb.Code_CODE_INTERNAL, "a store answered %d operations with commit_ts=%d and %d values",
+		operationCount, response.CommitTs, len(response.Values))
+}
+
+// resolveAttempt sets response if the batch of unknown has committed. It returns unknown if it cannot tell.
+func (s *Sender) resolveAttempt(ctx context.Context, unknown *UnknownError, response *pb.ExecuteBatchResponse) error {
+	backoff := routing.NewBackoff()
+	for ctx.Err() == nil {
+		commitTS, sequence, err := s.connection.Coordinator.ResolveBatch(ctx, unknown.AnchorKey, unknown.BatchID)
+		switch {
+		case err == nil && commitTS != 0:
+			*response = pb.ExecuteBatchResponse{CommitTs: commitTS, Sequence: uint32(sequence)}
+			return nil
+		case err == nil:
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d was rolled back after: %v", unknown.BatchID, unknown.Cause)
+		case ctx.Err() == nil && !routing.IsTransient(err) && !kv.HasCode(err, pb.Code_CODE_DISK_FULL):
+			unknown.Cause = fmt.Errorf("%v: resolution failed: %v", unknown.Cause, err)
+			return unknown
+		}
+		_ = backoff.Wait(ctx) // The loop condition reports the end of ctx.
+	}
+	if !errors.Is(unknown.Cause, ctx.Err()) {
+		unknown.Cause = fmt.Errorf("%w: %v", ctx.Err(), unknown.Cause)
+	}
+	return unknown
+}
+
+// selectHome returns the operation on the preferred hot key. Without one it guesses the key that is most likely to
+// become hot: the first that is incremented.
+func (s *Sender) selectHome(operations []*pb.BatchOperation) (homeIndex, homeRank uint32) {
+	homeIndex = uint32(max(slices.IndexFunc(operations, func(o *pb.BatchOperation) bool { return isAddition(o.Kind) }), 0))
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if len(s.hotKeys) == 0 {
+		return homeIndex, 0
+	}
+	for index, operation := range operations {
+		rank := s.hotKeys[reservation.HashKey(operation.Key)].rank
+		if reservation.IsPreferredHome(operation.Key, rank, operations[homeIndex].Key, homeRank) {
+			homeIndex, homeRank = uint32(index), rank
+		}
+	}
+	return homeIndex, homeRank
+}
+
+// learnRanks records the pb.ExecuteBatchResponse.Ranks of operations.
+func (s *Sender) learnRanks(operations []*pb.BatchOperation, ranks []uint32) {
+	if len(ranks) != len(operations) {
+		return
+	}
+	for index, encodedRank := range ranks {
+		if encodedRank == 0 {
+			continue
+		}
+		hash, rank := reservation.HashKey(operations[index].Key), encodedRank-1
+		s.mutex.RLock()
+		known := s.hotKeys[hash]
+		s.mutex.RUnlock()
+		if known.rank != rank || rank > 0 && time.Since(known.updateTime) > hotKeyTTL/2 {
+			s.setRank(hash, rank)
+		}
+	}
+}
+
+func (s *Sender) setRank(hash reservation.KeyHash, rank uint32) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.Sub(s.pruneTime) > hotKeyTTL/2 {
+		s.pruneTime = now
+		maps.DeleteFunc(s.hotKeys, func(_ reservation.KeyHash, key hotKey) bool { return now.Sub(key.updateTime) > hotKeyTTL })
+	}
+	if delete(s.hotKeys, hash); rank == 0 {
+		return
+	}
+	if len(s.hotKeys) >= maxHotKeyCount {
+		for evicted := range s.hotKeys { // A random one. If it is still hot, the next reply restores it.
+			delete(s.hotKeys, evicted)
+			break
+		}
+	}
+	s.hotKeys[hash] = hotKey{rank, now}
+}

@@ -1,0 +1,253 @@
+// Package reservation turns contention on a key into a queue. A writer reserves a key before it reads it, so that its
+// prewrite finds no conflict.
+//
+// Invariants:
+//  1. Reservations are advisory. They live in the memory of a leader and may vanish at any time; prewrite alone
+//     enforces isolation. Readers never consult them.
+//  2. Waiters are served in the order of their priorities, which a writer keeps across attempts, so none starves.
+//  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
+//     therefore acquires all of its keys, which rules out deadlock.
+package reservation
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// MaxTTL bounds the time for which a dead holder delays a key.
+	MaxTTL = 5 * time.Second
+	// revocationDivisor selects the part of its TTL during which a holder is safe from older waiters. A revoked holder
+	// wastes an attempt, and most holders finish within that time.
+	revocationDivisor = 4
+	// maxWaiterCount is below the transport's handler limit, so that waiters cannot exclude the holders' prewrites.
+	maxWaiterCount = 4096
+	shardCount     = 256
+)
+
+// KeyHash identifies a key. Keys that collide share a queue, which costs only time.
+type KeyHash uint64
+
+// HashKey returns the hash of key.
+func HashKey(key []byte) KeyHash { return KeyHash(xxhash.Sum64(key)) }
+
+// Ticket describes a writer.
+type Ticket struct {
+	Owner    uint64 // Not 0.
+	Priority kv.Timestamp
+	TTL      time.Duration
+}
+
+func compareTickets(a, b Ticket) int {
+	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(a.Owner, b.Owner))
+}
+
+type waiter struct {
+	Ticket
+	done      chan struct{} // Closed when the waiter leaves its queue.
+	isGranted bool
+}
+
+// keyQueue exists while a key has a holder.
+type keyQueue struct {
+	holder    Ticket
+	grantTime time.Time
+	waiters   []*waiter     // In the order of compareTickets.
+	timer     *time.Timer   // Armed while there are waiters.
+	released  chan struct{} // Created by CheckWrite, and closed when the holder changes.
+}
+
+// getRemainingTime returns the time until the holder has to give way.
+func (q *keyQueue) getRemainingTime() time.Duration {
+	ttl := q.holder.TTL
+	if len(q.waiters) > 0 && compareTickets(q.waiters[0].Ticket, q.holder) < 0 {
+		ttl /= revocationDivisor
+	}
+	return ttl - time.Since(q.grantTime)
+}
+
+// removeWaiters ends the waits of owner.
+func (q *keyQueue) removeWaiters(owner uint64, isGranted bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, func(w *waiter) bool {
+		if w.Owner == owner {
+			w.isGranted = isGranted
+			close(w.done)
+		}
+		return w.Owner == owner
+	})
+}
+
+type tableShard struct {
+	mutex  sync.Mutex
+	queues map[KeyHash]*keyQueue
+	_      [48]byte // Fills the cache line.
+}
+
+// Table holds the reservations of one store. Its zero value is empty. It is safe for concurrent use.
+type Table struct {
+	shards      [shardCount]tableShard
+	waiterCount atomic.Int32
+}
+
+func (t *Table) lockShard(hash KeyHash) *tableShard {
+	shard := &t.shards[hash%shardCount]
+	shard.mutex.Lock()
+	return shard
+}
+
+// TryAcquire reserves the key, or restarts the TTL of ticket's reservation, unless another writer holds it.
+func (t *Table) TryAcquire(hash KeyHash, ticket Ticket) bool {
+	shard := t.lockShard(hash)
+	defer shard.mutex.Unlock()
+	return shard.tryAcquire(hash, ticket)
+}
+
+func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
+	queue := s.queues[hash]
+	switch {
+	case queue == nil:
+		if s.queues == nil {
+			s.queues = make(map[KeyHash]*keyQueue)
+		}
+		s.queues[hash] = &keyQueue{holder: ticket, grantTime: time.Now()}
+	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:
+		queue.holder, queue.grantTime = ticket, time.Now()
+	default:
+		return false
+	}
+	return true
+}
+
+// Acquire is TryAcquire with a wait, which ends without a reservation at deadline, when ctx ends, or when the owner
+// calls Release. The only error is CODE_OVERLOADED.
+func (t *Table) Acquire(ctx context.Context, hash KeyHash, ticket Ticket, deadline time.Time) (isGranted bool, err error) {
+	defer t.waiterCount.Add(-1)
+	if t.waiterCount.Add(1) > maxWaiterCount {
+		return false, kv.NewError(pb.Code_CODE_OVERLOADED,
+			"too many writers wait for contended keys: the limit is %d: retry later", maxWaiterCount)
+	}
+	shard := t.lockShard(hash)
+	if shard.tryAcquire(hash, ticket) {
+		shard.mutex.Unlock()
+		return true, nil
+	}
+	queue, entry := shard.queues[hash], &waiter{Ticket: ticket, done: make(chan struct{})}
+	index, _ := slices.BinarySearchFunc(queue.waiters, ticket, func(w *waiter, ticket Ticket) int {
+		return compareTickets(w.Ticket, ticket)
+	})
+	queue.waiters = slices.Insert(queue.waiters, index, entry)
+	shard.updateQueue(hash)
+	shard.mutex.Unlock()
+
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-entry.done:
+		return entry.isGranted, nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	queue.waiters = slices.DeleteFunc(queue.waiters, func(w *waiter) bool { return w == entry })
+	shard.updateQueue(hash)
+	return entry.isGranted, nil
+}
+
+// updateQueue passes the key on if the holder's time is over, and schedules the next such check.
+func (s *tableShard) updateQueue(hash KeyHash) {
+	queue := s.queues[hash]
+	if queue == nil {
+		return
+	}
+	if queue.getRemainingTime() <= 0 {
+		s.replaceHolder(hash, queue)
+	}
+	switch {
+	case len(queue.waiters) == 0:
+		if queue.timer != nil {
+			queue.timer.Stop()
+		}
+	case queue.timer != nil:
+		queue.timer.Reset(queue.getRemainingTime())
+	default:
+		queue.timer = time.AfterFunc(queue.getRemainingTime(), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.updateQueue(hash)
+		})
+	}
+}
+
+// replaceHolder grants the key to the first waiter, or removes queue if there is none.
+func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
+	if queue.released != nil {
+		close(queue.released)
+		queue.released = nil
+	}
+	if len(queue.waiters) == 0 {
+		delete(s.queues, hash)
+		return
+	}
+	queue.holder, queue.grantTime = queue.waiters[0].Ticket, time.Now()
+	queue.removeWaiters(queue.holder.Owner, true)
+}
+
+// Release ends the reservation and the waits of owner on the key, if there are any.
+func (t *Table) Release(hash KeyHash, owner uint64) {
+	shard := t.lockShard(hash)
+	defer shard.mutex.Unlock()
+	queue := shard.queues[hash]
+	if queue == nil {
+		return
+	}
+	if queue.holder.Owner == owner {
+		shard.replaceHolder(hash, queue)
+	} else {
+		queue.removeWaiters(owner, false)
+	}
+	if queue.timer != nil {
+		shard.updateQueue(hash)
+	}
+}
+
+// CheckWrite reports whether a writer other than owner holds the key. If no writer waits behind that holder, released
+// is closed once the holder is gone; otherwise it is nil.
+func (t *Table) CheckWrite(hash KeyHash, owner uint64) (isReserved bool, released <-chan struct{}) {
+	shard := t.lockShard(hash)
+	defer shard.mutex.Unlock()
+	queue := shard.queues[hash]
+	switch {
+	case queue == nil || queue.holder.Owner == owner:
+		return false, nil
+	case len(queue.waiters) > 0:
+		return true, nil
+	case queue.getRemainingTime() <= 0:
+		return false, nil
+	case queue.released == nil:
+		queue.released = make(chan struct{})
+	}
+	return true, queue.released
+}
+
+// RemoveExpired frees the memory of the expired reservations that no writer has met.
+func (t *Table) RemoveExpired() {
+	for index := range t.shards {
+		shard := &t.shards[index]
+		shard.mutex.Lock()
+		maps.DeleteFunc(shard.queues, func(_ KeyHash, queue *keyQueue) bool {
+			return len(queue.waiters) == 0 && queue.getRemainingTime() <= 0
+		})
+		shard.mutex.Unlock()
+	}
+}

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// startBatches begins to serve batches and reservations.
+func (s *store) startBatches() {
+	s.executor = batch.NewExecutor(batch.Config{Host: s, Meta: s.meta, Router: s.router, Ranks: &s.ranks})
+	transport.Handle(s.listener, transport.MethodExecuteBatch,
+		transport.Handler[pb.ExecuteBatchRequest, pb.ExecuteBatchResponse]{
+			Serve: s.executor.ExecuteBatch, ServeInline: s.executor.RefuseDuplicate,
+		})
+	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
+	registerHandler(s, transport.MethodReserveKeys, s.ReserveKeys)
+	registerHandler(s, transport.MethodReleaseKeys, s.ReleaseKeys)
+	s.runPeriodically(reservation.RankInterval, func() {
+		s.ranks.FinishInterval()
+		s.reservations.RemoveExpired()
+	})
+}
+
+// CheckLeader implements batch.Host.
+func (s *store) CheckLeader(ctx context.Context, key []byte) error {
+	_, err := s.findLeader(ctx, key)
+	return err
+}
+
+// IsLeader implements batch.Host.
+func (s *store) IsLeader(key []byte) bool {
+	view := s.replicas.findByKey(key)
+	return view != nil && view.leadership.IsServing
+}
+
+// GetCallContext implements batch.Host.
+func (s *store) GetCallContext() context.Context { return s.getCallContext() }
+
+// GetExpectedLockTime implements batch.Host.
+func (s *store) GetExpectedLockTime() time.Duration { return s.statistics.getExpectedLockTime() }
+
+// RecordGroup implements batch.Host. The group's prewrite and commit have already accounted for one batch.
+func (s *store) RecordGroup(homeKey []byte, batchCount int) {
+	if batchCount == 1 {
+		return
+	}
+	s.statistics.commits.count.Add(uint64(batchCount - 1))
+	if view := s.replicas.findByKey(homeKey); view != nil {
+		keys := [][]byte{homeKey}
+		for range batchCount - 1 {
+			view.recordWrite(keys)
+		}
+	}
+}

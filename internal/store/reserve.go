@@ -1,0 +1,228 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// maxReserveWait keeps a request for reservations well within the timeout of its call.
+	maxReserveWait = 500 * time.Millisecond
+	// minUnreservedWait is how long a prewrite waits for a holder that may release the key without writing it.
+	minUnreservedWait = 10 * time.Millisecond
+)
+
+// errKeyReserved ends an evaluation that met a foreign reservation. Like errLockFound, it needs no confirmation.
+var errKeyReserved = fmt.Errorf("%w or reservation", errLockFound)
+
+// reserveCall is one ReserveKeys request.
+type reserveCall struct {
+	*store
+	request  *pb.ReserveKeysRequest
+	ticket   reservation.Ticket
+	deadline time.Time // Set by the first wait.
+}
+
+// ReserveKeys implements batch.Host and serves MethodReserveKeys. The keys may lie in several ranges that the store
+// leads. The answer needs no confirmation, because reservations are advisory and prewrite validates the values.
+func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest, response *pb.ReserveKeysResponse) error {
+	if err := validateReserveRequest(request); err != nil {
+		return err
+	}
+	call := reserveCall{store: s, request: request, ticket: reservation.Ticket{
+		Owner: request.Owner, Priority: request.Priority,
+		TTL: min(time.Duration(max(request.TtlMs, 1))*time.Millisecond, reservation.MaxTTL),
+	}}
+	var reads []pb.ReservedKey
+	if len(request.HomeKey) > 0 {
+		reads = make([]pb.ReservedKey, len(request.Keys))
+	}
+	var err error
+	size := 0
+	for index, key := range request.Keys {
+		hash := reservation.HashKey(key)
+		var read *pb.ReservedKey
+		if reads != nil {
+			read = &reads[index]
+			response.Keys = append(response.Keys, read)
+		}
+		if err == nil && response.Status == pb.ReserveStatus_RESERVE_STATUS_GRANTED {
+			response.Status, err = call.reserveKey(ctx, index, hash, read)
+		}
+		if read == nil {
+			continue
+		}
+		read.Rank = s.ranks.GetRank(hash)
+		if size += len(read.Value); size > batch.MaxSize && err == nil {
+			err = kv.NewError(pb.Code_CODE_TOO_LARGE, "values have %d bytes: the limit of one reply is %d bytes",
+				size, batch.MaxSize)
+		}
+	}
+	if err != nil || response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED {
+		s.releaseReservations(request.Keys, request.Owner)
+	}
+	return err
+}
+
+func validateReserveRequest(request *pb.ReserveKeysRequest) error {
+	keyCount, flagCount := len(request.Keys), len(request.IsOptional)
+	if request.Owner == 0 || keyCount > batch.MaxOperationCount ||
+		flagCount != 0 && (flagCount != keyCount || len(request.HomeKey) > 0) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"reservation has owner=%d, %d keys and %d is_optional flags: expected an owner, at most %d keys, "+
+				"and either no flags or one for each key and no home_key",
+			request.Owner, keyCount, flagCount, batch.MaxOperationCount)
+	}
+	return validateKeys(request.Keys)
+}
+
+// reserveKey waits until the caller holds the key at index and the key has no lock. It then fills read, if not nil.
+func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservation.KeyHash, read *pb.ReservedKey) (
+	status pb.ReserveStatus, err error,
+) {
+	request, key := c.request, c.request.Keys[index]
+	if request.HomeRank > 0 {
+		if homeHash := reservation.HashKey(request.HomeKey); homeHash != hash {
+			c.ranks.RecordPartner(hash, homeHash)
+		}
+	}
+	for hasWaited := false; ; hasWaited = true {
+		view, err := c.findLeader(ctx, key)
+		if err != nil {
+			return status, err
+		}
+		if !hasWaited && len(request.IsOptional) > 0 && request.IsOptional[index] {
+			if isReserved, _ := c.reservations.CheckWrite(hash, request.Owner); !isReserved && view.columns.GetLock(key) == nil {
+				return status, nil
+			}
+		}
+		isHolder := c.reservations.TryAcquire(hash, c.ticket)
+		if isHolder {
+			// A prewrite that was admitted before this reservation holds the latch until its lock is visible.
+			view.latches.awaitLatch(key)
+			isUnlocked, err := view.readUnlockedKey(key, read, hasWaited)
+			if isUnlocked || err != nil {
+				return status, err
+			}
+		}
+		if !hasWaited {
+			c.ranks.RecordContention(hash)
+			if request.MayRedirect &&
+				reservation.IsPreferredHome(key, c.ranks.GetRank(hash), request.HomeKey, request.HomeRank) {
+				return pb.ReserveStatus_RESERVE_STATUS_REDIRECTED, nil
+			}
+		}
+		if mayContinue, err := c.waitForKey(ctx, view, key, isHolder); !mayContinue {
+			return pb.ReserveStatus_RESERVE_STATUS_TIMED_OUT, err
+		}
+	}
+}
+
+// waitForKey waits for the reservation of key or, if the caller holds that, for the removal of its lock.
+func (c *reserveCall) waitForKey(ctx context.Context, view *rangeView, key []byte, isHolder bool) (bool, error) {
+	if c.deadline.IsZero() {
+		c.deadline = time.Now().Add(maxReserveWait)
+	}
+	if !isHolder {
+		return c.reservations.Acquire(ctx, reservation.HashKey(key), c.ticket, c.deadline)
+	}
+	lock := view.columns.GetLock(key)
+	if lock == nil {
+		return true, nil
+	}
+	// The caller holds no lock, so it may wait for a transaction of any age.
+	err := view.settleLockForWrite(ctx, lock, c.request.Keys, math.MaxUint64, c.deadline)
+	if kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) || kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// readUnlockedKey reports whether key has no lock and, if so and read is not nil, fills read.
+func (v *rangeView) readUnlockedKey(key []byte, read *pb.ReservedKey, isContended bool) (bool, error) {
+	if read == nil {
+		return v.columns.GetLock(key) == nil, nil
+	}
+	latest, lock, err := v.columns.GetLatestValue(key)
+	if lock != nil || !v.isCurrent() {
+		return false, nil
+	}
+	read.Value, read.Found, read.ReadTs, read.CommitTs = latest.Value, latest.Found, latest.ReadTS, latest.CommitTS
+	if isContended { // The previous holder may have committed a lock record, which CommitTS omits.
+		read.CommitTs = latest.ReadTS
+	}
+	return true, v.store.checkEngineError(err)
+}
+
+// awaitLatch returns once the requests that hold or await the latch of key have released it.
+func (t *latchTable) awaitLatch(key []byte) {
+	t.mutex.Lock()
+	holder := t.newest[xxhash.Sum64(key)]
+	if holder == nil {
+		t.mutex.Unlock()
+		return
+	}
+	released := holder.watchRelease()
+	t.mutex.Unlock()
+	<-released
+}
+
+// ReleaseKeys implements batch.Host and serves MethodReleaseKeys.
+func (s *store) ReleaseKeys(_ context.Context, request *pb.ReleaseKeysRequest, _ *pb.Empty) error {
+	s.releaseReservations(request.Keys, request.Owner)
+	return nil
+}
+
+func (s *store) releaseReservations(keys [][]byte, owner uint64) {
+	if owner == 0 {
+		return
+	}
+	for _, key := range keys {
+		s.reservations.Release(reservation.HashKey(key), owner)
+	}
+}
+
+// foreignReservation is another writer's reservation of a key of a prewrite.
+type foreignReservation struct {
+	key      []byte
+	released <-chan struct{} // Nil if other writers wait too.
+}
+
+// findForeignReservation returns the first of keys that a writer other than owner holds, or a zero value. The caller
+// holds the latches of keys.
+func (s *store) findForeignReservation(keys [][]byte, owner uint64) foreignReservation {
+	for _, key := range keys {
+		if isReserved, released := s.reservations.CheckWrite(reservation.HashKey(key), owner); isReserved {
+			return foreignReservation{key, released}
+		}
+	}
+	return foreignReservation{}
+}
+
+// waitForReservation returns nil once reserved is released, and CODE_KEY_LOCKED if the transaction that started at
+// startTS must abort instead. The wait is short, because the holder may be waiting for a lock of that transaction.
+func (s *store) waitForReservation(ctx context.Context, reserved foreignReservation, startTS kv.Timestamp, deadline time.Time) error {
+	if timeout := min(minUnreservedWait+s.GetExpectedLockTime(), time.Until(deadline)); reserved.released != nil && timeout > 0 {
+		timer := time.NewTimer(timeout)
+		defer timer.Stop()
+		select {
+		case <-reserved.released:
+			return nil
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	err := kv.NewError(pb.Code_CODE_KEY_LOCKED,
+		"write conflict: key=%q start_ts=%d is reserved by another writer: retry with a new start_ts", reserved.key, startTS)
+	err.Key = reserved.key
+	return err
+}

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/tidwall/btree"
+	"golang.org/x/sys/cpu"
 
 	"github.com/perkv/perkv/internal/percolator"
 )
@@ -82,7 +83,9 @@ func newLockTree() *lockTree {
 // lockFilter counts a node's locks by key hash, so that a lookup of an unlocked key takes no mutex.
 type lockFilter struct {
 	counts     []atomic.Int32 // The length is a power of two.
+	_          cpu.CacheLinePad
 	memorySize atomic.Int64
+	_          cpu.CacheLinePad
 }
 
 func (f *lockFilter) getCounter(keyHash uint64) *atomic.Int32 {
@@ -92,6 +95,7 @@ func (f *lockFilter) getCounter(keyHash uint64) *atomic.Int32 {
 // lockTable is the lock column of a range. It has one writer at a time, which reads tree without the mutex.
 type lockTable struct {
 	filter *lockFilter
+	_      cpu.CacheLinePad // Every read loads filter and the fields of Range before it, and Apply writes the rest.
 	mutex  sync.Mutex
 	tree   *lockTree
 

@@ -24,12 +24,12 @@ type Range struct {
 	generation  uint32 // Of its entries in the version cache.
 	// The records that the recent-write tables have not seen are at or below these timestamps.
 	commitFloor, rollbackFloor kv.Timestamp
-	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
-	publishedCommitTS atomic.Uint64
 
 	locks         lockTable
 	applier       applier
 	lockPageCount int // In the last checkpoint.
+	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
+	publishedCommitTS atomic.Uint64
 
 	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
 	mutex      sync.Mutex

@@ -362,3 +362,16 @@ func TestConflictReleasesTheOtherLocksAtOnce(t *testing.T) {
 		f.requireValues("", "a", "j")
 	})
 }
+
+func TestTransactionBeyondTheLockMemoryFailsAndReleasesIt(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		transaction := f.beginWrites(f.client, "new", "a")
+		for i := range 10_000 { // 40 MB of keys.
+			f.requireSuccess(transaction.LockKey(fmt.Appendf(nil, "k%04000d", i)))
+		}
+		_, err := transaction.Commit(f.ctx)
+		f.requireError(err, client.ErrOverloaded)
+		f.requireSuccess(f.ctx.Err())
+		f.commitWrites("next", "a", "k")
+	})
+}

@@ -49,3 +49,7 @@ overlap). Almost half of the `select` time is the locking of channels, the share
    the balancer moved that leader. The interval now stays at a third of the prewrite's TTL, and a failed keep-alive is
    repeated once. A TTL below 300 ms still lets the interval grow to 100 ms, to bound the load when many small
    transactions stall together; one of those can abort at a leader change, and is retried.
+4. **A transaction that was too large for a store's lock memory never ended.** Its own locks made the store answer
+   "overloaded", one slow retry stays within the client's budget, and keep-alives protected the locks, so every other
+   writer was refused too. Found by committing 500,000 keys to stores with a 32 MiB memory limit. One request now gives
+   up after 60 refusals, and the transaction rolls back.

@@ -17,6 +17,9 @@ const (
 	immediateRetryCount = 2  // The first retries have no delay.
 	maxInternalCount    = 30 // Attempts that may fail with CODE_INTERNAL. Their backoff outlasts a failover.
 	maxTimeoutFactor    = 8
+	// maxOverloadCount bounds, to about 4 s, the refusals of a call that may be shed, whatever the budget. The locks of
+	// the caller's own transaction can be the overload, which then ends only if the transaction does.
+	maxOverloadCount = 60
 )
 
 // ErrRangeSplit reports that the keys of a Call lie in several cached ranges. The caller regroups them; it needs no
@@ -98,14 +101,14 @@ func (r *Router) Send(ctx context.Context, call *Call) error {
 // sendAfterFailure retries call until it has a result. cause is the transient failure of an earlier attempt, or nil.
 func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) error {
 	backoff := NewBackoff()
-	retryCount, internalCount, timeoutFactor := 0, 0, 1
+	retryCount, internalCount, overloadCount, timeoutFactor := 0, 0, 0, 1
 	hasWaited := false // One redirect after each wait is followed at once.
 	for {
 		if cause != nil {
 			coded := kv.ConvertError(cause)
 			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:
-				if call.isSheddable() && !r.AllowOverloadRetry() {
+				if overloadCount++; call.isSheddable() && (overloadCount >= maxOverloadCount || !r.AllowOverloadRetry()) {
 					return cause
 				}
 			case pb.Code_CODE_INTERNAL:

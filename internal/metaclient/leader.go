@@ -14,7 +14,9 @@ func (c *Client) handleFailure(failed *member, err error) {
 	coded := kv.ConvertError(err)
 	switch {
 	case coded.LeaderAddress != "" && coded.LeaderAddress != failed.address:
-		c.leader.CompareAndSwap(failed, c.newMember(coded.LeaderAddress))
+		if next := c.newMember(coded.LeaderAddress); c.leader.CompareAndSwap(failed, next) {
+			c.requestCluster(next, c.cluster.Store) // The new leader may be a member that this client does not know.
+		}
 	case IsTransient(err), coded.Code == pb.Code_CODE_WRONG_CLUSTER, coded.Code == pb.Code_CODE_INTERNAL:
 		c.probeMembers(failed)
 	}

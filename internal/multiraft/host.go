@@ -34,12 +34,15 @@ type Config struct {
 	Application Application
 	// ResolveAddress returns the address of nodeID, or "" if it is not known yet. It must not block.
 	ResolveAddress func(nodeID kv.NodeID) string
-	LoopCount      int
-	LogSegmentSize int64 // 0 selects the default.
-	MaxLogSize     int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
-	LogCacheSize   int64 // 0 selects the default.
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+	// GetServiceSilence, if not nil, returns how long a service that leaders need has not answered this node. The node
+	// then yields to voters that do reach the service. It must not block.
+	GetServiceSilence func() time.Duration
+	LoopCount         int
+	LogSegmentSize    int64 // 0 selects the default.
+	MaxLogSize        int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
+	LogCacheSize      int64 // 0 selects the default.
+	Logger            *slog.Logger
+	Metrics           prometheus.Registerer
 	// OnFailure is called once when the node must stop: a disk or state machine error, or ErrStaleDisk.
 	OnFailure func(error)
 }
@@ -63,6 +66,7 @@ type Host struct {
 	closeLog       func() error
 
 	isStarted, isResigning, isDiskSlow, isStalled atomic.Bool
+	isDisconnected, prefersConnectedLeader        atomic.Bool // See checkService.
 
 	syncDelayTicks  atomic.Int32 // The longest recent sync.
 	addedGroupCount atomic.Uint64

@@ -195,12 +195,13 @@ func (g *Group) announceStepDown() {
 }
 
 // findSuccessor returns the most advanced incoming voter whose node has none of the given faults, or nil.
-func (g *Group) findSuccessor(faults peerStatus) *follower {
+func (g *Group) findSuccessor(faults peerStatus, mustBeConnected bool) *follower {
 	var best *follower
 	count := uint64(len(g.leader.followers))
 	for i := range count {
 		f := g.leader.followers[(g.id%count+i)%count]
 		if f.peer.getStatus()&(faults|peerUnreachable|peerResigning|peerStalled) == 0 &&
+			(!mustBeConnected || !f.peer.isDisconnected.Load()) &&
 			slices.Contains(g.membership.Voters, f.replicaID) && (best == nil || f.match > best.match) {
 			best = f
 		}
@@ -211,12 +212,13 @@ func (g *Group) findSuccessor(faults peerStatus) *follower {
 // yieldLeadership starts a transfer if this replica should not lead, and reports whether it has a successor.
 func (g *Group) yieldLeadership() bool {
 	mustYield := g.host.isResigning.Load() || !slices.Contains(g.membership.Voters, g.replicaID)
-	if !mustYield && !g.host.isDiskSlow.Load() {
+	isOtherwiseFit := !mustYield && !g.host.isDiskSlow.Load()
+	if isOtherwiseFit && !g.host.prefersConnectedLeader.Load() {
 		return false
 	}
-	successor := g.findSuccessor(peerDiskSlow)
+	successor := g.findSuccessor(peerDiskSlow, isOtherwiseFit)
 	if successor == nil && mustYield {
-		successor = g.findSuccessor(0)
+		successor = g.findSuccessor(0, false)
 	}
 	if successor != nil && g.loop.tickCount >= g.leader.nextTick {
 		g.startTransfer(successor)

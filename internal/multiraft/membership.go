@@ -233,7 +233,7 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
 	addID, removeID := kv.FindReplica(g.membership, addNodeID), kv.FindReplica(g.membership, removeNodeID)
 	if removeID == g.replicaID {
-		if successor := g.findSuccessor(0); successor != nil {
+		if successor := g.findSuccessor(0, false); successor != nil {
 			g.startTransfer(successor)
 			return false, nil
 		}

@@ -25,21 +25,30 @@ const (
 
 	stalledSyncDelay = 2 * time.Second
 	stalledLoopTicks = 30
+
+	// A node announces that it is disconnected well before it yields, and for disconnectedHoldTicks after it has stopped
+	// yielding. When the service itself fails and returns, every peer therefore looks disconnected and no leader moves.
+	disconnectedSilence   = 600 * time.Millisecond
+	yieldSilence          = 1200 * time.Millisecond
+	disconnectedHoldTicks = 15
+	yieldRetryTicks       = 5
 )
 
 // monitor is the failure detector for the local disk, the loops and the peers.
 type monitor struct {
-	host                 *Host
-	diskScore, holdTicks int
-	recentSyncDelay      time.Duration
-	loopProgress         []uint64
-	loopStalledTicks     []int
+	host                          *Host
+	diskScore, holdTicks          int
+	recentSyncDelay               time.Duration
+	disconnectedTicks, yieldTicks int
+	loopProgress                  []uint64
+	loopStalledTicks              []int
 }
 
 func (h *Host) runMonitor() {
 	m := monitor{host: h, loopProgress: make([]uint64, len(h.loops)), loopStalledTicks: make([]int, len(h.loops))}
 	for {
 		change := healthChange{isLocal: m.checkLocalHealth()}
+		change.isLocal = m.checkService() || change.isLocal
 		for _, p := range h.listPeers() {
 			if p.advanceTick() {
 				change.nodeIDs = append(change.nodeIDs, p.nodeID)
@@ -94,6 +103,24 @@ func (m *monitor) checkLocalHealth() bool {
 	}
 	h.logger.Warn("log disk health changed", "is_slow", isDiskSlow, "sync_delay", syncDelay)
 	return true
+}
+
+// checkService updates isDisconnected and prefersConnectedLeader, and reports whether leaders should try to yield now.
+func (m *monitor) checkService() bool {
+	h := m.host
+	if h.config.GetServiceSilence == nil {
+		return false
+	}
+	silence := h.config.GetServiceSilence()
+	if m.disconnectedTicks = max(m.disconnectedTicks-1, 0); silence >= disconnectedSilence {
+		m.disconnectedTicks = disconnectedHoldTicks
+	}
+	if m.yieldTicks++; silence < yieldSilence {
+		m.yieldTicks = 0
+	}
+	h.isDisconnected.Store(m.disconnectedTicks > 0)
+	h.prefersConnectedLeader.Store(m.yieldTicks > 0)
+	return m.yieldTicks%yieldRetryTicks == 1
 }
 
 // advanceTick sends a heartbeat if the peer is monitored, and reports whether its status or incarnation has changed.

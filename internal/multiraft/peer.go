@@ -33,6 +33,7 @@ type peer struct {
 	silentTicks       atomic.Int32  // Ticks since the last frame. Ticks, unlike a clock, stop while this process does.
 	reportedStatus    atomic.Uint32 // The peerStatus of the last heartbeat.
 	incarnation       atomic.Uint64
+	isDisconnected    atomic.Bool // From the last heartbeat. It is no peerStatus, because it must not affect elections.
 
 	positionMutex sync.Mutex
 	position      wal.Position // The highest that the peer has sent.
@@ -160,6 +161,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 		}
 	}
 	p.reportedStatus.Store(uint32(status))
+	p.isDisconnected.Store(heartbeat.IsDisconnected)
 	return nil
 }
 
@@ -167,7 +169,8 @@ func (p *peer) sendHeartbeat() {
 	body, _ := (&pb.RaftHeartbeat{
 		NeedsHeartbeats: p.groupCount.Load() > 0, IsReceiverSilent: p.silentTicks.Load() >= unreachableTicks,
 		IsStalled: p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
-		IsResigning: p.host.isResigning.Load(), ReceiverPosition: p.getPosition(),
+		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
+		ReceiverPosition: p.getPosition(),
 	}).MarshalVT()
 	p.sendFrame(methodHeartbeat, body)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -23,7 +24,8 @@ const (
 
 // reporter collects what the next heartbeat tells meta.
 type reporter struct {
-	wake chan struct{}
+	wake            chan struct{}
+	unansweredSince atomic.Pointer[time.Time] // When the first heartbeat without an answer was sent, or nil.
 
 	mutex        sync.Mutex
 	changed      map[*replica]struct{}
@@ -40,6 +42,13 @@ func (r *reporter) requestHeartbeat() {
 	case r.wake <- struct{}{}:
 	default:
 	}
+}
+
+func (r *reporter) getMetaSilence() time.Duration {
+	if sendTime := r.unansweredSince.Load(); sendTime != nil {
+		return time.Since(*sendTime)
+	}
+	return 0
 }
 
 // markMeasured includes changed in the next periodic heartbeat.
@@ -120,6 +129,7 @@ func (s *store) sendHeartbeat() error {
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
 	response := new(pb.StoreHeartbeatResponse)
+	s.reporter.unansweredSince.CompareAndSwap(nil, new(time.Now()))
 	err := s.meta.Call(s.getCallContext(), transport.MethodStoreHeartbeat, request, response)
 	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) || kv.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
 		return fmt.Errorf("meta refused node_id=%d: %w", s.nodeID, err)
@@ -128,6 +138,7 @@ func (s *store) sendHeartbeat() error {
 		s.reporter.markMeasured(reported...)
 		return nil
 	}
+	s.reporter.unansweredSince.Store(nil)
 	s.reporter.reportedTerm = request.DirectoryTerm
 	return s.applyHeartbeatResponse(response)
 }

@@ -153,13 +153,17 @@ func (s *Server) runNode(ctx context.Context) error {
 
 // connectToMeta waits for an initialized cluster.
 func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*metaclient.Client, error) {
+	clusterID, savedAddresses := s.directory.GetIdentity().ClusterID, loadMetaAddresses(s.directory)
 	for attemptCount := 0; ; attemptCount++ {
-		meta, err := metaclient.Connect(ctx, pool, s.config.JoinAddresses, s.directory.GetIdentity().ClusterID)
+		meta, err := metaclient.Connect(ctx, pool, s.config.JoinAddresses, clusterID)
 		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
 			return nil, fmt.Errorf("data directory %q belongs to another cluster: correct --join or use an empty directory: %w",
 				s.config.DataDirectory, err)
 		}
 		if err == nil {
+			return meta, nil
+		}
+		if meta, err := metaclient.Connect(ctx, pool, savedAddresses, clusterID); err == nil {
 			return meta, nil
 		}
 		if attemptCount%100 == 0 {

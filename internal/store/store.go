@@ -107,6 +107,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
 		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
 		LogCacheSize: min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 	})
 	if err != nil {
 		return err
@@ -121,8 +122,9 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.startBatches()
 	s.tasks.Go(s.sendHeartbeats)
 	s.runPeriodically(time.Second, s.checkDiskSpace)
+	members := metaMembers{directory: s.directory}
 	s.runPeriodically(metaPositionsSaveInterval, func() {
-		if err := s.metaPositions.savePositions(); err != nil {
+		if err := errors.Join(s.metaPositions.savePositions(), members.saveMembers(s.meta.GetCluster())); err != nil {
 			s.stop(err)
 		}
 	})

@@ -32,6 +32,7 @@ func (m *RaftHeartbeat) CloneVT() *RaftHeartbeat {
 	r.IsDiskSlow = m.IsDiskSlow
 	r.IsResigning = m.IsResigning
 	r.ReceiverPosition = m.ReceiverPosition.CloneVT()
+	r.IsDisconnected = m.IsDisconnected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -167,6 +168,9 @@ func (this *RaftHeartbeat) EqualVT(that *RaftHeartbeat) bool {
 		return false
 	}
 	if !this.ReceiverPosition.EqualVT(that.ReceiverPosition) {
+		return false
+	}
+	if this.IsDisconnected != that.IsDisconnected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -342,6 +346,16 @@ func (m *RaftHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDisconnected {
+		i--
+		if m.IsDisconnected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ReceiverPosition != nil {
 		size, err := m.ReceiverPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -717,6 +731,9 @@ func (m *RaftHeartbeat) SizeVT() (n int) {
 		l = m.ReceiverPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsDisconnected {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -995,6 +1012,26 @@ func (m *RaftHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisconnected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1842,6 +1879,26 @@ func (m *RaftHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisconnected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,14 +123,28 @@ func (l *leader) receiveHeartbeat(
 
 	response.DirectoryTerm, response.MetaPositions = l.term, l.listMemberPositions()
 	response.ReadSafePoint, response.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
-	if !current.IsFirstRangeReported && !l.hasRangeReport.Load() &&
-		kv.FindReplica(current.FirstRange.GetMembership(), request.NodeId) != 0 {
+	if l.needsFirstRange(current, request) {
 		response.FirstRange = current.FirstRange
 	}
 	response.ReleasedNodeIds = slices.DeleteFunc(slices.Clone(request.FormerNodeIds), func(nodeID kv.NodeID) bool {
 		return current.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_REMOVED
 	})
 	return nil
+}
+
+// needsFirstRange reports whether the sender is an initial replica of the first range that may not exist yet. Such a
+// replica can hold acknowledged entries, but cannot campaign, so the range would not survive the loss of its leader.
+func (l *leader) needsFirstRange(current state.State, request *pb.StoreHeartbeatRequest) bool {
+	replicaID := kv.FindReplica(current.FirstRange.GetMembership(), request.NodeId)
+	if replicaID == 0 {
+		return false
+	}
+	if !current.IsFirstRangeReported && !l.hasRangeReport.Load() {
+		return true
+	}
+	entry := l.directory.FindRange(nil)
+	return request.Statistics.GetReplicaCount() == 0 && entry != nil &&
+		kv.FindReplica(entry.Descriptor.Membership, request.NodeId) == replicaID
 }
 
 func (l *leader) validateHeartbeat(request *pb.StoreHeartbeatRequest) error {

@@ -57,13 +57,13 @@ func (l *leader) checkStoreRemoval(_ context.Context, current state.State, nodeI
 
 // checkMemberRemoval returns an error unless a majority of the voters that would remain answers.
 func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, nodeID kv.NodeID) error {
-	isUp := l.listLiveMembers(ctx, current)
+	liveMembers := l.listLiveMembers(ctx, current)
 	voterCount, upCount := 0, 0
 	for record := range current.ListMembers() {
 		if record.NodeId != nodeID && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
 			isVoter(current.Membership, record.NodeId) {
 			voterCount++
-			if isUp[record.NodeId] {
+			if liveMembers[record.NodeId] != nil {
 				upCount++
 			}
 		}
@@ -81,21 +81,21 @@ func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, no
 	return nil
 }
 
-// listLiveMembers returns the set of members that answer a probe.
-func (l *leader) listLiveMembers(ctx context.Context, current state.State) map[kv.NodeID]bool {
+// listLiveMembers returns the members that answer a probe, as they describe themselves.
+func (l *leader) listLiveMembers(ctx context.Context, current state.State) map[kv.NodeID]*pb.NodeRecord {
 	var addresses []string
 	for record := range current.ListMembers() {
 		if !state.IsRetired(record) {
 			addresses = append(addresses, record.Address)
 		}
 	}
-	isUp := map[kv.NodeID]bool{l.nodeID: true}
+	liveMembers := map[kv.NodeID]*pb.NodeRecord{l.nodeID: l.server.newRecord()}
 	for _, answer := range l.server.probeMembers(ctx, addresses) {
 		if answer.GetGenesis() != nil {
-			isUp[answer.Member.GetNodeId()] = true
+			liveMembers[answer.Member.GetNodeId()] = answer.Member
 		}
 	}
-	return isUp
+	return liveMembers
 }
 
 // runMembership makes the voters of the meta group equal to its active members.
@@ -129,9 +129,9 @@ func (l *leader) reconcileMembership(ctx context.Context) error {
 		return l.changeMembers(ctx, 0, replacedID)
 	}
 	if len(joiningIDs) > 0 {
-		isUp := l.listLiveMembers(ctx, current)
+		liveMembers := l.listLiveMembers(ctx, current)
 		for _, nodeID := range joiningIDs {
-			if isUp[nodeID] {
+			if liveMembers[nodeID] != nil {
 				return l.changeMembers(ctx, nodeID, replacedID)
 			}
 		}

@@ -62,7 +62,7 @@ func (b statusBuilder) addProblem(format string, arguments ...any) {
 }
 
 func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetStatusResponse) error {
-	isMemberUp := l.listLiveMembers(ctx, l.getState())
+	liveMembers := l.listLiveMembers(ctx, l.getState())
 	if err := l.waitForDirectory(ctx); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.OracleLeaderAddress = l.server.config.AdvertiseAddress
 	stores := l.listStores(b.current)
 	b.addRanges(&l.directory, stores)
-	b.addMembers(isMemberUp)
+	b.addMembers(liveMembers)
 	b.addStores(&l.directory, stores)
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))
 	return nil
@@ -97,15 +97,20 @@ func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
 	return status
 }
 
-func (b statusBuilder) addMembers(isUp map[kv.NodeID]bool) {
+func (b statusBuilder) addMembers(liveMembers map[kv.NodeID]*pb.NodeRecord) {
 	for record := range b.current.ListMembers() {
 		if state.IsRetired(record) && kv.FindReplica(b.current.Membership, record.NodeId) == 0 {
 			continue
 		}
-		b.MetaMembers = append(b.MetaMembers, newNodeStatus(record, isUp[record.NodeId]))
+		live := liveMembers[record.NodeId]
+		status := newNodeStatus(record, live != nil)
+		if live != nil {
+			status.HttpAddress = live.HttpAddress // A member registers once, and may use another port after a restart.
+		}
+		b.MetaMembers = append(b.MetaMembers, status)
 		switch {
 		case record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
-		case !isUp[record.NodeId]:
+		case live == nil:
 			b.addProblem("meta member %d at %s is down: restart it, or run `perkv node remove %[1]d`",
 				record.NodeId, record.Address)
 		case !isVoter(b.current.Membership, record.NodeId):

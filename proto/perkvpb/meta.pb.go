@@ -1017,7 +1017,7 @@ type StoreHeartbeatResponse struct {
 	DirectoryTerm   uint64                 `protobuf:"varint,1,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`                // When it changes, the store reports every range that it leads.
 	ReadSafePoint   uint64                 `protobuf:"varint,2,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`              // Reads and prewrites below it are refused, and older locks are settled.
 	GcSafePoint     uint64                 `protobuf:"varint,3,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`                    // At most read_safe_point. Versions that are invisible at and above it are collected.
-	FirstRange      *RangeDescriptor       `protobuf:"bytes,4,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`                          // Sent to its initial replicas until the range has reported a leader.
+	FirstRange      *RangeDescriptor       `protobuf:"bytes,4,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`                          // Sent to its initial replicas until they exist.
 	NewerRanges     []*RangeDescriptor     `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                       // Current descriptors of leaderless_ranges.
 	ReleasedNodeIds []uint32               `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"` // former_node_ids that no range includes any more.
 	MetaPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`

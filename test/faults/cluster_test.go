@@ -136,7 +136,8 @@ func (c *cluster) waitUntilHealthy() (status *admin.Status) {
 			return fmt.Errorf("status is %+v", status)
 		}
 		for _, member := range status.ListNodes() {
-			if member.State != admin.StateUp {
+			running := c.findNode(member.Address).process.Load()
+			if member.State != admin.StateUp || running == nil || running.httpAddress != member.HTTPAddress {
 				return fmt.Errorf("node is %+v", member)
 			}
 			health, err := nodehttp.NewClient(nil).FetchHealth(ctx, member.HTTPAddress)

@@ -37,6 +37,7 @@ type node struct {
 type process struct {
 	*os.Process
 	listenAddress  string
+	httpAddress    string
 	isExitExpected atomic.Bool
 	exited         chan struct{}
 	exitErr        error // Valid once exited is closed.
@@ -68,6 +69,9 @@ func (n *node) startProcess() {
 
 func (n *node) launchProcess() (err error) {
 	c, p := n.cluster, &process{listenAddress: n.address, exited: make(chan struct{})}
+	if p.httpAddress, err = findFreeAddress(); err != nil {
+		return err
+	}
 	if c.network != nil {
 		if p.listenAddress, err = findFreeAddress(); err != nil {
 			return err
@@ -80,7 +84,7 @@ func (n *node) launchProcess() (err error) {
 	defer logFile.Close()
 	arguments := []string{
 		*executablePath, n.role, "--data-directory", n.getDataDirectory(), "--listen", p.listenAddress,
-		"--advertise", n.address, "--join", strings.Join(c.endpoints, ","),
+		"--advertise", n.address, "--http-listen", p.httpAddress, "--join", strings.Join(c.endpoints, ","),
 		"--memory-limit", fmt.Sprint(c.config.memoryLimit), "--max-procs", fmt.Sprint(c.config.maxProcs),
 	}
 	if c.config.cpuList != "" {

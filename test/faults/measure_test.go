@@ -1,0 +1,36 @@
+package faults
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/workload"
+)
+
+var (
+	isMeasuring = flag.Bool("measure", false, "run the tests that compare a speed with its target; they need idle cores")
+	apiName     = flag.String("api", workload.DefaultAPI, "API of the measured transfers")
+	serverCPUs  = flag.String("server-cpus", "", "CPU list, as for taskset, to which a measurement pins the nodes")
+	maxProcs    = flag.Int("max-procs", 2, "GOMAXPROCS of each measured node")
+	memoryLimit = flag.Int64("memory-limit", 1<<30, "--memory-limit of each measured node, in bytes")
+)
+
+const measuredRangeCount = 20
+
+// startMeasuredCluster skips t unless -measure is set. The cluster has the default settings.
+func startMeasuredCluster(t *testing.T, hasProxies bool) *cluster {
+	if !*isMeasuring {
+		t.Skip("set -measure to compare speeds with their targets")
+	}
+	return startCluster(t, clusterConfig{
+		storeCount: *storeCount, memoryLimit: *memoryLimit, maxProcs: *maxProcs, cpuList: *serverCPUs, hasProxies: hasProxies,
+	})
+}
+
+func newMeasuredMix(duration time.Duration) workload.Config {
+	return workload.Config{
+		WalletCount: *walletCount, RangeCount: measuredRangeCount, Rate: *transferRate, Duration: duration,
+		Skew: workload.SkewUniform, API: *apiName,
+	}
+}

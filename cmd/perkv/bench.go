@@ -15,7 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/workload"
 )
 
-const maxClientHeapFloor = 1 << 30
+const maxClientHeapHeadroom = 256 << 20
 
 type benchCommand struct {
 	Wallet benchWalletCommand `cmd:"" help:"Run the wallet mix and check every answer. Exit 1 on a wrong one."`
@@ -75,7 +75,7 @@ func runWorkload(ctx context.Context, flags *connectionFlags, config workload.Co
 		return nil, err
 	}
 	if memorySize, err := process.GetMemorySize(); err == nil {
-		process.SetHeapFloor(min(memorySize/16, maxClientHeapFloor))
+		process.SetHeapHeadroom(min(memorySize/16, maxClientHeapHeadroom))
 	}
 	var result *workload.Result
 	err = flags.runSession(ctx, func(session *admin.Session) (err error) {

@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	minMemoryLimit = 64 << 20
-	maxHeapFloor   = 2 << 30
-	pidFileTimeout = 2 * time.Second
+	minMemoryLimit  = 64 << 20
+	maxHeapHeadroom = 512 << 20
+	pidFileTimeout  = 2 * time.Second
 )
 
 type metaCommand struct {
@@ -179,6 +179,6 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 	runtime.GOMAXPROCS(f.MaxProcs) // 0 changes nothing.
 	process.AdviseHugePages(memoryLimit)
 	debug.SetMemoryLimit(memoryLimit)
-	process.SetHeapFloor(min(memoryLimit/4, maxHeapFloor))
+	process.SetHeapHeadroom(min(memoryLimit/8, maxHeapHeadroom))
 	return memoryLimit, nil
 }

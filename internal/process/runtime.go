@@ -13,32 +13,34 @@ const (
 	defaultGCPercent = 100
 	// The runtime never collects a heap below this size times GCPercent/100.
 	runtimeMinimumHeapSize = 4 << 20
+	// scanFactor is the least ratio of the bytes allocated between collections to the bytes that one collection scans.
+	scanFactor = 4
 )
 
-// SetHeapFloor lets the heap grow to floorSize bytes between collections. A small live heap with a high allocation rate
-// would otherwise be collected many times a second. A heap above half the floor doubles as usual, and the memory limit
-// still applies. It does nothing if GOGC is set.
-func SetHeapFloor(floorSize int64) {
+// SetHeapHeadroom makes the runtime collect after about headroom bytes of allocation, or scanFactor times the heap's
+// pointer-bearing bytes if that is more. The default policy would collect a small heap many times a second, and would
+// double a heap of pointer-free caches that costs nothing to collect. The memory limit still applies.
+// It does nothing if GOGC is set.
+func SetHeapHeadroom(headroom int64) {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent(floorSize, defaultGCPercent)
+		adjustGCPercent(headroom, defaultGCPercent)
 	}
 }
 
 // adjustGCPercent runs again after every collection.
-func adjustGCPercent(floorSize int64, currentPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func adjustGCPercent(headroom int64, currentPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
+	liveSize, stackSize, scanSize := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	// The scan size includes what was allocated since the collection.
+	scanSize = min(scanSize, liveSize) + stackSize
+	percent := int(max(uint64(headroom), scanFactor*scanSize)*100/max(liveSize+stackSize, runtimeMinimumHeapSize)) + 1
 	// SetGCPercent stops the world, so small changes are skipped.
-	percent := computeGCPercent(floorSize, int64(samples[0].Value.Uint64()))
 	if difference := percent - currentPercent; max(difference, -difference) > currentPercent/10 {
 		debug.SetGCPercent(percent)
 		currentPercent = percent
 	}
-	runtime.AddCleanup(new(*byte), func(percent int) { adjustGCPercent(floorSize, percent) }, currentPercent)
-}
-
-func computeGCPercent(floorSize, liveSize int64) int {
-	return int(max(floorSize*100/max(liveSize, runtimeMinimumHeapSize)-100, defaultGCPercent))
+	runtime.AddCleanup(new(*byte), func(percent int) { adjustGCPercent(headroom, percent) }, currentPercent)
 }
 
 // GetCPUTime returns the user and system CPU time of this process.

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-func TestHeapGoalFollowsTheFloorThenTheLiveHeap(t *testing.T) {
+func TestHeapGoalExceedsAPointerFreeHeapByTheHeadroom(t *testing.T) {
 	t.Setenv("GOGC", "")
-	SetHeapFloor(64 << 20)
-	for _, test := range []struct{ liveMiB, goalMiB uint64 }{{0, 64}, {16, 64}, {100, 200}, {8, 64}} {
+	SetHeapHeadroom(64 << 20)
+	for _, test := range []struct{ liveMiB, goalMiB uint64 }{{0, 64}, {16, 80}, {200, 264}, {8, 72}} {
 		live := make([]byte, test.liveMiB<<20)
 		samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {

@@ -9,7 +9,7 @@ import (
 )
 
 // loadInheritanceDuration is the time that a new leader needs to measure a range's load.
-const loadInheritanceDuration = 5 * time.Second
+const loadInheritanceDuration = 2 * time.Second
 
 // Range is what the directory knows of one range. It is immutable.
 type Range struct {

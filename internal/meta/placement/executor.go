@@ -208,7 +208,7 @@ func (e *Executor) callLeader(
 		if !isRedirect || redirectCount == maxRedirectCount {
 			return err
 		}
-		if err := retry.Sleep(ctx, time.Duration(redirectCount)*pollInterval); err != nil {
+		if err := retry.Sleep(ctx, time.Millisecond+time.Duration(redirectCount)*pollInterval); err != nil {
 			return err
 		}
 		entry := e.config.Directory.FindRange(key)

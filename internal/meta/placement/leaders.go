@@ -46,7 +46,7 @@ func (p *planner) hasTransferRate(nodeID kv.NodeID) bool {
 }
 
 func (p *planner) isBalanceable(state *rangeState) bool {
-	return !state.isBusy && !state.hasLearner &&
+	return !state.isBusy && (!state.hasLearner || p.hasLeftoverLearner(state)) &&
 		(p.isScattering || p.cluster.Now.Sub(state.LeaderChangeTime) >= leaderCooldown)
 }
 

@@ -1,0 +1,85 @@
+# Timestamp oracle, safe points and the meta group
+
+Figures are from a 32-core machine that other jobs kept at a load average of about 29, so they are lower bounds. The
+three members and the clients shared one process and used loopback TCP and the real disk.
+
+## Problem
+
+Timestamps must increase in real-time order through failovers and clock jumps, stay close to the wall clock (reports
+are taken "as of" a time), and cost little. GC and holds need elapsed time, which no single process can measure across
+failovers.
+
+## The stored bound
+
+| Rule for the next bound | Result |
+| --- | --- |
+| Last timestamp + 3 s | Rejected on paper: a new leader starts at the bound, so each failover would add up to 3 s for good |
+| max(wall clock + 3 s, last timestamp + 100 ms) | Chosen. After 1,000 failovers 150 ms apart the lead is at most 3 s |
+
+100 ms of timestamp space is 26 million timestamps, 2.6 s at the target rate, so the small margin suffices while the
+wall clock is behind. The bound is written about once a second, a second or more before it is needed; only the first
+requests of a term and those after a forward jump wait for the log.
+
+A request takes one short lock, then calls `ConfirmLeadership`, whose callback sends the reply. Allocating before the
+confirmation is safe: the timestamp is below a bound that this term committed, and the confirmation proves that no
+later term had served when the request arrived. The oracle does not batch confirmations, because the Raft host does.
+
+`go test ./internal/meta -run xxx -bench Oracle`, 100 timestamps a request:
+
+| Connections x requests in flight | Directory | Requests/s | Timestamps/s | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1 x 1 | empty | 8,300 | 0.8 M | 0.10 ms | 0.52 ms |
+| 100 x 1 | empty | 92,000 | 9.2 M | 0.93 ms | 3.3 ms |
+| 100 x 8 | empty | 547,000 | 55 M | 1.1 ms | 6.6 ms |
+| 1 x 1 | 150,000 ranges | 7,700 | 0.8 M | 0.12 ms | 0.40 ms |
+| 100 x 1 | 150,000 ranges | 69,000 | 6.9 M | 0.98 ms | 8.2 ms |
+| 100 x 8 | 150,000 ranges | 560,000 | 56 M | 1.2 ms | 5.7 ms |
+
+With 150,000 ranges, 1,000 stores sent 60,000 range reports a second and the planner ran. An earlier run at a load
+average of 55 gave 45,000 and 71,000 requests/s for 100 x 1. That row is bound by latency: its profile is system calls
+(31%) and the scheduler (34%), and the oracle is not among the top entries. The p99 differences between the two halves
+have both signs; they need a quiet machine to mean anything.
+
+The replicated state is immutable and published through an atomic pointer. With a mutex, a status request could stall
+the event loop, and with it the bound.
+
+## Elapsed time: a replicated uptime
+
+| Option | Flaw |
+| --- | --- |
+| Wall clock | A jump forward expires holds and lets GC take snapshots in use |
+| Leader-local timers, restarted by a failover | If failovers are more frequent than the TTL, holds never expire and GC never runs |
+| Each member times from its own apply | The same flaw when members restart more often than a long TTL |
+| Uptime in the replicated state | Chosen |
+
+The leader proposes a tick every 200 ms. It carries the uptime, a timestamp that is already issued, the log positions
+that advanced, and the stores that are down. A new leader continues from the last tick, so time without a leader does
+not count and every error is on the safe side. One step adds at most 1 s, so a paused single member expires nothing.
+Hold expiry, the samples and the start of a GC round are computed when the tick is applied, which makes the check
+against holds atomic. Store silence uses the same clock: a failover neither makes a live store look down nor restarts
+the repair delay of a dead one.
+
+## Bootstrap
+
+`Init` needs agreement before any Raft group exists. All listed members must answer and be empty; the one with the
+lowest address stores the genesis at most once, which decides races. The others find their registration token in it
+when they next probe. A wiped member has a new token, so it joins under a new id instead of taking a founder's. The
+cluster id is the first founder's token, so a crash between the identity file and the state file repeats harmlessly.
+
+## A member with an old disk
+
+The first version compared the disk with the peers' records and with the positions in any heartbeat that reached the
+member. Reading the store's client showed the gap: heartbeats go only to the presumed leader. If that leader is down, a
+rolled-back follower and a restarted, lagging one form a majority before any store speaks to them. A restarting member
+that finds no leader now asks up to 16 stores of its checkpoint, and waits up to 1.5 s for an answer or a heartbeat
+(`TestMemberAsksStoresBeforeItVotes`). It keeps checking heartbeats and its peers' records afterwards.
+
+What remains: a rollback newer than every reachable record, or one during which no store and no informed peer answers
+within 1.5 s. If a majority of the members has old disks, they retire their ids, keep the data and serve nothing.
+
+## The race detector and synctest
+
+With several processors, `go test -race` of this package often aborts inside ThreadSanitizer (a failed internal check
+or a segmentation fault), without a race report. The stack ends in the runtime's
+`maybeRunChan`, which fires a due timer on the selecting goroutine with a race context that the whole bubble shares. With `-cpu 1` the
+tests pass and report no race.

@@ -112,7 +112,12 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	var err error
 	if e.db, err = pebble.Open(config.Directory, e.options); err != nil {
 		e.cancel()
-		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, classifyOpenError(err))
+		if failure := e.health.getFailure(); failure != nil {
+			err = classifyError(failure) // Pebble's error is a consequence.
+		} else {
+			err = classifyOpenError(err)
+		}
+		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
 	e.background.Go(func() { scheduler.run(e.lifetime) })
 	ranges, err := e.recoverState()

@@ -220,24 +220,32 @@ func TestST3FailedManifestSyncStopsEngine(t *testing.T) {
 	})
 }
 
-func TestST3FailedDirectorySyncAtOpenDoesNotPanic(t *testing.T) {
+func TestST3FailedSyncDuringOpenIsAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		f := newHookedFixture(t)
+		f.write(10, newPut("a", "1"))
+		requireNoError(t, f.engine.Flush())
 		for failedIndex := int32(1); ; failedIndex++ {
 			var syncCount atomic.Int32
-			faultyFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpFileSync && operation.Path == "engine" && syncCount.Add(1) == failedIndex {
+			image, config := f.memory.CrashClone(vfs.CrashCloneCfg{}), f.engine.config
+			config.OnFailure, config.Metrics = nil, nil
+			config.FS = errorfs.Wrap(image, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSync && syncCount.Add(1) == failedIndex {
 					return syscall.EIO
 				}
 				return nil
 			}))
-			engine, _, err := OpenEngine(Config{FS: faultyFS, Directory: "engine", MemoryLimit: minMemoryLimit})
-			if err != nil {
-				continue
+			engine, _, err := OpenEngine(config)
+			if err == nil {
+				if err := engine.Close(); err != nil || failedIndex == 1 || syncCount.Load() >= failedIndex {
+					t.Fatalf("opened with failed_index=%d sync_count=%d close_error=%v", failedIndex, syncCount.Load(), err)
+				}
+				return
 			}
-			if err := engine.Close(); err != nil || failedIndex == 1 || syncCount.Load() >= failedIndex {
-				t.Fatalf("opened with failed_index=%d sync_count=%d close_error=%v", failedIndex, syncCount.Load(), err)
+			if !errors.Is(err, syscall.EIO) {
+				t.Fatalf("failed_index=%d: error=%v: expected EIO", failedIndex, err)
 			}
-			return
+			openFixture(t, image).expectValue("a", 10, "1")
 		}
 	})
 }

@@ -173,23 +173,46 @@ func (h *healthMonitor) delayRetry() error {
 
 // guardedFS delays Pebble's retries, and freezes its files after a failure. A manifest record whose sync failed may
 // be on disk or not, so neither a further record nor the deletion of a table that it names is safe.
+//
+// An error on a directory or on any file but a table fails the engine and is hidden from Pebble, which would panic or
+// retry forever, even inside Open. So Pebble's success proves nothing: callers check getFailure afterwards.
 type guardedFS struct {
 	vfs.FS
 	health *healthMonitor
 }
 
-func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	isTable := strings.HasSuffix(name, ".sst")
-	if isTable || g.health.getFailure() != nil {
+// runUnlessFailed runs operation unless the engine has failed, and fails the engine on its error.
+func (h *healthMonitor) runUnlessFailed(operation func() error) {
+	if h.getFailure() == nil {
+		if err := operation(); err != nil {
+			h.reportFailure(err)
+		}
+	}
+}
+
+func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	if strings.HasSuffix(name, ".sst") {
 		if err := g.health.delayRetry(); err != nil {
 			return nil, err
 		}
+		return g.FS.Create(name, category)
 	}
-	file, err := g.FS.Create(name, category)
-	if err != nil || isTable {
-		return file, err
+	g.health.runUnlessFailed(func() (err error) {
+		file, err = g.FS.Create(name, category)
+		return err
+	})
+	if file == nil {
+		file = vfs.NewMemFile(nil)
 	}
 	return &guardedFile{file, g.health}, nil
+}
+
+func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := g.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedFile{directory, g.health}, nil
 }
 
 func (g *guardedFS) Remove(name string) error {
@@ -199,12 +222,11 @@ func (g *guardedFS) Remove(name string) error {
 	return g.FS.Remove(name)
 }
 
-func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
-	directory, err := g.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
+func (g *guardedFS) Rename(oldName, newName string) error {
+	if err := g.health.getFailure(); err != nil {
+		return err
 	}
-	return &guardedDirectory{directory, g.health}, nil
+	return g.FS.Rename(oldName, newName)
 }
 
 func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
@@ -215,31 +237,15 @@ type guardedFile struct {
 }
 
 func (g *guardedFile) Write(data []byte) (int, error) {
-	if g.health.getFailure() != nil {
-		return 0, g.health.delayRetry()
-	}
-	return g.File.Write(data)
+	g.health.runUnlessFailed(func() error {
+		_, err := g.File.Write(data)
+		return err
+	})
+	return len(data), nil
 }
 
 func (g *guardedFile) Sync() error {
-	if err := g.health.getFailure(); err != nil {
-		return err
-	}
-	return g.File.Sync()
-}
-
-type guardedDirectory struct {
-	vfs.File
-	health *healthMonitor
-}
-
-// Sync fails the engine instead of returning an error, on which Pebble panics when it rotates its manifest.
-func (g *guardedDirectory) Sync() error {
-	if g.health.getFailure() == nil {
-		if err := g.File.Sync(); err != nil {
-			g.health.reportFailure(fmt.Errorf("sync the directory: %v", err))
-		}
-	}
+	g.health.runUnlessFailed(g.File.Sync)
 	return nil
 }
 

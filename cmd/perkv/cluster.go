@@ -32,6 +32,8 @@ type clusterStartCommand struct {
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
 	outputFlags
+
+	serviceRoles []string
 }
 
 func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.Cluster, []*localcluster.Node, error) {
@@ -50,7 +52,7 @@ func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.C
 		Directory: c.Directory, Executable: executable, MetaCount: c.MetaCount, StoreCount: c.StoreCount,
 		BasePort: c.BasePort, Settings: settings, StoreMemoryLimit: int64(c.MemoryLimit),
 		MetaMaxProcs: c.MetaMaxProcs, StoreMaxProcs: c.StoreMaxProcs,
-		CertsDirectory: c.CertsDirectory,
+		CertsDirectory: c.CertsDirectory, ServiceRoles: c.serviceRoles,
 	})
 }
 
@@ -67,10 +69,12 @@ func (c *clusterStartCommand) Run(ctx context.Context) error {
 	}
 	return c.printReport(cluster, func(writer io.Writer) {
 		fmt.Fprintln(writer, "NODE\tADDRESS\tHTTP\tPID\tSTATE")
-		for _, node := range cluster.Nodes {
+		for _, node := range cluster.ListProcesses() {
 			state := "already running"
 			if node.IsRemoved {
 				state = "removed"
+			} else if node.StartError != "" {
+				state = "failed: " + node.StartError
 			} else if slices.Contains(startedNodes, node) {
 				state = "started"
 			}

@@ -58,7 +58,7 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() {
-		err = errors.Join(err, localcluster.KillNodes(demo.cluster.Nodes...))
+		err = errors.Join(err, localcluster.KillNodes(demo.cluster.ListProcesses()...))
 		demo.progress.printEvent("Stopped the cluster.")
 	}()
 	demo.connection = connectionFlags{Endpoints: demo.cluster.Endpoints, Timeout: demoOperationTimeout}

@@ -44,7 +44,7 @@ const (
 	maxPortAttemptCount = 100
 )
 
-// Options describes a cluster. For an existing one, only Directory and Executable apply.
+// Options describes a cluster. For an existing one, only Directory, Executable and ServiceRoles apply.
 type Options struct {
 	Directory             string
 	Executable            string // The perkv binary.
@@ -52,9 +52,10 @@ type Options struct {
 	BasePort              int // The first of two ports for each node. 0 selects free ports.
 	Settings              *pb.ClusterSettings
 	CertsDirectory        string
-	StoreMemoryLimit      int64 // 0 divides half of the machine's memory among the stores.
-	MetaMaxProcs          int   // 0 selects 2 to 4, depending on the core count.
-	StoreMaxProcs         int   // 0 selects every core.
+	StoreMemoryLimit      int64    // 0 divides half of the machine's memory among the stores.
+	MetaMaxProcs          int      // 0 selects 2 to 4, depending on the core count.
+	StoreMaxProcs         int      // 0 selects every core.
+	ServiceRoles          []string // Services to add if the cluster lacks them.
 }
 
 // Cluster is the content of cluster.json.
@@ -65,6 +66,11 @@ type Cluster struct {
 	CertsDirectory string   `json:"certs_directory,omitempty"`
 	Endpoints      []string `json:"endpoints"`
 	Nodes          []*Node  `json:"nodes"`
+
+	// Services are not members of the cluster, so they are not in Nodes.
+	Services       []*Node  `json:"services,omitempty"`
+	GatewayAddress string   `json:"gateway_address,omitempty"`
+	TiKVEndpoints  []string `json:"tikv_endpoints,omitempty"`
 }
 
 // Node is one process.
@@ -78,7 +84,8 @@ type Node struct {
 	LogFile       string   `json:"log_file"`
 	PIDFile       string   `json:"pid_file"`
 	Command       []string `json:"command"`
-	IsRemoved     bool     `json:"is_removed,omitempty"` // The cluster removed the node, so it is not started again.
+	IsRemoved     bool     `json:"is_removed,omitempty"`  // The cluster removed the node, so it is not started again.
+	StartError    string   `json:"start_error,omitempty"` // Why an optional service did not start.
 }
 
 // Load reads the cluster in directory. The error wraps fs.ErrNotExist if there is none.
@@ -95,7 +102,10 @@ func Load(directory string) (*Cluster, error) {
 	if cluster.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("%s has format_version %d: expected %d", path, cluster.FormatVersion, formatVersion)
 	}
-	for index, node := range cluster.Nodes {
+	if len(cluster.Nodes) == 0 {
+		return nil, fmt.Errorf("%s lists no nodes", path)
+	}
+	for index, node := range cluster.ListProcesses() {
 		if node == nil || len(node.Command) == 0 || node.PIDFile == "" {
 			return nil, fmt.Errorf("%s: node %d lacks command or pid_file", path, index)
 		}

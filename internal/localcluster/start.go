@@ -72,6 +72,9 @@ func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes
 	if isNew {
 		cluster, err = planCluster(options)
 	}
+	if err == nil {
+		err = cluster.planServices(options)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,7 +82,7 @@ func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes
 	if err := s.startCluster(ctx, options); err != nil {
 		return nil, nil, errors.Join(err, s.undoStart(isNew))
 	}
-	for _, node := range cluster.Nodes {
+	for _, node := range cluster.ListProcesses() {
 		if s.launches[node] != nil && !node.IsRemoved {
 			startedNodes = append(startedNodes, node)
 		}
@@ -103,7 +106,7 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 	if err != nil {
 		return err
 	}
-	for _, node := range s.cluster.Nodes {
+	for _, node := range s.cluster.ListProcesses() {
 		node.Command[0] = executable
 	}
 	// The manifest precedes the processes, so that Stop finds them if this process is killed.
@@ -115,12 +118,16 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 			return err
 		}
 	}
+	s.launchOptionalServices()
 	err = s.waitForNodes(ctx, s.cluster.Nodes, func() error {
 		if err := s.probeCluster(ctx); err != nil {
 			return fmt.Errorf("probe the cluster (logs are in %s): %w", s.cluster.Directory, err)
 		}
 		return nil
 	})
+	if err == nil {
+		err = s.waitForServices(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -303,7 +310,7 @@ func (s *starter) undoStart(isNew bool) (err error) {
 	if !isNew {
 		return nil
 	}
-	for _, node := range s.cluster.Nodes {
+	for _, node := range s.cluster.ListProcesses() {
 		err = errors.Join(err, os.RemoveAll(node.DataDirectory), os.RemoveAll(node.PIDFile))
 	}
 	return errors.Join(err, os.RemoveAll(s.cluster.getManifestPath()))

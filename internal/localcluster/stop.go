@@ -18,7 +18,8 @@ const (
 	exitPollInterval = 5 * time.Millisecond
 )
 
-// Stop stops the nodes of the cluster in directory, paused ones included, and returns how many were running.
+// Stop stops the nodes and services of the cluster in directory, paused ones included, and returns how many nodes were
+// running.
 func Stop(directory string) (stoppedCount int, err error) {
 	cluster, err := Load(directory)
 	if err != nil {
@@ -29,18 +30,20 @@ func Stop(directory string) (stoppedCount int, err error) {
 		return 0, err
 	}
 	defer lock.Close()
-	pids, err := signalNodes(cluster.Nodes, syscall.SIGTERM, syscall.SIGCONT)
-	if err != nil {
+	servicePIDs, serviceErr := signalNodes(cluster.Services, syscall.SIGTERM, syscall.SIGCONT)
+	nodePIDs, err := signalNodes(cluster.Nodes, syscall.SIGTERM, syscall.SIGCONT)
+	if err = errors.Join(err, serviceErr); err != nil {
 		return 0, err
 	}
-	if !waitForExit(cluster.Nodes, terminateTimeout) {
-		err = KillNodes(cluster.Nodes...)
+	if !waitForExit(cluster.ListProcesses(), terminateTimeout) {
+		err = KillNodes(cluster.ListProcesses()...)
 	}
+	pids := slices.Concat(nodePIDs, servicePIDs)
 	// A process releases its lock slightly before its ports, and stays visible until its parent reaps it.
 	pollUntil(reapTimeout, func() bool {
 		return !slices.ContainsFunc(pids, func(pid int) bool { return syscall.Kill(pid, 0) == nil })
 	})
-	return len(pids), err
+	return len(nodePIDs), err
 }
 
 // KillNodes sends SIGKILL to those of nodes that are running and waits for them to exit.

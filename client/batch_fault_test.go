@@ -1,0 +1,204 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+var addToBothRanges = []client.Operation{client.AddInt64([]byte("a"), 1), client.AddInt64([]byte("q"), 1)}
+
+// affectFirstFrame returns a filter that applies action to the first frame of kind.
+func affectFirstFrame(kind transport.FrameKind, action simnet.Action) func(simnet.FrameInfo) simnet.Action {
+	var isAffected atomic.Bool
+	return func(frame simnet.FrameInfo) simnet.Action {
+		if frame.Kind != kind || isAffected.Swap(true) {
+			return simnet.Action{}
+		}
+		return action
+	}
+}
+
+// releaseHeldRequest delivers the one held request and gives it time to take effect.
+func (f *fixture) releaseHeldRequest() {
+	f.Helper()
+	if frameCount := f.cluster.Network.ReleaseHeldFrames(); frameCount != 1 {
+		f.Fatalf("released %d frames: expected 1", frameCount)
+	}
+	time.Sleep(time.Second)
+}
+
+func (f *fixture) findLeader(key string) *testcluster.Node {
+	f.Helper()
+	leader, err := f.cluster.FindRangeLeader(f.ctx, []byte(key))
+	f.requireSuccess(err)
+	return leader
+}
+
+func TestTX5BatchWithALostReplyAppliesOnce(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.executeBatch(addToBothRanges...)
+		requestCount := f.filterFrames(transport.MethodExecuteBatch, dropSuccessReplies)
+		result := f.executeBatch(addToBothRanges...)
+		if result.Values != nil || result.CommitTS == 0 || requestCount.Load() != 1 {
+			f.Fatalf("result=%+v after %d requests: expected a resolved commit after 1", result, requestCount.Load())
+		}
+		f.requireInt64("a", 2)
+		f.requireInt64("q", 2)
+	})
+}
+
+func TestTX5BatchWithADelayedRequestAppliesOnce(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.executeBatch(addToBothRanges...)
+		f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(transport.FrameRequest, simnet.Action{Hold: true}))
+		f.executeBatch(addToBothRanges...)
+		f.releaseHeldRequest()
+		f.requireInt64("a", 2)
+		f.requireInt64("q", 2)
+	})
+}
+
+func TestDuplicatedBatchAppliesOnce(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.executeBatch(addToBothRanges...)
+		for i, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond, 500 * time.Millisecond} {
+			action := simnet.Action{Duplicate: true, Delay: delay}
+			f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(transport.FrameRequest, action))
+			// A second execution would also report that the key exists.
+			f.executeBatch(append(addToBothRanges, client.InsertValue(fmt.Append(nil, "i", i), nil))...)
+			f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(transport.FrameRequest, action))
+			f.executeBatch(addToBothRanges...)
+			time.Sleep(time.Second)
+			f.requireInt64("a", int64(3+2*i))
+		}
+	})
+}
+
+func TestFailedBatchStaysFailedWhenItsDuplicateArrives(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.executeBatch(client.AddInt64([]byte("a"), 0))
+		f.filterFrames(transport.MethodExecuteBatch,
+			affectFirstFrame(transport.FrameRequest, simnet.Action{Duplicate: true, Hold: true}))
+		_, err := f.client.ExecuteBatch(f.ctx, client.AddInt64WithMinimum([]byte("a"), -5, 0))
+		f.requireError(err, client.ErrConditionFailed)
+		f.executeBatch(client.AddInt64([]byte("a"), 5))
+		f.releaseHeldRequest()
+		f.requireInt64("a", 5)
+	})
+}
+
+func TestRefusedBatchStaysRefusedWhenItsStoreBecomesLeader(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.executeBatch(addToBothRanges...)
+		formerLeader := f.findLeader("a")
+		moveLeader := func(target *testcluster.Node) {
+			nodeID, err := f.cluster.GetNodeID(f.ctx, target)
+			f.requireSuccess(err)
+			f.requireSuccess(f.cluster.TransferLeader(f.ctx, []byte("a"), nodeID))
+		}
+		if stores := f.cluster.ListStores(); stores[0] == formerLeader {
+			moveLeader(stores[1])
+		} else {
+			moveLeader(stores[0])
+		}
+		f.filterFrames(transport.MethodExecuteBatch,
+			affectFirstFrame(transport.FrameRequest, simnet.Action{Duplicate: true, Hold: true}))
+		f.executeBatch(addToBothRanges...)
+		moveLeader(formerLeader)
+		f.releaseHeldRequest()
+		f.requireInt64("a", 2)
+	})
+}
+
+func TestBatchTokenResolvesAnUnknownOutcome(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"lost reply": true, "delayed request": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) {
+				f.executeBatch(addToBothRanges...)
+				heldKind, expected := transport.FrameRequest, int64(1)
+				if isCommitted {
+					heldKind, expected = transport.FrameReply, 2
+				}
+				f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(heldKind, simnet.Action{Hold: true}))
+				_, err := f.client.ExecuteBatch(f.newDeadline(100*time.Millisecond), addToBothRanges...)
+				f.requireError(err, client.ErrCommitUnknown, context.DeadlineExceeded)
+				unknown, _ := errors.AsType[*client.CommitUnknownError](err)
+				f.requireOutcome(unknown.Token, isCommitted)
+				f.releaseHeldRequest()
+				f.requireOutcome(unknown.Token, isCommitted)
+				f.requireInt64("q", expected)
+			})
+		})
+	}
+}
+
+// A deposed leader still answers reads without a timestamp. Its stale balance must not refuse a payment.
+func TestDeposedLeaderReportsNoFailedCondition(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.executeBatch(client.AddInt64([]byte("a"), 0))
+		f.readInt64("a")
+		formerLeader := f.findLeader("a")
+		f.cluster.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+			isRaft := frame.Method >= transport.FirstRaftMethod
+			return simnet.Action{Drop: isRaft && (from == formerLeader.Name || to == formerLeader.Name)}
+		})
+		_, err := f.observer.ExecuteBatch(f.ctx, client.AddInt64([]byte("a"), 5))
+		f.requireSuccess(err)
+		f.executeBatch(client.AddInt64WithMinimum([]byte("a"), -5, 0))
+	})
+}
+
+func TestTX5HotKeySurvivesTheLossOfItsLeader(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		leader := f.findLeader("hot")
+		time.AfterFunc(300*time.Millisecond, leader.Kill)
+		load := f.runLoad(100, 2500*time.Millisecond, func(index int) error {
+			time.Sleep(20 * time.Millisecond)
+			_, err := f.client.ExecuteBatch(f.ctx,
+				client.AddInt64(getSpreadKey(index), -1), client.AddInt64([]byte("hot"), 1))
+			return err
+		})
+		f.requireInt64("hot", load.getTotal())
+		for index, count := range load.counts {
+			f.requireInt64(string(getSpreadKey(index)), -count)
+		}
+		if load.maxLatency > 2*time.Second {
+			f.Fatalf("a batch took %v of simulated time: expected at most 2s", load.maxLatency)
+		}
+	})
+}
+
+func TestUnreachableRangeDoesNotStallAHotKey(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			isWrite := frame.Method == transport.MethodPrewrite || frame.Method == transport.MethodReserveKeys
+			return simnet.Action{Drop: isWrite && !frame.IsReply() && containsText(frame.Payload, "unreachable")}
+		})
+		key := f.findForeignKey("hot", "unreachable")
+		ctx := f.newDeadline(900 * time.Millisecond)
+		load := f.runLoad(20, 900*time.Millisecond, func(index int) error {
+			operations := []client.Operation{client.AddInt64([]byte("hot"), 1)}
+			if index >= 2 {
+				_, err := f.client.ExecuteBatch(f.ctx, operations...)
+				return err
+			}
+			operations = append(operations, []client.Operation{client.SetValue(key, nil), client.AddInt64(key, 1)}[index])
+			if _, err := f.client.ExecuteBatch(ctx, operations...); err == nil {
+				return errors.New("a batch on an unreachable key has committed")
+			}
+			return errDeclined
+		})
+		if total := load.getTotal(); total < 500 {
+			f.Fatalf("%d batches committed: expected at least 500", total)
+		}
+	})
+}

@@ -1,0 +1,159 @@
+package reservation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	testKey KeyHash = 1
+	testTTL         = 100 * time.Millisecond
+)
+
+func newTicket(owner uint64) Ticket { return Ticket{Owner: owner, Priority: owner, TTL: testTTL} }
+
+// measureWait returns the time that Acquire took, or -1 if it was not granted.
+func measureWait(ctx context.Context, table *Table, hash KeyHash, owner uint64) time.Duration {
+	startTime := time.Now()
+	if isGranted, _ := table.Acquire(ctx, hash, newTicket(owner), startTime.Add(time.Second)); !isGranted {
+		return -1
+	}
+	return time.Since(startTime)
+}
+
+func TestWaitersAreServedInPriorityOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, owners := new(Table), make(chan uint64, 4)
+		table.TryAcquire(testKey, newTicket(1))
+		for _, owner := range []uint64{4, 2, 5, 3} {
+			go func() {
+				measureWait(t.Context(), table, testKey, owner)
+				owners <- owner
+				table.Release(testKey, owner)
+			}()
+			synctest.Wait()
+		}
+		table.Release(testKey, 1)
+		if order := []uint64{<-owners, <-owners, <-owners, <-owners}; !slices.IsSorted(order) {
+			t.Fatalf("order=%v: expected ascending priorities", order)
+		}
+	})
+}
+
+func TestHolderGivesWayAfterItsTTLOrSoonerToAnOlderWaiter(t *testing.T) {
+	for owner, expected := range map[uint64]time.Duration{6: testTTL, 4: testTTL / revocationDivisor, 5: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			table := new(Table)
+			table.TryAcquire(testKey, newTicket(5))
+			if waitTime := measureWait(t.Context(), table, testKey, owner); waitTime != expected {
+				t.Fatalf("owner=%d waited %v: expected %v", owner, waitTime, expected)
+			}
+		})
+	}
+}
+
+func TestOlderWriterWinsACycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.TryAcquire(1, newTicket(1))
+		table.TryAcquire(2, newTicket(2))
+		go measureWait(t.Context(), table, 1, 2)
+		measureWait(t.Context(), table, 2, 1)
+		for hash := KeyHash(1); hash <= 2; hash++ {
+			if isReserved, _ := table.CheckWrite(hash, 2); !isReserved {
+				t.Fatalf("the younger writer may write key %d: expected the older one to hold it", hash)
+			}
+		}
+	})
+}
+
+func TestAbandonedWaitIsNeverGranted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.TryAcquire(testKey, Ticket{Owner: 1, TTL: MaxTTL})
+		canceled, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, cancel)
+		time.AfterFunc(2*time.Millisecond, func() { table.Release(testKey, 3) })
+		for index, ctx := range []context.Context{canceled, t.Context(), t.Context()} {
+			if waitTime := measureWait(ctx, table, testKey, uint64(2+index)); waitTime >= 0 {
+				t.Fatalf("wait %d was granted after %v", index, waitTime)
+			}
+		}
+		table.Release(testKey, 1)
+		if queueCount := len(table.shards[testKey].queues); queueCount != 0 {
+			t.Fatalf("%d queues remain: expected none", queueCount)
+		}
+	})
+}
+
+func TestUnreservedWriteWaitsOnlyForASoleHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.TryAcquire(testKey, newTicket(1))
+		isReserved, released := table.CheckWrite(testKey, 0)
+		if !isReserved || released == nil {
+			t.Fatal("expected a reservation to wait for")
+		}
+		go measureWait(t.Context(), table, testKey, 2)
+		synctest.Wait()
+		if isReserved, released := table.CheckWrite(testKey, 0); !isReserved || released != nil {
+			t.Fatal("expected a refusal behind a queue")
+		}
+		<-released
+		time.Sleep(testTTL)
+		if isReserved, _ := table.CheckWrite(testKey, 0); isReserved {
+			t.Fatal("an expired reservation refuses a write")
+		}
+		if table.RemoveExpired(); len(table.shards[testKey].queues) != 0 {
+			t.Fatal("an expired reservation remains in memory")
+		}
+	})
+}
+
+func TestWaitersAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.TryAcquire(testKey, Ticket{Owner: 1, TTL: MaxTTL})
+		var waiters sync.WaitGroup
+		defer waiters.Wait()
+		for owner := range uint64(maxWaiterCount) {
+			waiters.Go(func() { measureWait(t.Context(), table, testKey, 2+owner) })
+		}
+		synctest.Wait()
+		if _, err := table.Acquire(t.Context(), testKey, newTicket(1<<20), time.Now()); !kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+			t.Fatalf("err=%v: expected CODE_OVERLOADED", err)
+		}
+	})
+}
+
+func TestRankRisesWithPartnersAndDecays(t *testing.T) {
+	table, payer := new(RankTable), HashKey([]byte("payer"))
+	var payee KeyHash
+	for index := range 20 {
+		payee = HashKey(fmt.Append(nil, "payee", index))
+		for range hotEventCount {
+			if rank := table.GetRank(payee); rank != 0 {
+				t.Fatalf("rank=%d before %d events: expected 0", rank, hotEventCount)
+			}
+			table.RecordContention(payer)
+			table.RecordContention(payee)
+		}
+		table.RecordPartner(payer, payee)
+		table.RecordPartner(payee, payer)
+	}
+	table.FinishInterval()
+	if payerRank, payeeRank := table.GetRank(payer), table.GetRank(payee); payerRank <= payeeRank || payeeRank == 0 {
+		t.Fatalf("payer has rank %d and payee %d: expected both hot and the payer higher", payerRank, payeeRank)
+	}
+	if table.FinishInterval(); table.GetRank(payer) != 0 {
+		t.Fatal("a key without contention for two intervals is hot")
+	}
+}

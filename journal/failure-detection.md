@@ -20,6 +20,9 @@ change in a peer's status or incarnation wakes the groups that involve the peer;
 `BenchmarkIdleReplicas`, 10,000 replicas on each of three hosts, one run of 10 s on a busy 32-vCPU VM: 1.1% of a core
 for each host. In simulated time, 20 groups replace a killed, isolated or deaf leader within 1.2 s, in one term each.
 
+One run with real processes (six stores, 1,500 ranges, load average 31): stopping all nodes with SIGSTOP for 3 s caused
+no election. After one store was stopped, its 249 groups had new leaders within about 0.9 s, sampled every 0.18 s.
+
 ## Options not taken
 | Option | Reason |
 | --- | --- |

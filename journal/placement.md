@@ -45,7 +45,9 @@ already restores the third replica.
   receives no more. Mean peers went from 2.0 to 7.8, for 43% more copies in that test.
 - **A scatter that ended at once.** On 15 real stores, the first range was moving when it split, so all 3,000 ranges
   inherited its learner and looked like an administrator's moves. An inherited learner is now removed at once, and a
-  scatter waits for ranges that are still changing.
+  scatter waits for ranges that are still changing. Such a run still took about 2 minutes for 1,000 ranges instead of
+  10 s, probably because each range needed snapshots for the inherited replicas first. The layout is therefore not
+  enforced while the cluster has too few ranges to exceed the peer limit.
 - **Leaders that chased noise.** Stores sample one request in 32. At 100 transfers/s on 3,000 ranges, just after a bulk
   load, about 1,300 leaders moved in a second and counts ranged from 94 to 380. Load now fades in above 500 keys/s a
   store, the tolerance grows with the square root of the load, and transfers under load are limited. Simulated sampling

@@ -49,6 +49,14 @@ func TestScatterSpreadsSpanInBalancedCluster(t *testing.T) {
 	s.checkBalance(1)
 }
 
+func TestOnlyRangeStaysOutsideLayout(t *testing.T) {
+	s := newSimulation(t, 60, 3)
+	s.addRanges(1, 0, 1, 2, 3)
+	if s.converge(); s.copyCount != 0 || newPlanner(&s.Cluster).findGroup(s.Ranges[0].Voters) >= 0 {
+		t.Errorf("%d copies, voters=%v: expected no move although no group holds them", s.copyCount, s.Ranges[0].Voters)
+	}
+}
+
 func TestGrowthKeepsBalanceAndPeerBound(t *testing.T) {
 	for _, batchSize := range []int{1, 3, 19} {
 		t.Run(fmt.Sprint("batch_size=", batchSize), func(t *testing.T) {

@@ -146,7 +146,10 @@ func (p *planner) diagnoseVoters(voters []kv.NodeID) (reason Reason, upCount int
 			reason = min(reason, ReasonConform)
 		}
 	}
-	if len(voters) > p.replicaCount || p.findGroup(voters) < 0 {
+	// So few ranges cannot exceed the peer limit. The first range stays in place, because it is often split at once,
+	// and every part of a range that splits during a move needs snapshots of its own.
+	hasFewRanges := len(p.cluster.Ranges)*(p.replicaCount-1) <= peerLimit
+	if len(voters) > p.replicaCount || !hasFewRanges && p.findGroup(voters) < 0 {
 		reason = min(reason, ReasonConform)
 	}
 	return reason, upCount

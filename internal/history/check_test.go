@@ -81,8 +81,12 @@ func TestFormatVersion1(t *testing.T) {
 			`{"kind":"outcome","id":"y","invoke":3,"return":4,"status":"committed","ts":"20","sequence":0}` + "\n" +
 			finalRead + `[{"key":"a","value":"2"}]}`, PromiseDurability},
 		"unresolved batch may commit": {setBatches + finalRead + `[{"key":"a","value":"2"}]}`, isValid},
-		"final read is missing":       {strings.TrimSpace(setBatches), WellFormedHistory},
-		"value was never written":     {finalRead + `[{"key":"%00","value":""}]}`, PromiseDurability},
+		"decided batch cannot commit later": {setBatches +
+			`{"kind":"outcome","id":"y","invoke":1,"return":1,"status":"unknown","final":true}` + "\n" +
+			`{"kind":"timestamp","invoke":2,"return":2,"ts":"15"}` + "\n" +
+			finalRead + `[{"key":"a","value":"2"}]}`, PromiseDurability},
+		"final read is missing":   {strings.TrimSpace(setBatches), WellFormedHistory},
+		"value was never written": {finalRead + `[{"key":"%00","value":""}]}`, PromiseDurability},
 		"scan misses an own write": {`{"kind":"read","invoke":1,"return":2,"ts":"5","scan":{"start":"","end":""},` +
 			`"operations":[{"kind":"set","key":"a","value":"1"}]}`, PromiseSnapshot},
 		"insert fails on an absent key": {

@@ -17,7 +17,8 @@ type keyHistory struct {
 	writes           []keyWrite // With any outcome, locks included.
 	unresolvedWrites []keyWrite // Of transactions without a reported outcome, by start timestamp.
 	versions         []version  // By commitTS. The first is the initial state.
-	unknownAfterTS   uint64     // An unresolved batch may have changed the key at any later timestamp.
+	// Unresolved batches may have changed the key between these timestamps.
+	unknownAfterTS, unknownUntilTS uint64
 }
 
 func (c *checker) getKeyHistory(key Key) *keyHistory {
@@ -37,7 +38,7 @@ func (h *keyHistory) findVersionIndex(ts uint64) int {
 // getVersion returns the newest known version at or below ts.
 func (h *keyHistory) getVersion(ts uint64) version {
 	newest := h.versions[h.findVersionIndex(ts)]
-	if ts > h.unknownAfterTS {
+	if ts > h.unknownAfterTS && newest.commitTS <= h.unknownUntilTS {
 		newest.keyState = unknownState
 	}
 	return newest
@@ -65,10 +66,10 @@ func (h *keyHistory) getState(ts uint64) keyState {
 
 // hasStateBetween reports whether a state that the key may have had from lowTS to highTS satisfies isMatch.
 func (h *keyHistory) hasStateBetween(lowTS, highTS uint64, isMatch func(keyState) bool) bool {
-	if highTS > h.unknownAfterTS {
+	versions := h.versions[h.findVersionIndex(lowTS) : h.findVersionIndex(max(lowTS, highTS))+1]
+	if highTS > h.unknownAfterTS && versions[0].commitTS <= h.unknownUntilTS {
 		return true
 	}
-	versions := h.versions[h.findVersionIndex(lowTS) : h.findVersionIndex(max(lowTS, highTS))+1]
 	for _, version := range versions {
 		if version.isUnknown || isMatch(version.keyState) {
 			return true

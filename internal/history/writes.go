@@ -12,10 +12,11 @@ import (
 // write is a transaction or batch, with all that was reported about its outcome.
 type write struct {
 	*Record
-	status     Status
-	outcome    *Record // The earliest definite outcome, or nil.
-	commitTS   uint64
-	isInferred bool // No call reported the commit, but a read saw it. commitTS is the highest possible one.
+	status       Status
+	outcome      *Record // The earliest definite outcome, or nil.
+	commitTS     uint64
+	decisionTime int64 // If the outcome is unknown, a time after which the write cannot commit.
+	isInferred   bool  // No call reported the commit, but a read saw it. commitTS is the highest possible one.
 }
 
 func (w *write) isBatch() bool { return w.Kind == KindBatch }
@@ -38,7 +39,7 @@ func (c *checker) collectWrites() {
 			c.report(WellFormedHistory, "id=%q is used by two writes", record.ID)
 			continue
 		}
-		w := &write{Record: record, status: StatusUnknown}
+		w := &write{Record: record, status: StatusUnknown, decisionTime: math.MaxInt64}
 		writesByID[record.ID] = w
 		c.writes = append(c.writes, w)
 	}
@@ -52,7 +53,9 @@ func (c *checker) collectWrites() {
 		case outcome.Values != nil && len(outcome.Values) != len(w.Operations):
 			c.report(PromiseSnapshot, "%v returned %d values for %d operations", w, len(outcome.Values), len(w.Operations))
 		case outcome.Status == StatusUnknown:
-			wasUnknown[w] = true
+			if wasUnknown[w] = true; outcome.IsFinal {
+				w.decisionTime = min(w.decisionTime, outcome.ReturnTime)
+			}
 		case w.outcome == nil:
 			w.outcome, w.status, w.commitTS = outcome, outcome.Status, outcome.Timestamp
 		case outcome.Status != w.status || outcome.Timestamp != w.commitTS:
@@ -91,7 +94,7 @@ func (c *checker) countWrite(w *write, wasUnknown bool) {
 
 // inferCommits handles the writes whose outcome no call reported. A transaction is committed if a read returned a value
 // that no other write explains. Other values of such transactions are permitted but not required. A batch may commit
-// at any later time and change what follows, so its keys become unknown.
+// at any time until it is decided, so its keys are unknown up to their next write after that.
 func (c *checker) inferCommits() {
 	soleWriters := map[Row]*write{}
 	for key, history := range c.keys {
@@ -100,6 +103,7 @@ func (c *checker) inferCommits() {
 			case w.status != StatusUnknown || !w.operation.isWrite():
 			case w.isBatch():
 				history.unknownAfterTS = min(history.unknownAfterTS, c.timeline.getLowerBound(w.InvokeTime))
+				history.unknownUntilTS = max(history.unknownUntilTS, c.timeline.getUpperBound(w.decisionTime))
 			default:
 				history.unresolvedWrites = append(history.unresolvedWrites, w)
 			}

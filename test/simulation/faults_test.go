@@ -10,7 +10,6 @@ import (
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
-	"github.com/perkv/perkv/internal/transport"
 )
 
 // fault is one kind of fault. inject returns after it has reverted what can be reverted.
@@ -104,12 +103,11 @@ func (s *simulation) disturbFrames(random *rand.Rand) {
 	dropRate, delayRate, duplicateRate := drawRate(), drawRate(), drawRate()
 	maxDelay := drawElement(random, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 	s.cluster.Logger.Warn("simulation: filter", "drop", dropRate, "delay", delayRate, "duplicate", duplicateRate)
-	s.network.SetFilter(func(_, _ string, frame simnet.FrameInfo) (action simnet.Action) {
+	s.network.SetFilter(func(_, _ string, _ simnet.FrameInfo) (action simnet.Action) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		action.Drop = frameRandom.Float64() < dropRate
-		// A batch id is sent once, and TCP delivers no frame twice. Every other request may be retried.
-		action.Duplicate = frameRandom.Float64() < duplicateRate && frame.Method != transport.MethodExecuteBatch
+		action.Duplicate = frameRandom.Float64() < duplicateRate
 		if action.Duplicate || frameRandom.Float64() < delayRate {
 			action.Delay = drawDuration(frameRandom, 0, maxDelay)
 		}

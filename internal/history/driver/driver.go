@@ -87,6 +87,7 @@ func (d *Driver) Run(ctx context.Context) error {
 	for index := range errs {
 		id := firstWorkerID + uint64(index)
 		w := &worker{Driver: d, id: id, random: rand.New(rand.NewPCG(d.config.Seed, id))}
+		w.lastValues = map[history.Key][]byte{}
 		group.Go(func() { errs[index] = w.runOperations(ctx) })
 	}
 	group.Wait()
@@ -143,13 +144,14 @@ func (d *Driver) resolveOutcome(ctx context.Context, unknown unknownOutcome) err
 	switch {
 	case err != nil:
 		record.Status, record.Error = history.StatusUnknown, err.Error()
+		record.IsFinal = errors.Is(err, client.ErrSnapshotTooOld)
 	case isCommitted:
 		record.Status, record.Timestamp = history.StatusCommitted, uint64(commitTS)
 	default:
 		record.Status = history.StatusAborted
 	}
 	d.recorder.Append(record)
-	if err == nil || errors.Is(err, client.ErrSnapshotTooOld) {
+	if err == nil || record.IsFinal {
 		return nil
 	}
 	d.addUnknownOutcome(unknown)

@@ -2,8 +2,10 @@ package driver
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,6 +22,7 @@ type worker struct {
 	random       *rand.Rand
 	valueCount   int
 	lastCommitTS client.Timestamp
+	lastValues   map[history.Key][]byte // From this worker's batches, so that some comparisons succeed.
 }
 
 func (w *worker) runOperations(ctx context.Context) error {
@@ -78,8 +81,14 @@ func (w *worker) drawKeys(maxCount int) []history.Key {
 	return keys
 }
 
-// drawValue returns a value that no other write uses, or rarely an empty one.
-func (w *worker) drawValue() []byte {
+// isCounter selects about half of the keys to hold int64 values.
+func isCounter(key history.Key) bool { return crc32.ChecksumIEEE([]byte(key))%2 == 0 }
+
+// drawValue returns a value that no other write uses, rarely an empty one, or a small number for batches to add to.
+func (w *worker) drawValue(key history.Key) []byte {
+	if w.config.BatchRate > 0 && isCounter(key) && w.random.IntN(20) > 0 {
+		return binary.BigEndian.AppendUint64(nil, w.random.Uint64N(100))
+	}
 	if w.random.IntN(100) == 0 {
 		return []byte{}
 	}
@@ -184,7 +193,7 @@ func (w *worker) runTransaction() error {
 }
 
 func (w *worker) bufferWrite(transaction *client.Transaction, key history.Key) (history.Operation, error) {
-	operation, value := history.Operation{Key: key}, w.drawValue()
+	operation, value := history.Operation{Key: key}, w.drawValue(key)
 	switch choice := w.random.IntN(100); {
 	case choice < 70:
 		operation.Kind, operation.Value = history.OperationSet, history.NewValue(value)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -141,19 +142,22 @@ func TestBatchTokenResolvesAnUnknownOutcome(t *testing.T) {
 	}
 }
 
-// A deposed leader still answers reads without a timestamp. Its stale balance must not refuse a payment.
-func TestDeposedLeaderReportsNoFailedCondition(t *testing.T) {
+// A batch may share a read that an earlier batch made. That stale balance must not refuse a payment.
+func TestReadFromBeforeABatchArrivedFailsNoCondition(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
-		f.executeBatch(client.AddInt64([]byte("a"), 0))
-		f.readInt64("a")
-		formerLeader := f.findLeader("a")
-		f.cluster.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
-			isRaft := frame.Method >= transport.FirstRaftMethod
-			return simnet.Action{Drop: isRaft && (from == formerLeader.Name || to == formerLeader.Name)}
+		slowKey, home, payer := f.findForeignKey("a", "slow"), client.AddInt64([]byte("a"), 0), []byte("a/payer")
+		f.executeBatch(home)
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodReserveKeys && containsText(frame.Payload, "slow")}
 		})
-		_, err := f.observer.ExecuteBatch(f.ctx, client.AddInt64([]byte("a"), 5))
-		f.requireSuccess(err)
-		f.executeBatch(client.AddInt64WithMinimum([]byte("a"), -5, 0))
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		ctx := f.newDeadline(500 * time.Millisecond)
+		stalled.Go(func() { _, _ = f.client.ExecuteBatch(ctx, home, client.AddInt64(payer, 0), client.RequireKey(slowKey)) })
+		time.Sleep(200 * time.Millisecond) // The reservation of payer expires.
+		f.commitWrites(string(encodeInt64(5)), string(payer))
+		f.executeBatch(home, client.AddInt64WithMinimum(payer, -5, 0))
+		f.requireInt64(string(payer), 0)
 	})
 }
 

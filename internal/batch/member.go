@@ -75,9 +75,12 @@ func (m *member) isReady() bool {
 	return true
 }
 
-// getGroupLimit returns the size of the largest group that m joins. It shrinks with each abort, so that the oldest
-// batch eventually depends on no other.
-func (m *member) getGroupLimit() int { return max(maxGroupBatchCount>>(2*m.abortCount), 1) }
+// getGroupLimit returns the size of the largest group that m joins. It shrinks after repeated aborts, so that the
+// oldest batch eventually depends on no other. An earlier start would slow the recovery from an occasional abort.
+func (m *member) getGroupLimit() int {
+	const toleratedAbortCount = 4
+	return max(maxGroupBatchCount>>(3*max(m.abortCount-toleratedAbortCount, 0)), 1)
+}
 
 // setFailure ends the attempt of m with err, which proves that it had no effect unless it is an unknown outcome.
 func (m *member) setFailure(err error) {

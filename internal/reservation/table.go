@@ -5,6 +5,7 @@
 //  1. Reservations are advisory. They live in the memory of a leader and may vanish at any time; prewrite alone
 //     enforces isolation. Readers never consult them.
 //  2. Waiters are served in the order of their priorities, which a writer keeps across attempts, so none starves.
+//     A group of batches at its home key waits only for the current holder, so groups take every second turn.
 //  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
 //     therefore acquires all of its keys, which rules out deadlock.
 package reservation
@@ -14,6 +15,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +48,9 @@ type Ticket struct {
 	Owner    uint64 // Not 0.
 	Priority kv.Timestamp
 	TTL      time.Duration
+	// IsHome marks a group of batches at its home key. It goes to the front of the queue, because it holds its other
+	// keys meanwhile and waits for nothing afterwards.
+	IsHome bool
 }
 
 func compareTickets(a, b Ticket) int {
@@ -62,7 +67,7 @@ type waiter struct {
 type keyQueue struct {
 	holder    Ticket
 	grantTime time.Time
-	waiters   []*waiter     // In the order of compareTickets.
+	waiters   []*waiter     // In the order of compareTickets, except that IsHome comes first.
 	timer     *time.Timer   // Armed while there are waiters.
 	released  chan struct{} // Created by CheckWrite, and closed when the holder changes.
 }
@@ -70,7 +75,8 @@ type keyQueue struct {
 // getRemainingTime returns the time until the holder has to give way.
 func (q *keyQueue) getRemainingTime() time.Duration {
 	ttl := q.holder.TTL
-	if len(q.waiters) > 0 && compareTickets(q.waiters[0].Ticket, q.holder) < 0 {
+	isOlder := func(w *waiter) bool { return compareTickets(w.Ticket, q.holder) < 0 }
+	if slices.ContainsFunc(q.waiters[:min(len(q.waiters), 2)], isOlder) { // The oldest may be behind a group.
 		ttl /= revocationDivisor
 	}
 	return ttl - time.Since(q.grantTime)
@@ -142,8 +148,8 @@ func (t *Table) Acquire(ctx context.Context, hash KeyHash, ticket Ticket, deadli
 		return true, nil
 	}
 	queue, entry := shard.queues[hash], &waiter{Ticket: ticket, done: make(chan struct{})}
-	index, _ := slices.BinarySearchFunc(queue.waiters, ticket, func(w *waiter, ticket Ticket) int {
-		return compareTickets(w.Ticket, ticket)
+	index := sort.Search(len(queue.waiters), func(i int) bool {
+		return ticket.IsHome || !queue.waiters[i].IsHome && compareTickets(queue.waiters[i].Ticket, ticket) > 0
 	})
 	queue.waiters = slices.Insert(queue.waiters, index, entry)
 	shard.updateQueue(hash)

@@ -48,6 +48,20 @@ func TestWaitersAreServedInPriorityOrder(t *testing.T) {
 	})
 }
 
+func TestGroupAtItsHomeWaitsOnlyForTheHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.TryAcquire(testKey, newTicket(1))
+		go measureWait(t.Context(), table, testKey, 2)
+		synctest.Wait()
+		time.AfterFunc(time.Millisecond, func() { table.Release(testKey, 1) })
+		group := Ticket{Owner: 3, Priority: 3, TTL: testTTL, IsHome: true}
+		if isGranted, _ := table.Acquire(t.Context(), testKey, group, time.Now().Add(2*time.Millisecond)); !isGranted {
+			t.Fatal("the group waited behind an older waiter")
+		}
+	})
+}
+
 func TestHolderGivesWayAfterItsTTLOrSoonerToAnOlderWaiter(t *testing.T) {
 	for owner, expected := range map[uint64]time.Duration{6: testTTL, 4: testTTL / revocationDivisor, 5: 0} {
 		synctest.Test(t, func(t *testing.T) {

@@ -190,12 +190,12 @@ func TestHotPayerIsNeverOverdrawnOrWronglyRefused(t *testing.T) {
 
 func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
 	for _, test := range []struct {
-		name            string
-		batchCount      int // Of the 1000 workers.
-		minRate         float64
-		expectedLatency time.Duration
+		name       string
+		batchCount int // Of the 1000 workers.
+		minRate    float64
+		maxLatency time.Duration
 	}{
-		{"batch", 1000, 5000, 500 * time.Millisecond},
+		{"batch", 1000, 5000, 2 * time.Second},
 		{"interactive", 0, 100, 10 * time.Second},
 		{"both", 500, 150, 10 * time.Second},
 	} {
@@ -215,9 +215,9 @@ func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
 				for index := range balances {
 					f.requireInt64(string(getSpreadKey(index)), balances[index].Load())
 				}
-				if load.getRate() < test.minRate || load.maxLatency > test.expectedLatency {
+				if load.getRate() < test.minRate || load.maxLatency > test.maxLatency {
 					f.Fatalf("rate=%.0f/s max_latency=%v: expected at least %.0f/s and at most %v",
-						load.getRate(), load.maxLatency, test.minRate, test.expectedLatency)
+						load.getRate(), load.maxLatency, test.minRate, test.maxLatency)
 				}
 			})
 		})

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,8 @@ var (
 	// ErrCorrupt reports damaged files.
 	ErrCorrupt = errors.New("storage engine is corrupt")
 	// ErrDiskFull reports that an operation found no disk space. The engine stays usable, and the caller may retry.
-	ErrDiskFull = errors.New("storage engine has no disk space")
+	// It satisfies fsutil.IsOutOfSpace, by which package multiraft tells it from a fatal error.
+	ErrDiskFull = fmt.Errorf("storage engine: %w", syscall.ENOSPC)
 )
 
 const (

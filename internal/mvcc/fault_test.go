@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perkv/perkv/internal/fsutil"
+
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -264,7 +266,7 @@ func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
 			return nil
 		})
 		for round := range uint64(20) {
-			if err := f.engine.Flush(); !errors.Is(err, ErrDiskFull) || !f.engine.IsBacklogged() {
+			if err := f.engine.Flush(); !errors.Is(err, ErrDiskFull) || !fsutil.IsOutOfSpace(err) || !f.engine.IsBacklogged() {
 				t.Fatalf("flush_error=%v is_backlogged=%v", err, f.engine.IsBacklogged())
 			}
 			f.write(20+2*round, newPut("b", "2"))

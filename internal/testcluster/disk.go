@@ -53,6 +53,7 @@ func (t *trigger) countOperation(path string) (isDue bool) {
 type diskFaults struct {
 	syncDelay    atomic.Int64
 	isFull       atomic.Bool
+	isExhausted  atomic.Bool
 	syncsResumed atomic.Pointer[chan struct{}] // Not nil while syncs hang.
 }
 
@@ -79,6 +80,10 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 	}
 	if m.isDetached() {
 		return nil
+	}
+	isGrowing := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite
+	if isGrowing && m.faults.isExhausted.Load() {
+		return syscall.ENOSPC
 	}
 	// Only log segments and tables are slow. Other syncs may run under a mutex, which would stop virtual time.
 	if operation.Kind == errorfs.OpFileSyncData && !strings.Contains(operation.Path, "MANIFEST") {

@@ -40,6 +40,12 @@ func (n *Node) SetDiskFull(isFull bool) {
 	n.faults.isFull.Store(isFull)
 }
 
+// SetDiskExhausted makes file creation and appends fail with ENOSPC, or reverts that. Overwrites still succeed.
+func (n *Node) SetDiskExhausted(isExhausted bool) {
+	n.logFault("set the disk space", "is_exhausted", isExhausted)
+	n.faults.isExhausted.Store(isExhausted)
+}
+
 // FailSync makes the live process's syncCount-th next sync of a path that contains pathPart fail with EIO. Later syncs
 // succeed. When that process exits, its unsynced writes are dropped.
 func (n *Node) FailSync(syncCount int, pathPart string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ func listFaults() []fault {
 		{"kill", (*simulation).killNode, false},
 		{"power loss", (*simulation).cutPower, false},
 		{"power loss between writes", (*simulation).cutPowerAtWrite, false},
+		{"interrupted range change", (*simulation).interruptRangeChange, false},
 		{"failed sync", (*simulation).failSync, false},
 		{"slow or hung sync", (*simulation).delaySyncs, false},
 		{"full disk", (*simulation).fillDisks, false},
@@ -248,6 +250,29 @@ func (s *simulation) cutPowerAtWrite(random *rand.Rand) {
 	}
 }
 
+// interruptRangeChange aims a fault at the few round trips of a split, move or leader transfer.
+func (s *simulation) interruptRangeChange(random *rand.Rand) {
+	var change sync.WaitGroup
+	defer change.Wait()
+	changeRandom, isSplit := rand.New(rand.NewPCG(random.Uint64(), 0)), random.IntN(3) == 0
+	change.Go(func() { s.changeRange(context.Background(), changeRandom, isSplit) })
+	stepDuration := 2*s.link.Latency + s.link.Jitter + s.syncDelay
+	time.Sleep(drawDuration(random, 0, drawElement[time.Duration](random, 6, 25)*stepDuration))
+	stores := s.listActiveNodesOfRole(testcluster.RoleStore)
+	random.Shuffle(len(stores), func(a, b int) { stores[a], stores[b] = stores[b], stores[a] })
+	if random.IntN(3) == 0 {
+		s.blockDirections(random, func(from, to string) bool {
+			return from == stores[0].Name && !strings.HasPrefix(to, "client")
+		})
+		return
+	}
+	stores = stores[:drawElement(random, 1, 2, len(stores))]
+	for _, n := range stores {
+		n.CutPower(drawKeptPercent(random))
+	}
+	s.restartNodes(random, stores...)
+}
+
 func (s *simulation) failSync(random *rand.Rand) {
 	n := s.drawNode(random)
 	s.updateNode(n, func(state *nodeFaults) { state.failedSyncCount++ })
@@ -268,17 +293,19 @@ func (s *simulation) delaySyncs(random *rand.Rand) {
 }
 
 func (s *simulation) fillDisks(random *rand.Rand) {
-	nodes := s.drawNodes(random)
+	nodes, isExhausted := s.drawNodes(random), random.IntN(2) == 0
 	for _, n := range nodes {
 		n.SetDiskFull(true)
+		n.SetDiskExhausted(isExhausted)
 	}
 	time.Sleep(drawDuration(random, time.Second, 3*time.Second))
 	for _, n := range nodes {
 		n.SetDiskFull(false)
+		n.SetDiskExhausted(false)
 	}
 }
 
-// changeNodes adds a node, or drains a store if more than four remain.
+// changeNodes adds a node, or removes one if its role has five.
 func (s *simulation) changeNodes(random *rand.Rand) {
 	role := drawRole(random)
 	nodes := s.listActiveNodesOfRole(role)
@@ -286,14 +313,14 @@ func (s *simulation) changeNodes(random *rand.Rand) {
 		if _, err := s.cluster.AddNode(role); err != nil {
 			s.t.Errorf("add a %s: %v", role, err)
 		}
-	} else if n := drawElement(random, nodes...); role == testcluster.RoleStore && s.beginDamage(role) {
-		s.drainStore(n)
+	} else if n := drawElement(random, nodes...); s.beginDamage(role) {
+		s.drainNode(n)
 	}
 	sleepDuringFault(random)
 }
 
-// drainStore asks for the removal of n, which exits when that is complete.
-func (s *simulation) drainStore(n *testcluster.Node) {
+// drainNode asks for the removal of n, which exits when that is complete.
+func (s *simulation) drainNode(n *testcluster.Node) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	nodeID, err := s.cluster.GetNodeID(ctx, n)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -58,7 +59,7 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	faults = faults[:2+random.IntN(len(faults)-1)]
 	maxPause := drawElement(random, 500*time.Millisecond, 3*time.Second)
 
-	ctx, cancel := context.WithTimeout(context.Background(), faultPhaseDuration)
+	ctx, cancel := context.WithTimeout(context.Background(), s.faultPhaseDuration)
 	defer cancel()
 	var group sync.WaitGroup
 	group.Go(func() { s.changeRanges(ctx, s.newRandom(streamAdmin)) })
@@ -125,6 +126,7 @@ func (s *simulation) startNode(n *testcluster.Node) {
 	s.updateNode(n, func(state *nodeFaults) {
 		switch exitErr := n.TakeExitError(); {
 		case state.isRemoved, exitErr == nil:
+		case fsutil.IsOutOfSpace(exitErr): // Only an injected fault returns this error.
 		case state.isDraining && kv.HasCode(exitErr, pb.Code_CODE_NODE_REMOVED):
 			state.isRemoved = true
 		case state.failedSyncCount > 0:
@@ -153,16 +155,22 @@ func (s *simulation) changeRanges(ctx context.Context, random *rand.Rand) {
 	maxPause := drawElement(random, 200*time.Millisecond, time.Second)
 	for splitCount := drawElement(random, 2, 6, 12); ctx.Err() == nil; {
 		time.Sleep(drawDuration(random, 0, maxPause))
-		key, choice := s.drivers[0].GetKey(random.IntN(s.keyCount)), random.IntN(3)
-		changeRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
-		callCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		if choice == 0 && splitCount > 0 {
+		isSplit := random.IntN(3) == 0 && splitCount > 0
+		if isSplit {
 			splitCount--
-			s.cluster.Logger.Info("simulation: split", "key", string(key), "error", s.cluster.SplitRange(callCtx, key))
-		} else if err := s.changeReplicas(callCtx, changeRandom, key, choice == 1); err != nil {
-			s.cluster.Logger.Info("simulation: move or transfer failed", "key", string(key), "error", err)
 		}
-		cancel()
+		s.changeRange(ctx, rand.New(rand.NewPCG(random.Uint64(), 0)), isSplit)
+	}
+}
+
+func (s *simulation) changeRange(ctx context.Context, random *rand.Rand, isSplit bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	key := s.drivers[0].GetKey(random.IntN(s.keyCount))
+	if isSplit {
+		s.cluster.Logger.Info("simulation: split", "key", string(key), "error", s.cluster.SplitRange(ctx, key))
+	} else if err := s.changeReplicas(ctx, random, key, random.IntN(3) > 0); err != nil {
+		s.cluster.Logger.Info("simulation: move or transfer failed", "key", string(key), "error", err)
 	}
 }
 

@@ -23,10 +23,9 @@ import (
 
 // All durations are virtual time.
 const (
-	faultPhaseDuration   = 20 * time.Second
 	recoveryTimeout      = 90 * time.Second // From the end of the faults to a healthy cluster.
 	settlingDuration     = 2 * time.Second  // For the reconnects and backoffs that the faults began.
-	healthyPhaseDuration = 2 * time.Second
+	healthyPhaseDuration = time.Second
 	maxReadLatency       = time.Second
 	livenessTimeout      = 15 * time.Second // For each check on the recovered cluster.
 	clientCount          = 3
@@ -44,6 +43,8 @@ type simulation struct {
 	clients   []*client.Client
 	drivers   []*driver.Driver
 	faults    faultState
+
+	faultPhaseDuration time.Duration
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -145,7 +146,10 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		MaxSnapshotAge:   drawElement(random, time.Second, 6*time.Second),
 		BatchRate:        drawElement(random, 0, 0.3, 0.7),
 	}
-	config.MeanThinkTime = time.Duration(config.WorkerCount) * 10 * time.Millisecond
+	// A dense workload finds races between requests, and a long one finds sequences of faults, at the same cost.
+	density := drawElement[time.Duration](random, 1, 1, 3)
+	config.MeanThinkTime = time.Duration(config.WorkerCount) * 12 * time.Millisecond / density
+	s.faultPhaseDuration = 21 * time.Second / density
 	s.cluster.Logger.Info("simulation: workload", "config", fmt.Sprintf("%+v", config))
 	for index := range clientCount {
 		database, err := s.cluster.NewClient(s.t.Context(), getClientHost(index))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/history"
 )
 
@@ -38,6 +37,8 @@ func (w *worker) runOperations(ctx context.Context) error {
 			w.readSnapshot(w.openPastSnapshot)
 		case w.random.Float64() < w.config.BatchRate:
 			w.runBatch()
+		case choice < 60:
+			err = w.runRetriedTransaction()
 		default:
 			err = w.runTransaction()
 		}
@@ -151,92 +152,6 @@ func (w *worker) sleepRarely() {
 	if w.random.IntN(200) == 0 {
 		time.Sleep(w.drawDuration(w.config.MaxSnapshotAge))
 	}
-}
-
-func (w *worker) runTransaction() error {
-	var transaction *client.Transaction
-	invokeTime := w.recorder.GetTime()
-	if w.callWithTimeout(func(ctx context.Context) (err error) {
-		transaction, err = w.client.BeginTransaction(ctx)
-		return err
-	}) != nil {
-		return nil
-	}
-	defer transaction.Rollback()
-	w.recordTimestamp(invokeTime, transaction)
-	isReadOK := func(read history.Record) bool {
-		return w.callWithTimeout(func(ctx context.Context) error { return w.readKeys(ctx, transaction, read) }) == nil
-	}
-
-	maxKeyCount := 4
-	if w.random.IntN(30) == 0 {
-		maxKeyCount = 40
-	}
-	keys := w.drawKeys(maxKeyCount)
-	if w.random.IntN(3) > 0 && !isReadOK(history.Record{Keys: keys}) {
-		return nil
-	}
-	w.sleepRarely()
-	operations := make([]history.Operation, len(keys))
-	for index, key := range keys {
-		var err error
-		if operations[index], err = w.bufferWrite(transaction, key); err != nil {
-			return fmt.Errorf("buffer %s of key=%q: %w", operations[index].Kind, key, err)
-		}
-	}
-	if read := w.drawRead(); w.random.IntN(4) == 0 {
-		if read.Operations = operations; !isReadOK(read) {
-			return nil
-		}
-	}
-	return w.commitTransaction(transaction, operations)
-}
-
-func (w *worker) bufferWrite(transaction *client.Transaction, key history.Key) (history.Operation, error) {
-	operation, value := history.Operation{Key: key}, w.drawValue(key)
-	switch choice := w.random.IntN(100); {
-	case choice < 70:
-		operation.Kind, operation.Value = history.OperationSet, history.NewValue(value)
-		return operation, transaction.SetValue([]byte(key), value)
-	case choice < 77:
-		operation.Kind, operation.Value = history.OperationInsert, history.NewValue(value)
-		return operation, transaction.InsertValue([]byte(key), value)
-	case choice < 92:
-		operation.Kind = history.OperationDelete
-		return operation, transaction.DeleteKey([]byte(key))
-	}
-	operation.Kind = history.OperationLock
-	return operation, transaction.LockKey([]byte(key))
-}
-
-func (w *worker) commitTransaction(transaction *client.Transaction, operations []history.Operation) error {
-	token, err := transaction.GetCommitToken()
-	if err != nil {
-		return fmt.Errorf("get the commit token after a write: %w", err)
-	}
-	id := w.recorder.AppendWrite(history.KindTransaction, uint64(transaction.GetTimestamp()), operations)
-	outcome := history.Record{ID: id, InvokeTime: w.recorder.GetTime()}
-	var commitTS client.Timestamp
-	err = w.callWithTimeout(func(ctx context.Context) (err error) {
-		commitTS, err = transaction.Commit(w.drawCrashPoint(ctx))
-		return err
-	})
-	if errors.Is(err, client.ErrKeyExists) {
-		outcome.Failure = &history.Failure{}
-	}
-	w.recordOutcome(outcome, commitTS, err)
-	if !errors.Is(err, client.ErrCommitUnknown) && w.random.IntN(20) == 0 {
-		w.queueResolution(id, token) // ResolveCommit must confirm a definite outcome too.
-	}
-	return nil
-}
-
-func (w *worker) drawCrashPoint(ctx context.Context) context.Context {
-	if w.random.Float64() >= w.config.CrashRate {
-		return ctx
-	}
-	point := 1 + w.random.IntN(int(coordinator.CrashAfterPrimaryCommit))
-	return coordinator.WithCrashPoint(ctx, coordinator.CrashPoint(point))
 }
 
 // recordOutcome completes and appends outcome from the results of Commit or ExecuteBatch.

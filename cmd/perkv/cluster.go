@@ -31,6 +31,7 @@ type clusterStartCommand struct {
 	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: all cores."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
+	Gateway        bool          `default:"true" negatable:"" help:"Also run a gateway, on the port after those of the nodes."`
 	outputFlags
 
 	serviceRoles []string
@@ -57,6 +58,9 @@ func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.C
 }
 
 func (c *clusterStartCommand) Run(ctx context.Context) error {
+	if c.Gateway {
+		c.serviceRoles = append(c.serviceRoles, localcluster.RoleGateway)
+	}
 	if existing, err := localcluster.Load(c.Directory); err == nil {
 		if c.CertsDirectory != "" && existing.CertsDirectory == "" {
 			return fmt.Errorf("the cluster in %s was created without TLS: omit --certs-directory", c.Directory)

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/process"
+)
+
+const gatewayHeapHeadroom = 128 << 20
+
+type gatewayCommand struct {
+	Listen              string        `default:"127.0.0.1:7412" help:"Address to listen on."`
+	IdleTimeout         time.Duration `default:"1m" help:"Time after which an unused transaction is rolled back."`
+	MaxTransactionCount int           `default:"10000" help:"Limit on the open transactions."`
+	MaxBufferedSize     byteSize      `default:"512MiB" help:"Limit on the mutations of all open transactions."`
+	serviceFlags
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	if c.IdleTimeout <= 0 || c.MaxTransactionCount <= 0 || c.MaxBufferedSize <= 0 {
+		return fmt.Errorf("--idle-timeout is %s, --max-transaction-count %d and --max-buffered-size %d: "+
+			"expected positive values", c.IdleTimeout, c.MaxTransactionCount, c.MaxBufferedSize)
+	}
+	process.SetHeapHeadroom(gatewayHeapHeadroom)
+	return c.runService(c.Listen, func(environment serviceEnvironment) error {
+		return gateway.Serve(ctx, environment.listener, gateway.Config{
+			Connect: func(ctx context.Context) (*client.Client, error) {
+				return client.NewClient(ctx, client.Config{Endpoints: c.Endpoints, TLS: environment.clientTLS})
+			},
+			TLS: environment.serverTLS, Logger: environment.logger, RequestTimeout: c.Timeout, IdleTimeout: c.IdleTimeout,
+			MaxTransactionCount: c.MaxTransactionCount, MaxBufferedSize: int64(c.MaxBufferedSize),
+		})
+	})
+}

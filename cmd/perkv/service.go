@@ -1,0 +1,59 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/security"
+)
+
+// serviceFlags is embedded in every command that serves another protocol as a client of the cluster.
+type serviceFlags struct {
+	connectionFlags
+	Insecure bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
+	PIDFile  string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the port is open."`
+	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`
+}
+
+// serviceEnvironment is what a service needs to run. Both TLS configurations are nil for plaintext.
+type serviceEnvironment struct {
+	listener             net.Listener
+	serverTLS, clientTLS *tls.Config
+	logger               *slog.Logger
+}
+
+// runService checks the flags, listens on listenAddress, locks the pid file and calls serve.
+func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnvironment) error) (err error) {
+	exposure := serverFlags{Insecure: f.Insecure, CertsDirectory: f.CertsDirectory}
+	err = cmp.Or(validateAddresses("--listen", listenAddress), exposure.checkExposure("--listen", listenAddress))
+	if err != nil {
+		return err
+	}
+	environment := serviceEnvironment{logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))}
+	if environment.clientTLS, err = f.loadTLS(); err != nil {
+		return err
+	}
+	if f.CertsDirectory != "" {
+		if environment.serverTLS, err = security.LoadServerConfig(f.CertsDirectory); err != nil {
+			return err
+		}
+	}
+	if environment.listener, err = net.Listen("tcp", listenAddress); err != nil {
+		return fmt.Errorf("%w: choose another --listen", err)
+	}
+	defer environment.listener.Close()
+	if f.PIDFile != "" {
+		pidFile, err := process.LockPIDFile(f.PIDFile, pidFileTimeout)
+		if err != nil {
+			return err
+		}
+		defer pidFile.Close()
+	}
+	environment.logger.Info("listening", "version", getVersion(), "address", environment.listener.Addr(), "pid", os.Getpid())
+	return serve(environment)
+}

@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+const (
+	maxKeyCount     = 4096 // In one read.
+	readChunkCount  = 128  // Keys that are read between two checks of maxResponseSize.
+	maxResponseSize = 16 << 20
+	// A message of a scan exceeds maxPageSize only if it has one row. gRPC libraries accept 4 MiB by default.
+	maxPageSize     = 256 << 10
+	maxPageRowCount = 4096
+)
+
+// readSource is the source field of a request. Both are nil for a new snapshot.
+type readSource struct {
+	readTS        *uint64
+	transactionID *string
+}
+
+// useReader calls read with the snapshot or transaction that source selects.
+func (s *service) useReader(ctx context.Context, source readSource, read func(client.Reader) error) error {
+	if source.transactionID != nil {
+		return s.transactions.useTransaction(ctx, *source.transactionID, func(open *openTransaction) error {
+			return read(open.Transaction)
+		})
+	}
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return err
+	}
+	var snapshot *client.Snapshot
+	if source.readTS != nil {
+		snapshot, err = database.OpenSnapshotAt(ctx, client.Timestamp(*source.readTS))
+	} else {
+		snapshot, err = database.OpenSnapshot(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return read(snapshot)
+}
+
+func (s *service) GetValues(ctx context.Context, request *pb.GetValuesRequest) (*pb.GetValuesResponse, error) {
+	var source readSource
+	switch selected := request.Source.(type) {
+	case *pb.GetValuesRequest_ReadTs:
+		source.readTS = &selected.ReadTs
+	case *pb.GetValuesRequest_TransactionId:
+		source.transactionID = &selected.TransactionId
+	}
+	response := &pb.GetValuesResponse{}
+	return response, s.useReader(ctx, source, func(reader client.Reader) (err error) {
+		response.ReadTs = uint64(reader.GetTimestamp())
+		response.Values, err = readValues(ctx, reader, request.Keys)
+		return err
+	})
+}
+
+// encodeValue maps nil to an absent key.
+func encodeValue(value []byte) *pb.Value { return &pb.Value{Found: value != nil, Value: value} }
+
+func readValues(ctx context.Context, reader client.Reader, keys [][]byte) ([]*pb.Value, error) {
+	if len(keys) > maxKeyCount {
+		return nil, fmt.Errorf("%w: the read has %d keys: the limit is %d", client.ErrTooLarge, len(keys), maxKeyCount)
+	}
+	values, size := make([]*pb.Value, 0, len(keys)), 0
+	for chunk := range slices.Chunk(keys, readChunkCount) {
+		stored, err := reader.GetValues(ctx, chunk)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range chunk {
+			value, found := stored[string(key)]
+			values, size = append(values, &pb.Value{Found: found, Value: value}), size+len(value)
+		}
+		if size > maxResponseSize {
+			return nil, fmt.Errorf("%w: the values exceed %d bytes: read fewer keys", client.ErrTooLarge, maxResponseSize)
+		}
+	}
+	return values, nil
+}
+
+// scanPages passes the messages of a scan to sendPage, until that returns false.
+func (s *service) scanPages(ctx context.Context, request *pb.ScanRequest, sendPage func(*pb.ScanResponse) bool) error {
+	var source readSource
+	switch selected := request.Source.(type) {
+	case *pb.ScanRequest_ReadTs:
+		source.readTS = &selected.ReadTs
+	case *pb.ScanRequest_TransactionId:
+		source.transactionID = &selected.TransactionId
+	}
+	return s.useReader(ctx, source, func(reader client.Reader) error {
+		page, size := &pb.ScanResponse{ReadTs: uint64(reader.GetTimestamp())}, 0
+		options := client.ScanOptions{Limit: int(request.Limit), Reverse: request.Reverse}
+		for row, err := range reader.ScanRange(ctx, request.StartKey, request.EndKey, options) {
+			if err != nil {
+				return err
+			}
+			rowSize := len(row.Key) + len(row.Value)
+			if len(page.Rows) == maxPageRowCount || size > 0 && size+rowSize > maxPageSize {
+				if page.ResumeKey = row.Key; request.Reverse {
+					page.ResumeKey = kv.GetNextKey(row.Key)
+				}
+				if !sendPage(page) {
+					return nil
+				}
+				page, size = &pb.ScanResponse{ReadTs: page.ReadTs}, 0
+			}
+			page.Rows, size = append(page.Rows, &pb.KeyValue{Key: row.Key, Value: row.Value}), size+rowSize
+		}
+		sendPage(page)
+		return nil
+	})
+}
+
+func (s *service) ScanPage(ctx context.Context, request *pb.ScanRequest) (response *pb.ScanResponse, err error) {
+	err = s.scanPages(ctx, request, func(page *pb.ScanResponse) bool {
+		response = page
+		return false
+	})
+	return response, err
+}
+
+// ScanRange limits the time to read each message and the time to send it, but not the duration of the scan.
+func (s *service) ScanRange(
+	ctx context.Context, request *pb.ScanRequest, stream *connect.ServerStream[pb.ScanResponse],
+) error {
+	controller := ctx.Value(responseControllerKey{}).(*http.ResponseController)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
+	defer readTimer.Stop()
+	var sendErr error
+	err := s.scanPages(ctx, request, func(page *pb.ScanResponse) bool {
+		readTimer.Stop()
+		defer readTimer.Reset(s.config.RequestTimeout)
+		// The deadline also covers the error that may follow the next read.
+		if sendErr = controller.SetWriteDeadline(time.Now().Add(transferTimeout + s.config.RequestTimeout)); sendErr == nil {
+			sendErr = stream.Send(page)
+		}
+		return sendErr == nil
+	})
+	if sendErr != nil {
+		return sendErr
+	}
+	return convertError(err)
+}

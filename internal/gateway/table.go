@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/client"
+)
+
+// openTransaction is an interactive transaction between calls.
+type openTransaction struct {
+	*client.Transaction
+	id        string
+	idleTimer *time.Timer
+
+	// slot serializes the calls on the transaction, and guards the fields below it.
+	slot        chan struct{}
+	chargedSize int64
+	releaseTime time.Time
+	hasEnded    bool
+}
+
+// transactionTable holds the open transactions, by unguessable id.
+type transactionTable struct {
+	config       Config
+	bufferedSize atomic.Int64
+
+	mutex        sync.Mutex
+	transactions map[string]*openTransaction
+}
+
+func newTransactionTable(config Config) *transactionTable {
+	return &transactionTable{config: config, transactions: map[string]*openTransaction{}}
+}
+
+// addTransaction returns the new entry with its slot taken. The caller calls releaseTransaction.
+func (t *transactionTable) addTransaction(transaction *client.Transaction) (*openTransaction, error) {
+	open := &openTransaction{Transaction: transaction, id: rand.Text(), slot: make(chan struct{}, 1)}
+	open.slot <- struct{}{}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.transactions) >= t.config.MaxTransactionCount {
+		return nil, fmt.Errorf("%w: the gateway has %d open transactions, which is its limit",
+			client.ErrOverloaded, len(t.transactions))
+	}
+	open.idleTimer = time.AfterFunc(t.config.IdleTimeout, func() { t.expireTransaction(open) })
+	t.transactions[open.id] = open
+	return open, nil
+}
+
+// useTransaction waits for earlier calls on the transaction id, then calls use with its slot taken.
+func (t *transactionTable) useTransaction(ctx context.Context, id string, use func(*openTransaction) error) error {
+	t.mutex.Lock()
+	open := t.transactions[id]
+	t.mutex.Unlock()
+	if open != nil {
+		select {
+		case open.slot <- struct{}{}:
+			defer t.releaseTransaction(open)
+		case <-ctx.Done():
+			return fmt.Errorf("wait for another call on the transaction: %w", ctx.Err())
+		}
+	}
+	if open == nil || open.hasEnded {
+		return fmt.Errorf("%w: transaction_id=%.64q has ended, was idle for %s or belongs to another gateway: "+
+			"if a commit was sent, call ResolveCommit", errTransactionNotFound, id, t.config.IdleTimeout)
+	}
+	return use(open)
+}
+
+func (t *transactionTable) releaseTransaction(open *openTransaction) {
+	if !open.hasEnded {
+		open.releaseTime = time.Now()
+		open.idleTimer.Reset(t.config.IdleTimeout)
+	}
+	<-open.slot
+}
+
+func (t *transactionTable) expireTransaction(open *openTransaction) {
+	open.slot <- struct{}{}
+	defer func() { <-open.slot }()
+	if !open.hasEnded && time.Since(open.releaseTime) >= t.config.IdleTimeout { // Otherwise the timer was reset.
+		t.endTransaction(open)
+	}
+}
+
+// endTransaction removes open, and rolls it back unless it was committed. It requires the slot.
+func (t *transactionTable) endTransaction(open *openTransaction) {
+	open.hasEnded = true
+	open.idleTimer.Stop()
+	open.Rollback()
+	t.bufferedSize.Add(-open.chargedSize)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.transactions, open.id)
+}
+
+// chargeBytes adds size to the account of open, also if it fails. It requires the slot.
+func (t *transactionTable) chargeBytes(open *openTransaction, size int64) error {
+	open.chargedSize += size
+	if t.bufferedSize.Add(size) > t.config.MaxBufferedSize {
+		return fmt.Errorf("%w: the gateway's open transactions exceed %d bytes", client.ErrOverloaded, t.config.MaxBufferedSize)
+	}
+	return nil
+}
+
+func (t *transactionTable) stopTimers() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, open := range t.transactions {
+		open.idleTimer.Stop()
+	}
+}

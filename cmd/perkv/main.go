@@ -25,6 +25,7 @@ type commandLine struct {
 	Cluster clusterCommand `cmd:"" group:"Clusters" help:"Run a cluster of detached processes on this machine."`
 	Meta    metaCommand    `cmd:"" group:"Clusters" help:"Run a meta member in the foreground."`
 	Store   storeCommand   `cmd:"" group:"Clusters" help:"Run a store in the foreground."`
+	Gateway gatewayCommand `cmd:"" group:"Clusters" help:"Serve gRPC and HTTP/JSON in the foreground."`
 	Init    initCommand    `cmd:"" group:"Clusters" help:"Create a cluster from running meta members, once."`
 
 	Get    getCommand    `cmd:"" group:"Data" help:"Print the value of a key. Exit 1 if it is absent."`
@@ -36,6 +37,8 @@ type commandLine struct {
 	Range    rangeCommand    `cmd:"" group:"Administration" help:"List, split, move and check ranges."`
 	Node     nodeCommand     `cmd:"" group:"Administration" help:"Remove nodes."`
 	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
+	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy one snapshot of the cluster to a directory."`
+	Restore  restoreCommand  `cmd:"" group:"Administration" help:"Load a backup into an empty cluster."`
 
 	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`
 	Certs   certsCommand   `cmd:"" group:"Tools" help:"Manage the certificates for mutual TLS."`

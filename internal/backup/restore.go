@@ -1,0 +1,261 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// MarkerKey has a value while a restore is unfinished. The value names the backup and the run that owns the restore.
+const MarkerKey = "\x00perkv/unfinished-restore"
+
+// A transaction of a restore fits in one prewrite request.
+const (
+	maxTransactionSize     = 1 << 20
+	maxTransactionRowCount = 4096
+)
+
+// ErrNotEmpty reports that the cluster holds data that is not from the backup.
+var ErrNotEmpty = errors.New("cluster is not empty")
+
+type restoreJob struct {
+	Options
+	session     *admin.Session
+	manifest    *manifest
+	marker      string
+	isResumed   bool
+	addProgress func(size int64)
+}
+
+// VerifyBackup reads and checks every file of the backup in options.Directory.
+func VerifyBackup(ctx context.Context, options Options) (Summary, error) {
+	m, err := readManifest(options.FS, options.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	return m.summarizeFiles(), verifyFiles(ctx, m, options)
+}
+
+func verifyFiles(ctx context.Context, m *manifest, options Options) error {
+	addProgress := options.newProgressCounter(PhaseVerify, m.summarizeFiles().DataSize)
+	concurrency := cmp.Or(options.Concurrency, min(runtime.GOMAXPROCS(0), maxDefaultWorkers))
+	return runInParallel(ctx, concurrency, len(m.Files), func(_ context.Context, index int) error {
+		_, err := m.readRows(options.FS, options.Directory, m.Files[index])
+		addProgress(m.Files[index].DataSize)
+		return err
+	})
+}
+
+// RestoreBackup verifies the backup in options.Directory and loads it into an empty cluster, or continues an
+// interrupted restore of the same backup. It requires the admin role. The rows get new commit timestamps, all above
+// the backup's.
+func RestoreBackup(ctx context.Context, session *admin.Session, options Options) (Summary, error) {
+	m, err := readManifest(options.FS, options.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	job := &restoreJob{Options: options, session: session, manifest: m}
+	job.marker = job.formatMarkerPrefix() + rand.Text()
+	status, err := job.loadStatus(ctx, session)
+	if err != nil {
+		return Summary{}, err
+	}
+	// The first check spares the verification of a large backup. claimCluster repeats it.
+	if err := job.runTransaction(ctx, job.checkCluster); err != nil {
+		return Summary{}, err
+	}
+	if err := verifyFiles(ctx, m, job.Options); err != nil {
+		return Summary{}, err
+	}
+	err = job.retryStep(ctx, func(ctx context.Context) error {
+		return session.Meta.Call(ctx, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: m.Timestamp}, &pb.Empty{})
+	})
+	if err != nil {
+		return Summary{}, fmt.Errorf("advance the timestamp oracle: %w", err)
+	}
+	err = job.runTransaction(ctx, job.claimCluster)
+	if err == nil {
+		err = job.loadFiles(ctx, int64(status.Settings.RangeSizeBytes))
+	}
+	if err == nil {
+		err = job.runTransaction(ctx, job.removeMarker)
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("the restore is unfinished: %w", err)
+	}
+	summary := m.summarizeFiles()
+	summary.IsResumed = job.isResumed
+	return summary, nil
+}
+
+func (j *restoreJob) formatMarkerPrefix() string {
+	return fmt.Sprintf("cluster_id=%s timestamp=%d run=", j.manifest.ClusterID, j.manifest.Timestamp)
+}
+
+// runTransaction commits the idempotent step.
+func (j *restoreJob) runTransaction(ctx context.Context, step func(context.Context, *client.Transaction) error) error {
+	return j.retryStep(ctx, func(ctx context.Context) error {
+		_, err := j.session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
+			return step(ctx, transaction)
+		})
+		return err
+	})
+}
+
+// checkCluster requires a cluster that is empty or holds an unfinished restore of the same backup.
+func (j *restoreJob) checkCluster(ctx context.Context, transaction *client.Transaction) error {
+	marker, hasMarker, err := transaction.GetValue(ctx, []byte(MarkerKey))
+	if err != nil {
+		return err
+	}
+	if hasMarker {
+		if !strings.HasPrefix(string(marker), j.formatMarkerPrefix()) {
+			return fmt.Errorf("%w: it holds an unfinished restore of another backup, %.100q: "+
+				"finish that one, or use a new cluster", ErrNotEmpty, marker)
+		}
+		j.isResumed = j.isResumed || string(marker) != j.marker
+		return nil
+	}
+	for row, err := range transaction.ScanRange(ctx, nil, nil, client.ScanOptions{Limit: 1}) {
+		return cmp.Or(err, fmt.Errorf("%w: it holds the key %.64q: restore into a new cluster", ErrNotEmpty, row.Key))
+	}
+	return nil
+}
+
+func (j *restoreJob) claimCluster(ctx context.Context, transaction *client.Transaction) error {
+	if err := j.checkCluster(ctx, transaction); err != nil {
+		return err
+	}
+	return transaction.SetValue([]byte(MarkerKey), []byte(j.marker))
+}
+
+// checkOwnership fences a run that another has replaced. The read needs no lock: if the marker changes after it, any
+// later write to a row of the transaction is a write conflict.
+func (j *restoreJob) checkOwnership(ctx context.Context, transaction *client.Transaction) error {
+	marker, _, err := transaction.GetValue(ctx, []byte(MarkerKey))
+	if err == nil && string(marker) != j.marker {
+		return errors.New("another process has taken over this restore")
+	}
+	return err
+}
+
+// removeMarker runs after every row is loaded, so the restore is complete whichever run owns the marker.
+func (j *restoreJob) removeMarker(_ context.Context, transaction *client.Transaction) error {
+	return transaction.DeleteKey([]byte(MarkerKey))
+}
+
+// loadFiles gives each group of consecutive files its own range and worker.
+func (j *restoreJob) loadFiles(ctx context.Context, rangeSize int64) error {
+	files, totalSize := j.manifest.Files, j.manifest.summarizeFiles().DataSize
+	maxGroupSize := min(totalSize/int64(j.Concurrency), rangeSize/2)
+	var firstIndexes []int
+	var splitKeys [][]byte
+	var groupSize int64
+	for index, file := range files {
+		if groupSize += file.DataSize; index == 0 {
+			firstIndexes = append(firstIndexes, index)
+		} else if groupSize > maxGroupSize {
+			firstIndexes, splitKeys, groupSize = append(firstIndexes, index), append(splitKeys, file.FirstKey), file.DataSize
+		}
+	}
+	if err := j.splitRanges(ctx, splitKeys); err != nil {
+		return err
+	}
+	j.addProgress = j.newProgressCounter(PhaseRestore, totalSize)
+	firstIndexes = append(firstIndexes, len(files))
+	return runInParallel(ctx, j.Concurrency, len(firstIndexes)-1, func(ctx context.Context, groupIndex int) error {
+		for index := firstIndexes[groupIndex]; index < firstIndexes[groupIndex+1]; index++ {
+			if err := j.loadFile(ctx, index); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// splitRanges tolerates a scatter that cannot finish, such as one to a store that is down, because it only costs speed.
+func (j *restoreJob) splitRanges(ctx context.Context, keys [][]byte) error {
+	err := j.retryStep(ctx, func(ctx context.Context) error { return j.session.Client.SplitRanges(ctx, keys) })
+	if isTransient(err) {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (j *restoreJob) loadFile(ctx context.Context, index int) error {
+	rows, err := j.manifest.readRows(j.FS, j.Directory, j.manifest.Files[index])
+	if err == nil && j.isResumed {
+		rows, err = j.skipLoadedRows(ctx, index, rows)
+	}
+	for err == nil && len(rows) > 0 {
+		count, size := measureTransaction(rows)
+		err = j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) error {
+			for _, row := range rows[:count] {
+				if err := transaction.SetValue(row.Key, row.Value); err != nil {
+					return err
+				}
+			}
+			return j.checkOwnership(ctx, transaction)
+		})
+		if rows = rows[count:]; err == nil {
+			j.addProgress(int64(size))
+		}
+	}
+	return err
+}
+
+func measureTransaction(rows []client.KeyValue) (count, size int) {
+	for _, row := range rows[:min(len(rows), maxTransactionRowCount)] {
+		rowSize := len(row.Key) + len(row.Value)
+		if count > 0 && size+rowSize > maxTransactionSize {
+			break
+		}
+		count, size = count+1, size+rowSize
+	}
+	return count, size
+}
+
+// skipLoadedRows returns the rows of the file at index that an earlier run has not loaded. A file is loaded in order,
+// so anything but a prefix of rows, up to the next file, was written by another program.
+func (j *restoreJob) skipLoadedRows(ctx context.Context, index int, rows []client.KeyValue) ([]client.KeyValue, error) {
+	var startKey, endKey []byte
+	if index > 0 {
+		startKey = rows[0].Key
+	}
+	if index+1 < len(j.manifest.Files) {
+		endKey = j.manifest.Files[index+1].FirstKey
+	}
+	var snapshot *client.Snapshot
+	err := j.retryStep(ctx, func(ctx context.Context) (err error) {
+		snapshot, err = j.session.Client.OpenSnapshot(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	var skippedSize int64
+	err = j.scanSpan(ctx, snapshot, startKey, endKey, func(row client.KeyValue) error {
+		if string(row.Key) == MarkerKey {
+			return nil
+		}
+		if len(rows) == 0 || !bytes.Equal(row.Key, rows[0].Key) || !bytes.Equal(row.Value, rows[0].Value) {
+			return fmt.Errorf("%w: the data at or before key %.64q differs from the backup: restore into a new cluster",
+				ErrNotEmpty, row.Key)
+		}
+		rows, skippedSize = rows[1:], skippedSize+int64(len(row.Key)+len(row.Value))
+		return nil
+	})
+	j.addProgress(skippedSize)
+	return rows, err
+}

@@ -60,7 +60,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
 	if findMutation(mutations, s.PrimaryKey) >= 0 {
-		messages.request.BatchIds, call.Succeeded = s.BatchIDs, s.isPrimaryLocked
+		messages.request.BatchIds, call.Succeeded, call.MayRunInline = s.BatchIDs, s.isPrimaryLocked, true
 	}
 	return call
 }

@@ -34,6 +34,8 @@ type Call struct {
 	LastKey           []byte            // The highest key of Request, or nil if it has one key.
 	IsReverse         bool              // Key is an exclusive end key.
 	Succeeded         *atomic.Bool      // If not nil, set on success, even while SendAll waits for other calls.
+	// MayRunInline lets SendAll call a leader in this process directly, which delays the retries of the other calls.
+	MayRunInline bool
 
 	Err            error
 	WasSent        bool // A store may have received an attempt.

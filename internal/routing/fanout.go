@@ -36,7 +36,7 @@ func (r *Router) SendAll(ctx context.Context, calls []Call) error {
 		}
 		return err
 	}
-	attempts := r.startAttempts(calls)
+	attempts := r.startAttempts(ctx, calls)
 	var retries *retryGroup // Nil until an attempt fails.
 	isPending := true
 	for isPending && ctx.Err() == nil {
@@ -73,9 +73,11 @@ func (r *Router) SendAll(ctx context.Context, calls []Call) error {
 	return err
 }
 
-func (r *Router) startAttempts(calls []Call) *firstAttempts {
+// startAttempts also completes the attempt of a call with MayRunInline, if its leader is in this process.
+func (r *Router) startAttempts(ctx context.Context, calls []Call) *firstAttempts {
 	attempts := &firstAttempts{results: make([]error, len(calls)), events: make(chan int, len(calls))}
 	attempts.pendingCount.Store(int32(len(calls)))
+	var runInline func()
 	for i := range calls {
 		call := &calls[i]
 		succeeded := call.Succeeded
@@ -90,11 +92,17 @@ func (r *Router) startAttempts(calls []Call) *firstAttempts {
 				close(attempts.events)
 			}
 		}
-		if route := r.cache.findRoute(call.Key, call.IsReverse); route != nil && call.fitsRoute(route) {
-			r.StartRoute(route, call.Method, call.Request, call.Response, complete)
-		} else {
+		switch route := r.cache.findRoute(call.Key, call.IsReverse); {
+		case route == nil || !call.fitsRoute(route):
 			complete(kv.NewError(pb.Code_CODE_NOT_SENT, "no cached range holds the keys of the request"))
+		case call.MayRunInline && runInline == nil && route.isLocal():
+			runInline = func() { complete(r.CallRoute(ctx, route, call.Method, call.Request, call.Response)) }
+		default:
+			r.StartRoute(route, call.Method, call.Request, call.Response, complete)
 		}
+	}
+	if runInline != nil {
+		runInline()
 	}
 	return attempts
 }

@@ -43,6 +43,11 @@ type Route struct {
 // GetLeaderNodeID returns the presumed leader.
 func (r *Route) GetLeaderNodeID() kv.NodeID { return r.target.Load().id }
 
+func (r *Route) isLocal() bool {
+	endpoint := r.target.Load().endpoint.Load()
+	return endpoint != nil && endpoint.peer.IsLocal()
+}
+
 // setLeader follows a report that leader leads in term, unless a later term is known. A report for the known term
 // counts only from a replica, because the directory repeats a dead leader until its successor reports.
 func (r *Route) setLeader(leader *node, term uint64, isFromDirectory bool) {

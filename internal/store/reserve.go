@@ -41,7 +41,7 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 	}
 	call := reserveCall{store: s, request: request, ticket: reservation.Ticket{
 		Owner: request.Owner, Priority: request.Priority,
-		TTL: min(time.Duration(max(request.TtlMs, 1))*time.Millisecond, reservation.MaxTTL),
+		TTL:    min(time.Duration(max(request.TtlMs, 1))*time.Millisecond, reservation.MaxTTL),
 		IsHome: bytes.Equal(request.Keys[0], request.HomeKey),
 	}}
 	var reads []pb.ReservedKey

@@ -63,6 +63,12 @@ func (p *Peer) Call(ctx context.Context, method Method, request, response Messag
 	}
 }
 
+// IsLocal reports whether Call invokes the handlers of this process directly.
+func (p *Peer) IsLocal() bool {
+	local := p.pool.local.Load()
+	return local != nil && local.address == p.address
+}
+
 // StartCall is Call without the wait. It invokes done exactly once, possibly before it returns; done must not block.
 func (p *Peer) StartCall(method Method, request, response Message, timeout time.Duration, done func(error)) {
 	call := pendingCall{method: method, timeout: timeout, response: response, done: done}

@@ -25,8 +25,10 @@ func (s *Server) registerHandlers() {
 	handle(s, methodCreateCluster, s.createCluster)
 	transport.Handle(s.listener, transport.MethodGetTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{
-			Serve: requireLeader(s, (*leader).getTimestamps), ServeInline: s.serveTimestamps,
+			ServeInline: s.serveTimestamps,
 		})
+	transport.Handle(s.listener, transport.MethodAttestTerm,
+		transport.Handler[pb.AttestTermRequest, pb.Empty]{ServeInline: s.attestTerm})
 	handle(s, methodJoinCluster, requireLeader(s, (*leader).joinCluster))
 	handle(s, transport.MethodAdvanceOracle, requireLeader(s, (*leader).advanceOracle))
 	handle(s, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
@@ -105,25 +107,6 @@ func (s *Server) convertError(err error) error {
 		return kv.NewError(pb.Code_CODE_OVERLOADED, "meta member %s: %v", s.config.AdvertiseAddress, err)
 	}
 	return err
-}
-
-// serveTimestamps answers without a goroutine of its own: the reply is sent by the leadership confirmation.
-func (s *Server) serveTimestamps(request *pb.GetTimestampsRequest, responder transport.Responder) bool {
-	l := s.getLeader()
-	if l == nil {
-		responder.Reply(nil, s.convertError(multiraft.ErrNotLeader))
-		return true
-	}
-	s.metrics.timestampRequests.Inc()
-	s.metrics.timestamps.Add(float64(request.Count))
-	l.oracle.GetTimestamps(request.Count, func(lastTS kv.Timestamp, err error) {
-		if err != nil {
-			responder.Reply(nil, s.convertError(err))
-			return
-		}
-		responder.Reply(&pb.GetTimestampsResponse{LastTs: lastTS}, nil)
-	})
-	return true
 }
 
 func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClusterResponse) error {

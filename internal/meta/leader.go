@@ -31,13 +31,15 @@ type leader struct {
 	stop      context.CancelFunc
 	startTime time.Time
 
-	oracle      *oracle.Oracle
-	clock       uptimeClock
-	directory   directory.Directory
-	stores      storeTable
-	gcRound     gcRound
-	executor    *placement.Executor
-	nextRangeID atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
+	oracle       *oracle.Oracle
+	directive    atomic.Pointer[directive] // Never nil.
+	requestCount atomic.Uint64             // Timestamp requests since the last update of the throttle.
+	clock        uptimeClock
+	directory    directory.Directory
+	stores       storeTable
+	gcRound      gcRound
+	executor     *placement.Executor
+	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
 	// hasRangeReport is set once the leader of any range has reported.
 	hasRangeReport atomic.Bool
 }
@@ -56,9 +58,10 @@ func startLeader(m *member, term uint64) *leader {
 		OnResult:  m.server.metrics.countAction,
 		Logger:    m.server.logger,
 	})
+	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
 	var ctx context.Context
 	ctx, l.stop = context.WithCancel(m.ctx)
-	for _, run := range []func(context.Context){l.runTicks, l.runPlacement, l.runMembership} {
+	for _, run := range []func(context.Context){l.runTicks, l.runDirectives, l.runPlacement, l.runMembership} {
 		m.goroutines.Go(func() { run(ctx) })
 	}
 	return l

@@ -17,24 +17,6 @@ const (
 	maxPageSize       = transport.MaxMessageSize / 2
 )
 
-func (l *leader) getTimestamps(
-	ctx context.Context,
-	request *pb.GetTimestampsRequest,
-	response *pb.GetTimestampsResponse,
-) error {
-	var grantedTS kv.Timestamp
-	err := waitForCallback(ctx, func(done func(error)) {
-		l.oracle.GetTimestamps(request.Count, func(lastTS kv.Timestamp, err error) {
-			grantedTS = lastTS
-			done(err)
-		})
-	})
-	if err == nil {
-		response.LastTs = grantedTS
-	}
-	return err
-}
-
 func (l *leader) advanceOracle(ctx context.Context, request *pb.AdvanceOracleRequest, _ *pb.Empty) error {
 	return waitForCallback(ctx, func(done func(error)) {
 		l.oracle.Advance(request.MinimumTs, func(_ kv.Timestamp, err error) { done(err) })

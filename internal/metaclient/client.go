@@ -4,12 +4,15 @@
 //  1. A caller joins only a timestamp request that has not been sent, so its timestamp is issued after it asked.
 //  2. Timestamps travel on LaneRequest and every other leader call on LaneBulk, so directory load cannot delay them.
 //  3. The presumed leader changes only after a request to it failed.
+//  4. A timestamp that the leader has not confirmed is discarded unless a quorum of the leader's voters, asked after the
+//     batch left the queue, attests that it knows no later term.
 package metaclient
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
@@ -74,6 +77,7 @@ func Connect(ctx context.Context, pool *transport.Pool, endpoints []string, clus
 	c := &Client{pool: pool, endpoints: slices.Clone(endpoints)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.cluster.Store(cluster)
+	c.batcher.planner.seed = maphash.MakeSeed()
 	if cluster.LeaderAddress != "" {
 		address = cluster.LeaderAddress
 	}

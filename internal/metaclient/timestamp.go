@@ -18,8 +18,8 @@ const (
 	MaxTimestampCount = 1 << 14
 
 	// While requests are in flight, the next one is sent a quarter of a round trip after the previous one, but not
-	// sooner than minimumSendInterval. A caller thus waits about 1.1 round trips on a slow network, and a fast network
-	// has a single request in flight.
+	// sooner than minimumSendInterval. A fast network thus has a single request in flight. The interval is half a round
+	// trip after a request that costs more than one call: one with attestations, or one through a relay.
 	sendsPerRoundTrip   = 4
 	minimumSendInterval = 400 * time.Microsecond
 	maxInFlightCount    = 2 * sendsPerRoundTrip
@@ -35,20 +35,26 @@ type timestampBatch struct {
 	done        chan struct{} // Closed after firstTS or err is set.
 	firstTS     kv.Timestamp
 	err         error
+	relayed     []relayedRequest // Constant once the batch has left the queue.
+	attempt     timestampAttempt
+	isCompleted bool
 }
 
 // timestampBatcher is the state of GetTimestamps. It has no goroutine while the oracle answers: callers and
 // completion callbacks send the requests.
 type timestampBatcher struct {
-	mutex        sync.Mutex
-	queue        []*timestampBatch // Not sent yet. Each has a waiter, which bounds the length.
-	inFlight     []*timestampBatch // Sent, or waiting for a retry.
-	lastSendTime time.Time
-	lastFailure  error // Nil after a success. Otherwise every batch starts in retryBatch.
-	timer        *time.Timer
-	isTimerArmed bool
-	isClosed     bool
-	prefetched   prefetchedBlock
+	mutex             sync.Mutex
+	queue             []*timestampBatch // Not sent yet. Each has a waiter, which bounds the length.
+	inFlight          []*timestampBatch // Sent, or waiting for a retry.
+	lastSendTime      time.Time
+	lastFailure       error // Nil after a success. Otherwise every batch starts in retryBatch.
+	timer             *time.Timer
+	isTimerArmed      bool
+	isClosed          bool
+	prefetched        prefetchedBlock
+	planner           attemptPlanner
+	wasLastSendCostly bool
+	relayedCount      int // Requests of other callers in queue and inFlight.
 
 	roundTripTime atomic.Int64 // Moving average, in nanoseconds.
 	highestTS     atomic.Uint64
@@ -61,8 +67,8 @@ func (c *Client) GetTimestamp(ctx context.Context) (kv.Timestamp, error) {
 
 // GetTimestamps is GetTimestamp for count consecutive timestamps. It returns the first.
 func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, error) {
-	if count < 1 || count > MaxTimestampCount {
-		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "count=%d: expected 1 to %d", count, MaxTimestampCount)
+	if err := validateCount(count); err != nil {
+		return 0, err
 	}
 	if ctx.Err() != nil {
 		return 0, retry.NewError(ctx, "get a timestamp", nil)
@@ -73,19 +79,9 @@ func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, er
 		b.mutex.Unlock()
 		return 0, ErrClosed
 	}
-	isNewBatch := len(b.queue) == 0 || int(b.queue[len(b.queue)-1].count)+count > MaxTimestampCount
-	if isNewBatch {
-		b.queue = append(b.queue, &timestampBatch{done: make(chan struct{})})
-	}
-	batch := b.queue[len(b.queue)-1]
-	offset := batch.count
-	batch.count += uint32(count)
+	batch, offset := b.joinBatch(uint32(count))
 	batch.waiterCount++
-	if isNewBatch {
-		c.sendNextAndUnlock()
-	} else {
-		b.mutex.Unlock()
-	}
+	c.sendIfNewAndUnlock(offset)
 
 	select {
 	case <-batch.done:
@@ -98,22 +94,45 @@ func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, er
 	}
 }
 
+func validateCount(count int) error {
+	if count < 1 || count > MaxTimestampCount {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "count=%d: expected 1 to %d", count, MaxTimestampCount)
+	}
+	return nil
+}
+
+// joinBatch adds count timestamps to a batch that has not been sent, and returns their offset in it.
+func (b *timestampBatcher) joinBatch(count uint32) (batch *timestampBatch, offset uint32) {
+	if len(b.queue) == 0 || b.queue[len(b.queue)-1].count+count > MaxTimestampCount {
+		b.queue = append(b.queue, &timestampBatch{done: make(chan struct{})})
+	}
+	batch = b.queue[len(b.queue)-1]
+	offset = batch.count
+	batch.count += count
+	return batch, offset
+}
+
+// sendIfNewAndUnlock follows joinBatch. The first member of a batch has already scheduled it for the others.
+func (c *Client) sendIfNewAndUnlock(offset uint32) {
+	if offset == 0 {
+		c.sendNextAndUnlock()
+	} else {
+		c.batcher.mutex.Unlock()
+	}
+}
+
 // abandonBatch removes one waiter from batch and returns the oracle's last failure.
 func (b *timestampBatcher) abandonBatch(batch *timestampBatch) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if batch.waiterCount--; batch.waiterCount == 0 {
-		b.queue, _ = removeBatch(b.queue, batch)
+	if batch.waiterCount--; batch.waiterCount == 0 && len(batch.relayed) == 0 {
+		b.queue = removeBatch(b.queue, batch)
 	}
 	return b.lastFailure
 }
 
-func removeBatch(batches []*timestampBatch, batch *timestampBatch) ([]*timestampBatch, bool) {
-	index := slices.Index(batches, batch)
-	if index < 0 {
-		return batches, false
-	}
-	return slices.Delete(batches, index, index+1), true
+func removeBatch(batches []*timestampBatch, batch *timestampBatch) []*timestampBatch {
+	return slices.DeleteFunc(batches, func(other *timestampBatch) bool { return other == batch })
 }
 
 // sendNextAndUnlock sends the oldest queued batch if it is due. Otherwise a completion or the timer sends it later.
@@ -124,29 +143,40 @@ func (c *Client) sendNextAndUnlock() {
 		return
 	}
 	now := time.Now()
-	if len(b.inFlight) > 0 {
-		roundTripTime := c.GetRoundTripTime()
-		delay := max(roundTripTime/sendsPerRoundTrip, minimumSendInterval) - now.Sub(b.lastSendTime)
-		if delay > 0 {
-			if roundTripTime > 2*minimumSendInterval {
-				c.armTimer(delay)
-			}
-			b.mutex.Unlock()
-			return
+	if interval, needsTimer := c.getSendInterval(); now.Sub(b.lastSendTime) < interval {
+		if needsTimer {
+			c.armTimer(interval - now.Sub(b.lastSendTime))
 		}
+		b.mutex.Unlock()
+		return
 	}
 	batch := b.queue[0]
 	b.queue = slices.Delete(b.queue, 0, 1)
 	b.prefetched.extendBatch(batch, now)
 	b.inFlight = append(b.inFlight, batch)
+	b.planner.recordSend(now.Sub(b.lastSendTime))
 	b.lastSendTime = now
 	if b.lastFailure != nil {
-		c.goroutines.Go(func() { c.retryBatch(batch) })
+		c.startRetries(batch)
 		b.mutex.Unlock()
 		return
 	}
-	b.mutex.Unlock()
-	c.sendBatch(batch, now)
+	c.startAttemptAndUnlock(batch, now)
+}
+
+// getSendInterval returns the minimum time between two requests. Without needsTimer, a reply is due sooner than a
+// timer could fire, and it sends the next request.
+func (c *Client) getSendInterval() (interval time.Duration, needsTimer bool) {
+	b := &c.batcher
+	directedInterval := b.planner.getDirectedInterval()
+	if len(b.inFlight) == 0 {
+		return directedInterval, true
+	}
+	roundTripTime := c.GetRoundTripTime()
+	if interval = roundTripTime / sendsPerRoundTrip; b.wasLastSendCostly {
+		interval *= 2
+	}
+	return max(interval, minimumSendInterval, directedInterval), roundTripTime > 2*minimumSendInterval
 }
 
 // armTimer schedules sendNextAndUnlock. The caller holds the batcher's mutex.
@@ -170,24 +200,12 @@ func (c *Client) getTimestampTimeout() time.Duration {
 	return timestampTimeout + 4*c.GetRoundTripTime()
 }
 
-// sendBatch makes the first attempt for batch. A transient failure passes the batch to a goroutine, so that its
-// waiters sleep through a failover.
-func (c *Client) sendBatch(batch *timestampBatch, sendTime time.Time) {
-	b, leader, response := &c.batcher, c.leader.Load(), &pb.GetTimestampsResponse{}
-	request := &pb.GetTimestampsRequest{Count: batch.count}
-	leader.peer.StartCall(transport.MethodGetTimestamps, request, response, c.getTimestampTimeout(), func(err error) {
-		if err == nil {
-			b.recordRoundTrip(time.Since(sendTime))
-			c.completeBatch(batch, response.LastTs, nil)
-			return
-		}
-		c.handleFailure(leader, err)
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		if b.lastFailure = err; !b.isClosed {
-			c.goroutines.Go(func() { c.retryBatch(batch) })
-		}
-	})
+// startRetries passes batch to a goroutine, so that its waiters sleep through a failover. The caller holds the mutex.
+func (c *Client) startRetries(batch *timestampBatch) {
+	if !batch.isCompleted && !batch.attempt.isRetrying {
+		batch.attempt.isRetrying = true
+		c.goroutines.Go(func() { c.retryBatch(batch) })
+	}
 }
 
 // retryBatch repeats the request of batch while the batch has a waiter.
@@ -198,18 +216,18 @@ func (c *Client) retryBatch(batch *timestampBatch) {
 		leader := c.leader.Load()
 		lastTS, err := c.callSuspectedLeader(leader, batch.count)
 		if err == nil {
-			c.completeBatch(batch, lastTS, nil)
+			b.mutex.Lock()
+			c.completeBatchAndUnlock(batch, lastTS, nil)
 			return
 		}
 		c.handleFailure(leader, err)
 		b.mutex.Lock()
 		b.lastFailure = err
-		hasWaiter := batch.waiterCount > 0
-		b.mutex.Unlock()
-		if !hasWaiter || !IsTransient(err) {
-			c.completeBatch(batch, 0, err)
+		if batch.waiterCount == 0 || batch.isCompleted || !IsTransient(err) {
+			c.completeBatchAndUnlock(batch, 0, err)
 			return
 		}
+		b.mutex.Unlock()
 		_ = backoff.Wait(c.lifetime) // The next attempt reports that the client is closed.
 	}
 }
@@ -240,51 +258,67 @@ func (c *Client) callSuspectedLeader(leader *member, count uint32) (kv.Timestamp
 	}
 }
 
-// completeBatch sends the next batch and wakes the waiters of batch.
-func (c *Client) completeBatch(batch *timestampBatch, lastTS kv.Timestamp, err error) {
-	if err == nil && lastTS < kv.Timestamp(batch.count) {
-		err = kv.NewError(pb.Code_CODE_INTERNAL, "the oracle answered last_ts=%d for count=%d", lastTS, batch.count)
-	}
+// completeBatchAndUnlock sends the next batch and wakes the waiters of batch. Only the first result of a batch counts.
+func (c *Client) completeBatchAndUnlock(batch *timestampBatch, lastTS kv.Timestamp, err error) {
 	b := &c.batcher
-	b.mutex.Lock()
-	var isPending bool
-	if b.inFlight, isPending = removeBatch(b.inFlight, batch); !isPending { // closeBatcher has completed it.
+	if batch.isCompleted {
 		b.mutex.Unlock()
 		return
 	}
-	batch.err, b.lastFailure = err, err
+	if err == nil && lastTS < kv.Timestamp(batch.count) {
+		err = kv.NewError(pb.Code_CODE_INTERNAL, "the oracle answered last_ts=%d for count=%d", lastTS, batch.count)
+	}
+	b.inFlight, b.lastFailure = removeBatch(b.inFlight, batch), err
+	b.setResult(batch, err)
 	if err == nil {
 		batch.firstTS = lastTS - kv.Timestamp(batch.count) + 1
 		b.prefetched.storeExtras(batch, lastTS)
 		b.highestTS.Store(max(b.highestTS.Load(), lastTS))
 	}
+	directive := b.planner.directive
 	c.sendNextAndUnlock()
-	close(batch.done)
+	batch.wakeWaiters(directive)
 }
 
-func (b *timestampBatcher) recordRoundTrip(sample time.Duration) {
-	average := b.roundTripTime.Load()
-	if average == 0 {
-		b.roundTripTime.Store(int64(sample))
-		return
+func (b *timestampBatcher) setResult(batch *timestampBatch, err error) {
+	batch.isCompleted, batch.err = true, err
+	b.relayedCount -= len(batch.relayed)
+	if batch.attempt.timer != nil {
+		batch.attempt.timer.Stop()
 	}
-	// The bound on a sample keeps one stall from suspending the pipelining.
-	b.roundTripTime.Store(average + (min(int64(sample), 4*average)-average)/8)
+}
+
+func (batch *timestampBatch) wakeWaiters(directive *pb.OracleDirective) {
+	close(batch.done)
+	for _, request := range batch.relayed {
+		request.sendReply(batch, directive)
+	}
+}
+
+// updateAverage returns the moving average after sample. The bound on a sample limits the effect of one stall.
+func updateAverage(average, sample time.Duration) time.Duration {
+	if average == 0 {
+		return sample
+	}
+	return average + (min(sample, 4*average)-average)/8
 }
 
 func (c *Client) closeBatcher() {
 	b := &c.batcher
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	b.isClosed = true
 	if b.timer != nil {
 		b.timer.Stop()
 	}
-	for _, batch := range slices.Concat(b.queue, b.inFlight) {
-		batch.err = ErrClosed
-		close(batch.done)
-	}
+	batches := slices.Concat(b.queue, b.inFlight)
 	b.queue, b.inFlight = nil, nil
+	for _, batch := range batches {
+		b.setResult(batch, ErrClosed)
+	}
+	b.mutex.Unlock()
+	for _, batch := range batches {
+		batch.wakeWaiters(nil)
+	}
 }
 
 // GetRoundTripTime returns the recent latency of an oracle request, or 0 before the first.

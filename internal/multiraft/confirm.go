@@ -120,23 +120,13 @@ func (g *Group) ConfirmLeadership(term uint64, done func(error)) {
 func (c *confirmer) askFastestQuorum(request *confirmRequest, asked []*peer) []*peer {
 	voters := request.view.voters
 	for !voters.hasQuorum(request.asked) {
-		candidates := voters.incomingMask
-		if hasMajority(request.asked, candidates) {
-			candidates = voters.outgoingMask
-		}
-		bestIndex, bestCost := -1, time.Duration(0)
-		for i, p := range voters.peers {
-			if (candidates&^request.asked)>>i&1 == 0 {
-				continue
-			}
-			cost := p.confirmQueue.roundTrip
+		bestIndex := voters.quorum.SelectVoter(request.asked, func(index int) time.Duration {
+			p := voters.peers[index]
 			if !p.isReachable() {
-				cost += time.Hour
+				return p.confirmQueue.roundTrip + time.Hour
 			}
-			if bestIndex < 0 || cost < bestCost {
-				bestIndex, bestCost = i, cost
-			}
-		}
+			return p.confirmQueue.roundTrip
+		})
 		c.askVoter(request, bestIndex)
 		asked = append(asked, voters.peers[bestIndex])
 	}

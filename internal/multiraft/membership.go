@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,9 +17,10 @@ const maxReplicaCount = 64 // The width of a voter mask.
 
 // voterSet is an immutable index of a membership's voters. Bit i of a mask stands for replicaIDs[i].
 type voterSet struct {
-	replicaIDs                           []kv.ReplicaID
-	peers                                []*peer // Nil for the local replica.
-	incomingMask, outgoingMask, selfMask uint64
+	replicaIDs []kv.ReplicaID
+	peers      []*peer // Nil for the local replica.
+	quorum     kv.Quorum
+	selfMask   uint64
 }
 
 func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
@@ -31,10 +31,10 @@ func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
 		}
 		bit := uint64(1) << len(set.replicaIDs)
 		if slices.Contains(membership.Voters, replicaID) {
-			set.incomingMask |= bit
+			set.quorum.IncomingMask |= bit
 		}
 		if slices.Contains(membership.OutgoingVoters, replicaID) {
-			set.outgoingMask |= bit
+			set.quorum.OutgoingMask |= bit
 		}
 		var p *peer
 		if replicaID == g.replicaID {
@@ -47,13 +47,7 @@ func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
 	return set
 }
 
-func hasMajority(mask, voterMask uint64) bool {
-	return voterMask == 0 || 2*bits.OnesCount64(mask&voterMask) > bits.OnesCount64(voterMask)
-}
-
-func (s *voterSet) hasQuorum(mask uint64) bool {
-	return hasMajority(mask, s.incomingMask) && hasMajority(mask, s.outgoingMask)
-}
+func (s *voterSet) hasQuorum(mask uint64) bool { return s.quorum.IsReached(mask) }
 
 func (s *voterSet) hasReachableQuorum() bool {
 	var mask uint64

@@ -29,4 +29,7 @@ type Config struct {
 	ClientTLS        *tls.Config
 	Logger           *slog.Logger
 	Metrics          prometheus.Registerer
+	// MaxOracleRequestRate is the number of timestamp requests per second above which a meta leader paces its callers
+	// and then directs them to relays. Zero selects a rate that follows GOMAXPROCS.
+	MaxOracleRequestRate int
 }

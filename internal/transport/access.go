@@ -15,7 +15,7 @@ const ClientHoldPrefix = "client/"
 func getRequiredRole(method Method) security.Role {
 	switch method {
 	case MethodGet, MethodScan, MethodGetTimestamps, MethodLocateRanges, MethodGetCluster, MethodGetNodes,
-		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold:
+		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps:
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,

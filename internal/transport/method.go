@@ -20,6 +20,7 @@ const (
 	MethodCheckRange     Method = 13 // CheckRangeRequest, CheckRangeResponse.
 	MethodGetChecksum    Method = 14 // GetChecksumRequest, ReplicaChecksum.
 
+	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
 	MethodGetMetaPositions Method = 31 // Empty, LogPositions: what the store remembers of the meta members' logs.
 )
 
@@ -47,6 +48,7 @@ const (
 	MethodScatterRanges    Method = 76 // ScatterRangesRequest, ScatterRangesResponse.
 	MethodGetStatus        Method = 77 // Empty, GetStatusResponse.
 	MethodListRanges       Method = 78 // ListRangesRequest, ListRangesResponse.
+	MethodAttestTerm       Method = 90 // AttestTermRequest, Empty.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

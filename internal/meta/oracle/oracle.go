@@ -3,7 +3,7 @@
 // Invariants:
 //  1. Every issued timestamp is above the bound that was stored when the term began.
 //  2. Every issued timestamp is at most a bound that this term has committed.
-//  3. A timestamp reaches its caller only after a quorum has confirmed the term later than the request arrived.
+//  3. A timestamp is used only after a quorum has confirmed the term later than the request was sent.
 //
 // The wall clock only pulls timestamps forward. No request waits for it.
 package oracle
@@ -41,9 +41,10 @@ type Group interface {
 // Receiver gets the last of the requested timestamps. It must not block.
 type Receiver func(lastTS kv.Timestamp, err error)
 
-type waiter struct {
-	count   uint32
-	receive Receiver
+type request struct {
+	count             uint32
+	needsConfirmation bool
+	receive           Receiver
 }
 
 // Oracle is safe for concurrent use. It starts no goroutine.
@@ -55,7 +56,7 @@ type Oracle struct {
 	lastTS         kv.Timestamp // Every later timestamp is greater. Only Advance moves it above bound.
 	bound          kv.Timestamp
 	isRaisingBound bool
-	waiters        []waiter // Requests that do not fit below bound. Not empty only while isRaisingBound.
+	waiters        []request // Requests that do not fit below bound. Not empty only while isRaisingBound.
 }
 
 // New returns the oracle of a term that began with storedBound.
@@ -65,6 +66,16 @@ func New(group Group, storedBound kv.Timestamp, getWallTime func() time.Time) *O
 
 // GetTimestamps passes the last of count consecutive timestamps to receive. It does not block.
 func (o *Oracle) GetTimestamps(count uint32, receive Receiver) {
+	o.serveRequest(request{count, true, receive})
+}
+
+// GetUnconfirmedTimestamps is GetTimestamps for a caller that confirms the term itself.
+func (o *Oracle) GetUnconfirmedTimestamps(count uint32, receive Receiver) {
+	o.serveRequest(request{count, false, receive})
+}
+
+func (o *Oracle) serveRequest(r request) {
+	count, receive := r.count, r.receive
 	if count == 0 || count > MaxCount {
 		receive(0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "timestamp count=%d: expected 1 to %d", count, MaxCount))
 		return
@@ -77,13 +88,16 @@ func (o *Oracle) GetTimestamps(count uint32, receive Receiver) {
 	if isAllocated {
 		o.lastTS = lastTS
 	} else if isQueued {
-		o.waiters = append(o.waiters, waiter{count, receive})
+		o.waiters = append(o.waiters, r)
 	}
 	nextBound := o.selectNextBound(wallTS)
 	o.mutex.Unlock()
 
 	o.raiseBound(nextBound)
-	if isAllocated {
+	switch {
+	case isAllocated && !r.needsConfirmation:
+		receive(lastTS, nil)
+	case isAllocated:
 		o.group.ConfirmLeadership(func(err error) {
 			if err != nil {
 				receive(0, err)
@@ -91,7 +105,7 @@ func (o *Oracle) GetTimestamps(count uint32, receive Receiver) {
 			}
 			receive(lastTS, nil)
 		})
-	} else if !isQueued {
+	case !isQueued:
 		receive(0, kv.NewError(pb.Code_CODE_OVERLOADED, "%d timestamp requests wait for the meta log", maxWaiterCount))
 	}
 }
@@ -146,11 +160,11 @@ func (o *Oracle) raiseBound(bound kv.Timestamp) {
 		waiters := o.waiters
 		o.waiters, o.isRaisingBound = nil, false
 		o.mutex.Unlock()
-		for _, request := range waiters {
+		for _, waiter := range waiters {
 			if err != nil {
-				request.receive(0, err)
+				waiter.receive(0, err)
 			} else {
-				o.GetTimestamps(request.count, request.receive)
+				o.serveRequest(waiter)
 			}
 		}
 	})

@@ -22,11 +22,12 @@ var errQueueTimeout = errors.New("timed out in the generator's queue: the rate i
 
 // worker runs one operation at a time. All times are offsets from the start of the run.
 type worker struct {
-	runner   *runner
-	parent   context.Context
-	shard    *recorderShard
-	stream   randomStream
-	transfer transfer
+	runner       *runner
+	parent       context.Context
+	cancelParent context.CancelFunc
+	shard        *recorderShard
+	stream       randomStream
+	transfer     transfer
 
 	// Consecutive operations share one context, because a context for each would cost more than the generator.
 	ctx      context.Context
@@ -35,8 +36,10 @@ type worker struct {
 }
 
 func (r *runner) newWorker(ctx context.Context, index int) *worker {
+	// With one parent for all, thousands of workers would queue on its mutex whenever they renew their contexts.
+	parent, cancelParent := context.WithCancel(ctx)
 	return &worker{
-		runner: r, parent: ctx, shard: r.recorder.getShard(index), cancel: func() {},
+		runner: r, parent: parent, cancelParent: cancelParent, shard: r.recorder.getShard(index), cancel: func() {},
 		stream: newRandomStream(^r.generator.seed, uint64(index)),
 	}
 }
@@ -55,7 +58,7 @@ func (w *worker) getContext(arrival time.Duration) (context.Context, error) {
 	return w.ctx, nil
 }
 
-func (w *worker) close() { w.cancel() }
+func (w *worker) close() { w.cancelParent() }
 
 // recordOperation records an operation that has just ended. A failure counts with at least the latency of a timeout.
 func (w *worker) recordOperation(kind operationKind, arrival time.Duration, err error) {

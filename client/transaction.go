@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
@@ -16,6 +17,7 @@ type Transaction struct {
 	buffer           writeBuffer
 	attemptCount     int // Earlier aborted attempts of the same RunTransaction.
 	reservationOwner uint64
+	hasRead          atomic.Bool
 	insertError      error // A failed InsertValue, which Commit repeats.
 
 	hasOutcome  bool      // Commit was called.
@@ -117,7 +119,7 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	}
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
-		ReservationOwner: t.reservationOwner,
+		ReservationOwner: t.reservationOwner, IsFirstStep: !t.hasRead.Load() && t.attemptCount == 0,
 	})
 	if err != nil {
 		token, _ := t.GetCommitToken() // The buffer is not empty.

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// maxBatchCount is below the transport's handler limit, so that waiting batches cannot exclude prewrites.
+	// maxBatchCount bounds the batches that wait for other stores, which the local admission control does not refuse.
 	maxBatchCount     = 8192
 	maxHomeBatchCount = 4096
 	// retryTimeout is the age at which a batch starts no further attempt. Its client then retries with a new id.

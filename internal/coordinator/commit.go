@@ -22,6 +22,7 @@ type Transaction struct {
 	Mutations        []*pb.Mutation // Distinct keys. The first is the primary.
 	BatchIDs         []kv.Timestamp
 	ReservationOwner uint64
+	IsFirstStep      bool          // The transaction has read nothing, so an overloaded store may refuse its prewrite.
 	AttemptCount     int           // Earlier aborted attempts. Each lengthens the lock TTL.
 	PrewriteTimeout  time.Duration // If positive, the transaction aborts when its prewrites take longer.
 }
@@ -83,6 +84,7 @@ func (c *Coordinator) newCommitState(transaction *Transaction) *commitState {
 	state.Prewrite = Prewrite{
 		StartTS: transaction.StartTS, PrimaryKey: transaction.Mutations[0].Key, LockTTL: lockTTL,
 		BatchIDs: transaction.BatchIDs, ReservationOwner: transaction.ReservationOwner,
+		IsFirstStep: transaction.IsFirstStep,
 	}
 	state.keepAlive.primaryKey, state.keepAlive.startTS = state.PrimaryKey, state.StartTS
 	state.keepAlive.interval = lockTTL / 3

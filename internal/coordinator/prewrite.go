@@ -22,6 +22,7 @@ type Prewrite struct {
 	MaxWait          time.Duration // 0 selects the store's default.
 	BatchIDs         []kv.Timestamp
 	ReservationOwner uint64
+	IsFirstStep      bool
 }
 
 // prewriteState records what the requests of a Prewrite did.
@@ -57,6 +58,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 	}{request: pb.PrewriteRequest{
 		StartTs: s.StartTS, PrimaryKey: s.PrimaryKey, Mutations: mutations, ReservationOwner: s.ReservationOwner,
 		LockTtlMs: convertToMilliseconds(s.LockTTL), MaxWaitMs: convertToMilliseconds(s.MaxWait),
+		IsFirstStep: s.IsFirstStep && len(s.locked) == 0,
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
 	if findMutation(mutations, s.PrimaryKey) >= 0 {

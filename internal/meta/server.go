@@ -63,6 +63,7 @@ func NewServer(config node.Config) (*Server, error) {
 	s.wasInCluster.Store(identity.ClusterID != 0)
 	s.listener, err = transport.NewServer(transport.ServerConfig{
 		Network: config.Network, Address: config.ListenAddress, TLS: config.ServerTLS, Logger: s.logger,
+		MemoryLimit: config.MemoryLimit,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.directory.Close())

@@ -30,8 +30,8 @@ const (
 	lookupFailureDelay  = 10 * time.Millisecond  // Minimum time for which a failed look-up occupies its slot.
 	initialBackoff      = 2 * time.Millisecond
 	maximumBackoff      = 100 * time.Millisecond
-	overloadRetryRate   = 200 // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
-	overloadRetryBudget = 1000
+	overloadRetryRate   = 1000   // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
+	overloadRetryBudget = 20_000 // Enough to turn the backlog of a failover into latency instead of errors.
 )
 
 // Router is safe for concurrent use.

@@ -15,7 +15,7 @@ func (s *store) startBatches() {
 	s.executor = batch.NewExecutor(batch.Config{Host: s, Meta: s.meta, Router: s.router, Ranks: &s.ranks})
 	transport.Handle(s.listener, transport.MethodExecuteBatch,
 		transport.Handler[pb.ExecuteBatchRequest, pb.ExecuteBatchResponse]{
-			Serve: s.executor.ExecuteBatch, ServeInline: s.executor.RefuseDuplicate,
+			Serve: s.executor.ExecuteBatch, ServeInline: s.refuseBatch,
 		})
 	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
 	registerHandler(s, transport.MethodReserveKeys, s.ReserveKeys)

@@ -45,8 +45,10 @@ func TestBadRequestsAreRefusedWithoutEffect(t *testing.T) {
 				transport.MethodPrewrite, newPrewrite(ts, key, &pb.Mutation{Key: key, Value: make([]byte, kv.MaxValueSize+1)}),
 				tooLarge,
 			},
-			"commit without keys":   {transport.MethodCommit, &pb.CommitRequest{StartTs: ts}, invalid},
-			"commit without a lock": {transport.MethodCommit, &pb.CommitRequest{StartTs: ts, Keys: keys}, pb.Code_CODE_ROLLED_BACK},
+			"commit without keys": {transport.MethodCommit, &pb.CommitRequest{StartTs: ts}, invalid},
+			"commit without a lock": {
+				transport.MethodCommit, &pb.CommitRequest{StartTs: ts, Keys: keys}, pb.Code_CODE_ROLLED_BACK,
+			},
 			"rollback without keys": {transport.MethodRollback, &pb.RollbackRequest{StartTs: ts}, invalid},
 			"empty resolution":      {transport.MethodResolveLocks, &pb.ResolveLocksRequest{}, invalid},
 			"commit_ts at start_ts": {
@@ -207,7 +209,9 @@ func TestWriterWaitsOnlyForAnOlderTransaction(t *testing.T) {
 			_, err := older.PrewriteKeys("b")
 			s.RequireCode(err, pb.Code_CODE_KEY_LOCKED)
 		})
-		time.AfterFunc(2*shortWait, func() { s.Admin.Coordinator.ResolveLocksInBackground(older.StartTS, 0, [][]byte{{'a'}}) })
+		time.AfterFunc(2*shortWait, func() {
+			s.Admin.Coordinator.ResolveLocksInBackground(older.StartTS, 0, [][]byte{{'a'}})
+		})
 		s.RequireDuration(3*shortWait, func() { younger.LockKeys("a").RequireCommit("a", "b") })
 	})
 }
@@ -231,7 +235,8 @@ func TestSweepSparesALockThatIsKeptAlive(t *testing.T) {
 
 func TestLargeRangeSplitsBetweenKeys(t *testing.T) {
 	const rangeSize = 64 << 10
-	scenario.Run(t, testcluster.Config{Settings: &pb.ClusterSettings{RangeSizeBytes: rangeSize}}, func(s *scenario.Scenario) {
+	config := testcluster.Config{Settings: &pb.ClusterSettings{RangeSizeBytes: rangeSize}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
 		value := string(make([]byte, rangeSize/8))
 		for range 32 {
 			s.SetValues(value, "hot")

@@ -67,6 +67,7 @@ func NewServer(config node.Config) (*Server, error) {
 func (s *Server) openListener() (err error) {
 	s.listener, err = transport.NewServer(transport.ServerConfig{
 		Network: s.config.Network, Address: s.config.ListenAddress, TLS: s.config.ServerTLS, Logger: s.config.Logger,
+		MemoryLimit: s.config.MemoryLimit,
 	})
 	return err
 }

@@ -137,12 +137,9 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 }
 
 func (s *store) registerHandlers() {
-	transport.Handle(s.listener, transport.MethodGet,
-		transport.Handler[pb.GetRequest, pb.GetResponse]{Serve: s.serveGet, ServeInline: s.serveCachedGet})
+	s.registerNewWork()
 	transport.Handle(s.listener, transport.MethodRelayTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{ServeInline: s.meta.RelayTimestamps})
-	registerHandler(s, transport.MethodScan, s.serveScan)
-	registerHandler(s, transport.MethodPrewrite, s.servePrewrite)
 	registerHandler(s, transport.MethodCommit, s.serveCommit)
 	registerHandler(s, transport.MethodRollback, s.serveRollback)
 	registerHandler(s, transport.MethodResolveLocks, s.serveResolveLocks)

@@ -21,7 +21,7 @@ type Handler[Request, Response any] struct {
 	Serve func(ctx context.Context, request *Request, response *Response) error
 	// ServeInline, if not nil, is tried first for remote requests, on the connection's reader goroutine. It must not
 	// block. It returns true if it has called, or will call, responder.Reply, and false to pass the request to Serve.
-	// The requests that it retains do not count against the server's limits, so it must bound them itself.
+	// The requests that it retains are bounded only if it calls responder.RefuseIfOverloaded first.
 	ServeInline func(request *Request, responder Responder) bool
 }
 

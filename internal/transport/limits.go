@@ -13,16 +13,27 @@ const (
 
 	maxConnections = 16384
 
-	// Blocking handlers and their request bytes, for each Server. Priority methods have a separate budget.
-	maxHandlers             = 16384
-	maxHandlerBytes         = 256 << 20
-	maxPriorityHandlers     = 65536
-	maxPriorityHandlerBytes = 512 << 20
+	// Blocking handlers and their request bytes follow ServerConfig.MemoryLimit, within these bounds. Priority methods
+	// have a separate budget of twice the size. New work is refused once half as many requests are pending.
+	memoryPerHandler   = 64 << 10
+	minHandlers        = 8192
+	maxHandlers        = 131072
+	minHandlerBytes    = 2 * MaxMessageSize
+	maxHandlerBytes    = 256 << 20
+	defaultMemoryLimit = 4 << 30
 
 	readBufferBytes        = 64 << 10
 	maxRetainedBufferBytes = 1 << 20 // A larger write buffer is released after its write.
 	writeChunkBytes        = 256 << 10
 )
+
+// computeHandlerBudget returns the budget of the methods without priority.
+func computeHandlerBudget(memoryLimit int64) handlerBudget {
+	return handlerBudget{
+		handlerCount: int(min(max(memoryLimit/memoryPerHandler, minHandlers), maxHandlers)),
+		requestBytes: int(min(max(memoryLimit/16, minHandlerBytes), maxHandlerBytes)),
+	}
+}
 
 // Timing.
 const (

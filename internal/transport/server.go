@@ -24,6 +24,8 @@ type ServerConfig struct {
 	Address string
 	TLS     *tls.Config // Nil selects plaintext, which grants every caller every role.
 	Logger  *slog.Logger
+	// MemoryLimit is that of the process, in bytes. It sizes the budgets of pending requests. 0 selects a default.
+	MemoryLimit int64
 }
 
 // Server dispatches incoming frames. Handlers may be registered or replaced at any time; a method without one
@@ -35,6 +37,7 @@ type Server struct {
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	receivers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
 	workers         workerPool
+	admission       admissionControl
 	connectionCount atomic.Int64
 	warnings        *rate.Limiter
 
@@ -53,7 +56,9 @@ func NewServer(config ServerConfig) (*Server, error) {
 	}
 	server := &Server{config: config, listener: listener, warnings: rate.NewLimiter(1, 10)}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.workers.initialize(server.ctx, &server.goroutines)
+	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
+	server.workers.initialize(server.ctx, &server.goroutines, budget)
+	server.admission.initialize(budget.handlerCount/2, config.Address)
 	server.goroutines.Go(server.acceptConnections)
 	return server, nil
 }

@@ -79,6 +79,9 @@ func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error
 	switch header.Kind {
 	case FrameRequest:
 		responder := Responder{connection: c, id: header.ID, method: header.Method}
+		if isQueuedWork(header.Method) {
+			c.server.admission.arrivalCount.Add(1)
+		}
 		if err := c.authorizeFrame(header); err != nil {
 			responder.Reply(nil, err)
 		} else if handler := c.server.handlers[header.Method].Load(); handler != nil {
@@ -118,6 +121,9 @@ func (r Responder) GetContext() context.Context { return r.connection.ctx }
 // Reply sends err if it is not nil, and response otherwise. It does not block and may be called from any goroutine.
 // It encodes response before it returns.
 func (r Responder) Reply(response Message, err error) {
+	if isQueuedWork(r.method) {
+		r.connection.server.admission.replyCount.Add(1)
+	}
 	kind := FrameReply
 	if err != nil {
 		kind, response = FrameError, convertHandlerError(err)

@@ -33,10 +33,9 @@ type workerPool struct {
 	isTrimming                   bool
 }
 
-func (p *workerPool) initialize(ctx context.Context, goroutines *sync.WaitGroup) {
+func (p *workerPool) initialize(ctx context.Context, goroutines *sync.WaitGroup, budget handlerBudget) {
 	p.ctx, p.goroutines = ctx, goroutines
-	p.normalBudget = handlerBudget{maxHandlers, maxHandlerBytes}
-	p.priorityBudget = handlerBudget{maxPriorityHandlers, maxPriorityHandlerBytes}
+	p.normalBudget, p.priorityBudget = budget, handlerBudget{2 * budget.handlerCount, 2 * budget.requestBytes}
 }
 
 func (p *workerPool) getBudget(method Method) *handlerBudget {

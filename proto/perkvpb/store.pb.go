@@ -500,6 +500,7 @@ type PrewriteRequest struct {
 	BatchIds         []uint64 `protobuf:"fixed64,5,rep,packed,name=batch_ids,json=batchIds,proto3" json:"batch_ids,omitempty"`
 	ReservationOwner uint64   `protobuf:"varint,6,opt,name=reservation_owner,json=reservationOwner,proto3" json:"reservation_owner,omitempty"` // Owner of the reservations that this request consumes, or 0.
 	MaxWaitMs        uint32   `protobuf:"varint,7,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`                    // Limit on the wait for foreign locks. 0 selects the store's default.
+	IsFirstStep      bool     `protobuf:"varint,8,opt,name=is_first_step,json=isFirstStep,proto3" json:"is_first_step,omitempty"`              // No store has admitted the transaction yet, so an overloaded one may refuse it.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -581,6 +582,13 @@ func (x *PrewriteRequest) GetMaxWaitMs() uint32 {
 		return x.MaxWaitMs
 	}
 	return 0
+}
+
+func (x *PrewriteRequest) GetIsFirstStep() bool {
+	if x != nil {
+		return x.IsFirstStep
+	}
+	return false
 }
 
 type PrewriteResponse struct {
@@ -1622,7 +1630,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\x8e\x02\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xb2\x02\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1631,7 +1639,8 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\vlock_ttl_ms\x18\x04 \x01(\rR\tlockTtlMs\x12\x1b\n" +
 	"\tbatch_ids\x18\x05 \x03(\x06R\bbatchIds\x12+\n" +
 	"\x11reservation_owner\x18\x06 \x01(\x04R\x10reservationOwner\x12\x1e\n" +
-	"\vmax_wait_ms\x18\a \x01(\rR\tmaxWaitMs\"/\n" +
+	"\vmax_wait_ms\x18\a \x01(\rR\tmaxWaitMs\x12\"\n" +
+	"\ris_first_step\x18\b \x01(\bR\visFirstStep\"/\n" +
 	"\x10PrewriteResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"[\n" +
 	"\rCommitRequest\x12\x19\n" +

@@ -100,7 +100,8 @@ func (i *injector) injectFaults(ctx context.Context) {
 }
 
 func (i *injector) beginFault(kind faultKind, target *node) (end func()) {
-	record := history.Record{Kind: history.KindFault, InvokeTime: i.recorder.GetTime(), Error: kind.name + ": " + target.name}
+	record := history.Record{Kind: history.KindFault, InvokeTime: i.recorder.GetTime()}
+	record.Error = kind.name + ": " + target.name
 	endFault := kind.begin(i, target)
 	if endFault == nil {
 		return func() {}

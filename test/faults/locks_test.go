@@ -14,7 +14,6 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/workload"
-	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -75,7 +74,8 @@ func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {
 	for index := range transactionCount {
 		commits.Go(func() error {
 			crashPoint := coordinator.CrashAfterSecondaryPrewrite + coordinator.CrashPoint(index%4)
-			_, err := database.RunTransaction(coordinator.WithCrashPoint(t.Context(), crashPoint), func(tx *client.Transaction) error {
+			ctx := coordinator.WithCrashPoint(t.Context(), crashPoint)
+			_, err := database.RunTransaction(ctx, func(tx *client.Transaction) error {
 				return errors.Join(tx.SetValue(getKey(index), nil), tx.SetValue(getKey(transactionCount+index), nil))
 			})
 			if !errors.Is(err, client.ErrCommitUnknown) {
@@ -95,7 +95,7 @@ func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {
 // TestTX7FrequentSplitsAndLeaderChangesLoseNoLock keeps a few hundred wallets locked by live and crashed coordinators.
 func TestTX7FrequentSplitsAndLeaderChangesLoseNoLock(t *testing.T) {
 	const walletCount, minChangeCount = 300, 5
-	c := startCluster(t, clusterConfig{storeCount: 3, memoryLimit: 512 << 20, maxProcs: 2, settings: &pb.ClusterSettings{}})
+	c := startCluster(t, clusterConfig{storeCount: 3, memoryLimit: 512 << 20, maxProcs: 2})
 	stores := c.waitUntilHealthy().Stores
 	duration := *faultDuration / 3
 	mix := c.startWalletMix(c.newClient(), workload.Config{

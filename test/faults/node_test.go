@@ -118,7 +118,8 @@ func (n *node) watchProcess(p *process, command *exec.Cmd) {
 		if offset < 0 {
 			offset = max(len(log)-quotedLogSize, 0)
 		}
-		n.cluster.t.Errorf("%s exited by itself (%v):\n%s", n.name, p.exitErr, log[offset:min(offset+quotedLogSize, len(log))])
+		quote := log[offset:min(offset+quotedLogSize, len(log))]
+		n.cluster.t.Errorf("%s exited by itself (%v):\n%s", n.name, p.exitErr, quote)
 	}
 }
 

@@ -9,9 +9,6 @@ import (
 	"syscall"
 )
 
-// canIdentifyCallers reports whether findSocket and listSockets work.
-const canIdentifyCallers = true
-
 // newProcessAttributes makes a node end with the test process.
 func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

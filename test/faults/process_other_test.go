@@ -7,8 +7,7 @@ import (
 	"syscall"
 )
 
-// canIdentifyCallers is false without /proc: the proxies then treat every caller as a client.
-const canIdentifyCallers = false
+// Without /proc, the proxies treat every caller as a client.
 
 func newProcessAttributes() *syscall.SysProcAttr { return nil }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -53,12 +54,13 @@ func (p *proxyNetwork) forwardConnection(inbound net.Conn, callee *node) {
 		outbound.Close()
 	}
 	defer context.AfterFunc(p.ctx, closeBoth)()
-	caller := p.findCaller(inbound)
+	findCaller := sync.OnceValue(func() *node { return p.findCaller(inbound) }) // Slow, so only a partition calls it.
+	getCallee := func() *node { return callee }
 	p.cluster.tasks.Go(func() {
-		p.copyStream(inbound, outbound, caller, callee)
+		p.copyStream(inbound, outbound, findCaller, getCallee)
 		closeBoth()
 	})
-	p.copyStream(outbound, inbound, callee, caller)
+	p.copyStream(outbound, inbound, getCallee, findCaller)
 	closeBoth()
 }
 
@@ -72,13 +74,13 @@ func (p *proxyNetwork) findCaller(inbound net.Conn) *node {
 	return nil
 }
 
-func (p *proxyNetwork) copyStream(reader, writer net.Conn, source, destination *node) {
+func (p *proxyNetwork) copyStream(reader, writer net.Conn, getSource, getDestination func() *node) {
 	buffer := make([]byte, 64<<10)
 	for {
 		byteCount, err := reader.Read(buffer)
-		if p.isLinkBlocked(source, destination) {
+		if p.isLinkBlocked(getSource, getDestination) {
 			p.blockedCount.Add(1)
-			for p.isLinkBlocked(source, destination) && p.ctx.Err() == nil {
+			for p.isLinkBlocked(getSource, getDestination) && p.ctx.Err() == nil {
 				time.Sleep(blockPollInterval)
 			}
 		}
@@ -88,9 +90,9 @@ func (p *proxyNetwork) copyStream(reader, writer net.Conn, source, destination *
 	}
 }
 
-func (p *proxyNetwork) isLinkBlocked(source, destination *node) bool {
+func (p *proxyNetwork) isLinkBlocked(getSource, getDestination func() *node) bool {
 	isBlocked := p.isBlocked.Load()
-	return isBlocked != nil && source != destination && (*isBlocked)(source, destination)
+	return isBlocked != nil && getSource() != getDestination() && (*isBlocked)(getSource(), getDestination())
 }
 
 // blockLinks replaces the partition.

@@ -132,7 +132,8 @@ func TestTX8OrphansCostOneTTLAndFewLookups(t *testing.T) {
 			s.Require(readers.Wait())
 		})
 		// A reader that arrives just after a look-up has ended repeats it, so the bound allows a few for each transaction.
-		if lookupCount := s.SumMetric("perkv_store_status_lookups_total", s.ListStores()...); lookupCount > 4*transactionCount {
+		lookupCount := s.SumMetric("perkv_store_status_lookups_total", s.ListStores()...)
+		if lookupCount > 4*transactionCount {
 			s.T.Errorf("lookup_count=%g: expected at most %d", lookupCount, 4*transactionCount)
 		}
 		s.CheckValues()

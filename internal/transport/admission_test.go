@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"testing"
+	"time"
+)
+
+// queueModel is a server that finishes capacity requests in each control interval.
+type queueModel struct {
+	limits                 admissionLimits
+	capacity, pendingCount float64
+	runQueueDelay          time.Duration // While a backlog exists.
+}
+
+// offerLoad runs intervalCount intervals, and returns the finished and refused requests of the last one.
+func (m *queueModel) offerLoad(offeredCount float64, intervalCount int) (finishedCount, refusedCount float64) {
+	for range intervalCount {
+		admittedCount := offeredCount * m.limits.admittedShare
+		if m.limits.pendingLimit > 0 {
+			admittedCount = min(admittedCount, max(m.limits.pendingLimit-m.pendingCount, 0)+m.capacity)
+		}
+		finishedCount, refusedCount = min(m.pendingCount+admittedCount, m.capacity), offeredCount-admittedCount
+		m.pendingCount += admittedCount - finishedCount
+		sample := loadSample{
+			duration: controlInterval, admittedCount: admittedCount, finishedCount: finishedCount, pendingCount: m.pendingCount,
+		}
+		if m.pendingCount > 0 {
+			sample.runQueueDelay = m.runQueueDelay
+		}
+		m.limits.updateLimits(sample)
+	}
+	return finishedCount, refusedCount
+}
+
+func TestOP5AdmissionHoldsTheTargetDelayAtFullThroughput(t *testing.T) {
+	const capacity = 10_000
+	for _, loadFactor := range []float64{1.2, 3, 10} {
+		m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: 10 * time.Millisecond}
+		m.offerLoad(loadFactor*capacity, 50)
+		for range 50 {
+			finishedCount, _ := m.offerLoad(loadFactor*capacity, 1)
+			delay := time.Duration(m.pendingCount / capacity * float64(controlInterval))
+			if finishedCount < capacity || delay > targetQueueDelay*3/2 {
+				t.Fatalf("load_factor=%g: finished_count=%g delay=%v: expected %d and about %v",
+					loadFactor, finishedCount, delay, capacity, targetQueueDelay)
+			}
+		}
+		if _, refusedCount := m.offerLoad(capacity/2, 15); refusedCount > 0 || m.pendingCount > 0 {
+			t.Errorf("load_factor=%g: refused_count=%g pending_count=%g at half load: expected 0",
+				loadFactor, refusedCount, m.pendingCount)
+		}
+	}
+}
+
+func TestRequestsThatWaitWithIdleCPUsCauseNoRefusal(t *testing.T) {
+	m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: 100}
+	if _, refusedCount := m.offerLoad(1000, 20); refusedCount > 0 {
+		t.Errorf("refused_count=%g: expected 0", refusedCount)
+	}
+}
+
+func TestSlowServerWithFewRequestsRefusesNothing(t *testing.T) {
+	limits := admissionLimits{admittedShare: 1}
+	for range 100 {
+		limits.updateLimits(loadSample{
+			duration: controlInterval, runQueueDelay: time.Second, admittedCount: 20, finishedCount: 10,
+			pendingCount: minOverloadPendingCount,
+		})
+	}
+	if limits.admittedShare < 1 || limits.pendingLimit <= minOverloadPendingCount {
+		t.Errorf("limits are %+v: expected them to admit everything", limits)
+	}
+}

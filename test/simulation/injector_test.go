@@ -63,6 +63,7 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	defer cancel()
 	var group sync.WaitGroup
 	group.Go(func() { s.changeRanges(ctx, s.newRandom(streamAdmin)) })
+	group.Go(func() { s.runExternalCoordinator(ctx, s.newRandom(streamExternalCoordinator)) })
 	for index := range 1 + random.Uint64N(maxInjectorCount) {
 		group.Go(func() { s.runInjector(ctx, s.newRandom(streamFaults+index), faults, maxPause) })
 	}
@@ -182,6 +183,9 @@ func (s *simulation) changeReplicas(ctx context.Context, random *rand.Rand, key 
 	status, err := s.cluster.GetStatus(ctx)
 	if err != nil {
 		return err
+	}
+	if len(route.Range.Membership.Voters) < int(status.Settings.ReplicaCount) {
+		s.t.Errorf("range has fewer voters than replica_count=%d: %v", status.Settings.ReplicaCount, route.Range)
 	}
 	var targetIDs []kv.NodeID
 	for _, store := range status.Stores {

@@ -26,6 +26,7 @@ const (
 	recoveryTimeout      = 90 * time.Second // From the end of the faults to a healthy cluster.
 	settlingDuration     = 2 * time.Second  // For the reconnects and backoffs that the faults began.
 	healthyPhaseDuration = time.Second
+	callTimeout          = 3 * time.Second
 	maxReadLatency       = time.Second
 	livenessTimeout      = 15 * time.Second // For each check on the recovered cluster.
 	clientCount          = 3
@@ -59,6 +60,7 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 const (
 	streamConfig = iota
 	streamAdmin
+	streamExternalCoordinator
 	streamFaults
 )
 
@@ -137,7 +139,7 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		KeyCount:         s.keyCount,
 		HotKeyCount:      drawElement(random, 2, 5, 20),
 		WorkerCount:      drawElement(random, 2, 4),
-		CallTimeout:      3 * time.Second,
+		CallTimeout:      callTimeout,
 		ShortTimeoutRate: drawElement(random, 0, 0.02, 0.1),
 		MaxShortTimeout:  12*s.link.Latency + 3*s.syncDelay,
 		CrashRate:        drawElement(random, 0, 0.05, 0.2),

@@ -41,6 +41,7 @@ type Config struct {
 	LogSegmentSize    int64 // 0 selects the default.
 	MaxLogSize        int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
 	LogCacheSize      int64 // 0 selects the default.
+	MinVoterCount     int   // ChangeReplicas refuses to reduce a group to fewer voters.
 	Logger            *slog.Logger
 	Metrics           prometheus.Registerer
 	// OnFailure is called once when the node must stop: a disk or state machine error, or ErrStaleDisk.

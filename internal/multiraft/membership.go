@@ -259,6 +259,12 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
 	if len(changes) == 0 {
 		return true, nil
 	}
+	// A move that was planned on an older membership can find its target already added, and would only remove.
+	if voterCount := len(next.Voters); voterCount < min(len(g.membership.Voters), g.host.config.MinVoterCount) {
+		return false, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"removing node_id=%d would leave group_id=%d with %d voters: expected at least %d: move the replica to a "+
+				"node that has none", removeNodeID, g.id, voterCount, g.host.config.MinVoterCount)
+	}
 	if len(changes) > 1 {
 		next.OutgoingVoters = slices.Clone(g.membership.Voters)
 	}

@@ -106,7 +106,8 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		FS: s.config.FS, Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
 		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
 		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
-		LogCacheSize: min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		MinVoterCount: int(s.settings.ReplicaCount),
+		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 	})
 	if err != nil {

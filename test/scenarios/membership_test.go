@@ -160,3 +160,11 @@ func TestStoreThatMissedTheFirstRangeIsToldAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveToAnExistingVoterRemovesNoReplica(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		followers := scenario.ExcludeNodes(s.ListReplicaStores("a"), s.FindLeader("a"))
+		err := s.MoveReplica(s.Context, []byte("a"), s.FindNodeID(followers[0]), s.FindNodeID(followers[1]))
+		s.RequireCode(err, pb.Code_CODE_INVALID_ARGUMENT)
+	})
+}

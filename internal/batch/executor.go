@@ -137,6 +137,7 @@ func (e *Executor) runAttempt(m *member) error {
 	if err != nil {
 		return err
 	}
+	e.Meta.StartPrefetch() // The start timestamp arrives together with the values.
 	h.fetchClaims(unread, m.priority, m.request.MayRedirect)
 	for <-m.signals == signalLead {
 		h.runGroup(m)

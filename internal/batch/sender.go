@@ -108,7 +108,7 @@ func (s *Sender) sendAttempt(ctx context.Context, request *pb.ExecuteBatchReques
 	if err != nil {
 		return err
 	}
-	if request.BatchId, err = s.connection.Meta.GetPrefetchedTimestamp(ctx, 0); err != nil {
+	if request.BatchId, err = s.connection.Meta.GetPrefetchedID(ctx); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {

@@ -38,6 +38,7 @@ type timestampBatch struct {
 	relayed     []relayedRequest // Constant once the batch has left the queue.
 	attempt     timestampAttempt
 	isCompleted bool
+	isRefill    bool // The batch was created for prefetchedBlock.
 }
 
 // timestampBatcher is the state of GetTimestamps. It has no goroutine while the oracle answers: callers and

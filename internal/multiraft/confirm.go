@@ -195,7 +195,7 @@ func (c *confirmer) unlockAndRun(work *confirmWork) {
 		var err error
 		if !finished.view.voters.hasQuorum(finished.attested) {
 			err = ErrNotLeader
-			finished.group.requestAudit() // The replica may not know yet that it was deposed.
+			finished.group.RequestAudit() // The replica may not know yet that it was deposed.
 		}
 		for _, done := range finished.waiters {
 			done(err)

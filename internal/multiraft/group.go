@@ -309,8 +309,8 @@ func (g *Group) audit() {
 	}
 }
 
-// requestAudit may be called from any goroutine.
-func (g *Group) requestAudit() {
+// RequestAudit makes the replica ask now, instead of at its next periodic audit, whether it is out of date or removed.
+func (g *Group) RequestAudit() {
 	if !g.isAuditQueued.Swap(true) {
 		g.loop.postTask(func() {
 			g.isAuditQueued.Store(false)

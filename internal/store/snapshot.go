@@ -33,6 +33,10 @@ func (s *store) ReceiveSnapshot(groupID uint64, _ multiraft.Checkpoint, header [
 	}
 	if conflicting := s.replicas.claimSpan(descriptor); conflicting != nil {
 		sink.Close()
+		// An idle replica that missed its removal would otherwise block this one until its periodic audit.
+		if view := s.replicas.findSameRange(conflicting); view != nil {
+			view.group.RequestAudit()
+		}
 		return nil, fmt.Errorf("snapshot of range_id=%d overlaps range_id=%d on node_id=%d",
 			groupID, conflicting.RangeId, s.nodeID)
 	}

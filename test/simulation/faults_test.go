@@ -44,8 +44,12 @@ func listFaults() []fault {
 	}
 }
 
-// sleepDuringFault lasts from well below to well above the failover time.
+// sleepDuringFault lasts from well below the failover time to, rarely, above the GC retention and the repair delay.
 func sleepDuringFault(random *rand.Rand) {
+	if random.IntN(12) == 0 {
+		time.Sleep(drawDuration(random, 4*time.Second, 12*time.Second))
+		return
+	}
 	time.Sleep(drawDuration(random, 0, drawElement(random, 200*time.Millisecond, 1500*time.Millisecond, 4*time.Second)))
 }
 

@@ -43,6 +43,9 @@ type commandLine struct {
 	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`
 	Certs   certsCommand   `cmd:"" group:"Tools" help:"Manage the certificates for mutual TLS."`
 	Version versionCommand `cmd:"" group:"Tools" help:"Print the version."`
+
+	Completion      completionCommand      `cmd:"" group:"Tools" help:"Print the completion script of a shell."`
+	ListCompletions listCompletionsCommand `cmd:"" hidden:""`
 }
 
 const (

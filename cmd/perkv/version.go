@@ -3,6 +3,12 @@ package main
 import (
 	"runtime"
 	"runtime/debug"
+
+	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/wal"
 )
 
 // version is set for a release with -ldflags "-X main.version=v1.2.3".
@@ -22,6 +28,14 @@ type versionCommand struct{ outputFlags }
 
 func (c *versionCommand) Run() error {
 	platform := runtime.GOOS + "/" + runtime.GOARCH
-	return c.printLine(map[string]string{"version": getVersion(), "go_version": runtime.Version(), "platform": platform},
-		"perkv %s (%s, %s)", getVersion(), runtime.Version(), platform)
+	formats := map[string]int{
+		"wire": transport.WireVersion, "data_directory": datadir.FormatVersion, "log": wal.FormatVersion,
+		"storage": mvcc.FormatVersion, "backup": backup.FormatVersion,
+	}
+	report := map[string]any{
+		"version": getVersion(), "go_version": runtime.Version(), "platform": platform, "format_versions": formats,
+	}
+	return c.printLine(report, "perkv %s (%s, %s)\nFormats: wire %d, data directory %d, log %d, storage %d, backup %d",
+		getVersion(), runtime.Version(), platform,
+		formats["wire"], formats["data_directory"], formats["log"], formats["storage"], formats["backup"])
 }

@@ -37,7 +37,7 @@ func CreateBackup(ctx context.Context, session *admin.Session, snapshot *client.
 		return Summary{}, err
 	}
 	job.manifest = manifest{
-		FormatVersion: formatVersion, ClusterID: status.ClusterID, Timestamp: uint64(snapshot.GetTimestamp()),
+		FormatVersion: FormatVersion, ClusterID: status.ClusterID, Timestamp: uint64(snapshot.GetTimestamp()),
 	}
 	var spans []span
 	err = job.retryStep(ctx, func(ctx context.Context) (err error) {

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	formatVersion   = 1
+	FormatVersion   = 1
 	manifestName    = "manifest.json"
 	maxManifestSize = 1 << 30
 )
@@ -98,8 +98,8 @@ func readManifest(fs vfs.FS, directory string) (*manifest, error) {
 	if err := json.Unmarshal(content, m); err != nil {
 		return nil, fmt.Errorf("%w: parse %s: %w", ErrDamaged, path, err)
 	}
-	if m.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s has format_version %d: expected %d", path, m.FormatVersion, formatVersion)
+	if m.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("%s has format_version %d: expected %d", path, m.FormatVersion, FormatVersion)
 	}
 	if m.Checksum != m.computeChecksum() {
 		return nil, fmt.Errorf("%w: %s does not match its own checksum", ErrDamaged, path)

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	formatVersion       = 1
+	FormatVersion       = 1
 	lockName            = "LOCK"
 	identityName        = "identity.json"
 	ballastName         = "ballast"

@@ -23,7 +23,7 @@ func (d *Directory) WriteFile(name string, content []byte) error {
 	if identity.NodeID == 0 {
 		return fmt.Errorf("write %q in data directory %q: the node has no id", name, d.path)
 	}
-	data := binary.LittleEndian.AppendUint32(make([]byte, 4, fileHeaderSize+len(content)), formatVersion)
+	data := binary.LittleEndian.AppendUint32(make([]byte, 4, fileHeaderSize+len(content)), FormatVersion)
 	data = append(binary.LittleEndian.AppendUint64(data, identity.ClusterID), content...)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
 	return d.replaceFile(d.GetNodePath(name), data)
@@ -42,9 +42,9 @@ func (d *Directory) ReadFile(name string) ([]byte, error) {
 		return nil, fmt.Errorf("read %q: %w", path, ErrCorrupt)
 	}
 	version, clusterID := binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint64(data[8:])
-	if expectedID := d.GetIdentity().ClusterID; version != formatVersion || clusterID != expectedID {
+	if expectedID := d.GetIdentity().ClusterID; version != FormatVersion || clusterID != expectedID {
 		return nil, fmt.Errorf("read %q: has format version %d and cluster_id=%d, expected %d and %d",
-			path, version, clusterID, formatVersion, expectedID)
+			path, version, clusterID, FormatVersion, expectedID)
 	}
 	return data[fileHeaderSize:], nil
 }

@@ -46,9 +46,9 @@ func (d *Directory) loadIdentity() error {
 	var file identityFile
 	err = json.Unmarshal(content, &file)
 	switch {
-	case file.FormatVersion != formatVersion && file.FormatVersion != 0:
+	case file.FormatVersion != FormatVersion && file.FormatVersion != 0:
 		return fmt.Errorf("has format version %d, expected %d: run the release that wrote it",
-			file.FormatVersion, formatVersion)
+			file.FormatVersion, FormatVersion)
 	case err != nil || file.Checksum != file.computeChecksum():
 		return fmt.Errorf("%s: %w: restore it, or empty the directory to join as a new node", identityName, ErrCorrupt)
 	case file.Role != d.role:
@@ -60,7 +60,7 @@ func (d *Directory) loadIdentity() error {
 }
 
 func (d *Directory) storeIdentity(identity Identity) error {
-	file := identityFile{FormatVersion: formatVersion, Role: d.role, Identity: identity}
+	file := identityFile{FormatVersion: FormatVersion, Role: d.role, Identity: identity}
 	file.Checksum = file.computeChecksum()
 	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {

@@ -37,7 +37,7 @@ var (
 )
 
 const (
-	formatVersion  = 1
+	FormatVersion  = 1
 	minMemoryLimit = 8 << 20
 
 	identityKey  = string(rune(columnEngine)) + "identity\x00"
@@ -182,12 +182,12 @@ func (e *Engine) checkIdentity() error {
 }
 
 func (e *Engine) appendIdentity(buffer []byte) []byte {
-	return appendUint64s(buffer, formatVersion, e.config.ClusterID)
+	return appendUint64s(buffer, FormatVersion, e.config.ClusterID)
 }
 
 func (e *Engine) compareIdentity(version, clusterID uint64) error {
-	if version != formatVersion {
-		return fmt.Errorf("storage format version is %d: this binary supports version %d", version, formatVersion)
+	if version != FormatVersion {
+		return fmt.Errorf("storage format version is %d: this binary supports version %d", version, FormatVersion)
 	}
 	if clusterID != e.config.ClusterID {
 		return kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "data belongs to cluster %016x: expected cluster %016x",

@@ -21,13 +21,13 @@ const (
 	Magic     = "PRKV"
 	HelloSize = 16
 
-	wireVersion     = 1
+	WireVersion     = 1
 	flagRequiresTLS = 1 // Sent in plaintext by a TLS server to a plaintext caller.
 	tlsRecordPrefix = "\x16\x03"
 )
 
 func writeHello(connection net.Conn, flags uint16, clusterID uint64) error {
-	hello := binary.LittleEndian.AppendUint16([]byte(Magic), wireVersion)
+	hello := binary.LittleEndian.AppendUint16([]byte(Magic), WireVersion)
 	hello = binary.LittleEndian.AppendUint16(hello, flags)
 	_, err := connection.Write(binary.LittleEndian.AppendUint64(hello, clusterID))
 	return err
@@ -50,8 +50,8 @@ func checkHello(hello []byte, localClusterID uint64) (uint64, error) {
 		return 0, newTLSMismatchError("TLS", "plaintext")
 	case !bytes.HasPrefix(hello, []byte(Magic)):
 		return 0, fmt.Errorf("peer is not a perkv node: it sent %q, expected the prefix %q", hello, Magic)
-	case version != wireVersion:
-		return 0, fmt.Errorf("peer uses wire format version %d: this process supports version %d", version, wireVersion)
+	case version != WireVersion:
+		return 0, fmt.Errorf("peer uses wire format version %d: this process supports version %d", version, WireVersion)
 	case flags&flagRequiresTLS != 0:
 		return 0, newTLSMismatchError("TLS", "plaintext")
 	}

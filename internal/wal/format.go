@@ -20,7 +20,7 @@ import (
 // for each use of a file, so neither leftovers of an earlier use nor entry data can pass for a frame header.
 const (
 	blockSize         = 4096
-	formatVersion     = 1
+	FormatVersion     = 1
 	segmentMagic      = "perkvwal"
 	segmentSuffix     = ".wal"
 	segmentHeaderSize = 48
@@ -66,7 +66,7 @@ type segmentHeader struct {
 func (h segmentHeader) encodeBlock() []byte {
 	block := make([]byte, blockSize)
 	copy(block, segmentMagic)
-	byteOrder.PutUint32(block[8:], formatVersion)
+	byteOrder.PutUint32(block[8:], FormatVersion)
 	byteOrder.PutUint32(block[12:], h.number)
 	byteOrder.PutUint64(block[16:], h.clusterID)
 	byteOrder.PutUint64(block[24:], h.salt)
@@ -88,9 +88,9 @@ func decodeSegmentHeader(content []byte, number uint32, clusterID uint64) (segme
 		size:      int64(byteOrder.Uint64(content[32:])),
 	}
 	switch version := byteOrder.Uint32(content[8:]); {
-	case version != formatVersion:
+	case version != FormatVersion:
 		return header, fmt.Errorf("segment %s has format version %d, expected %d: run the release that wrote it",
-			formatSegmentName(number), version, formatVersion)
+			formatSegmentName(number), version, FormatVersion)
 	case header.clusterID != clusterID:
 		return header, fmt.Errorf("segment %s has cluster_id=%d, expected %d: it belongs to another cluster",
 			formatSegmentName(number), header.clusterID, clusterID)

@@ -1,0 +1,325 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	rangeCount    = 6
+	directoryName = "/backup"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, err error, fragment string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), fragment) {
+		t.Fatalf("error is %v: expected one with %q", err, fragment)
+	}
+}
+
+// runSession calls test with a session on a new simulated cluster.
+func runSession(t *testing.T, settings *pb.ClusterSettings, test func(*testing.T, *testcluster.Cluster, *admin.Session)) {
+	testcluster.RunSimulated(t, testcluster.Config{Settings: settings}, func(t *testing.T, cluster *testcluster.Cluster) {
+		test(t, cluster, &admin.Session{Connection: cluster.Admin, Client: cluster.MustNewClient(t)})
+	})
+}
+
+func formatKey(rangeIndex, rowIndex int) []byte {
+	return fmt.Appendf(nil, "%d/\xff\\%05d", rangeIndex, rowIndex)
+}
+
+// loadRows writes rowCount rows of 8 zero bytes to each range, and rows with the extreme keys and an empty value.
+func loadRows(t *testing.T, database *client.Client, rowCount int) {
+	t.Helper()
+	operations := []client.Operation{
+		client.SetValue([]byte{0}, nil), client.SetValue([]byte(strings.Repeat("\xff", 4096)), []byte("last")),
+	}
+	var splitKeys [][]byte
+	for rangeIndex := range rangeCount {
+		splitKeys = append(splitKeys, formatKey(rangeIndex, 0))
+		for rowIndex := range rowCount {
+			operations = append(operations, client.SetValue(formatKey(rangeIndex, rowIndex), make([]byte, 8)))
+		}
+	}
+	requireSuccess(t, database.SplitRanges(t.Context(), splitKeys))
+	_, err := database.ExecuteBatch(t.Context(), operations...)
+	requireSuccess(t, err)
+}
+
+func openSnapshot(t *testing.T, database *client.Client) *client.Snapshot {
+	t.Helper()
+	snapshot, err := database.OpenSnapshot(t.Context())
+	requireSuccess(t, err)
+	t.Cleanup(snapshot.Close)
+	return snapshot
+}
+
+func readAllRows(t *testing.T, snapshot *client.Snapshot) map[string]string {
+	t.Helper()
+	rows := map[string]string{}
+	for row, err := range snapshot.ScanRange(t.Context(), nil, nil, client.ScanOptions{}) {
+		requireSuccess(t, err)
+		rows[string(row.Key)] = string(row.Value)
+	}
+	return rows
+}
+
+func requireRows(t *testing.T, database *client.Client, expected map[string]string) {
+	t.Helper()
+	if actual := readAllRows(t, openSnapshot(t, database)); !maps.Equal(actual, expected) {
+		t.Fatalf("the cluster has %d rows that differ from the %d expected ones", len(actual), len(expected))
+	}
+}
+
+// createBackup returns the options and rows of the backup of a new cluster that load has filled.
+func createBackup(t *testing.T, load func(*testing.T, *admin.Session)) (options backup.Options, rows map[string]string) {
+	options = backup.Options{FS: vfs.NewMem(), Directory: directoryName}
+	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+		load(t, session)
+		snapshot := openSnapshot(t, session.Client)
+		_, err := backup.CreateBackup(t.Context(), session, snapshot, options)
+		requireSuccess(t, err)
+		rows = readAllRows(t, snapshot)
+	})
+	return options, rows
+}
+
+func loadFewRows(t *testing.T, session *admin.Session) { loadRows(t, session.Client, 20) }
+
+// onFirstProgress returns options that run two ranges at a time, and call action after the first step of phase.
+func onFirstProgress(options backup.Options, phase string, action func()) backup.Options {
+	var hasRun atomic.Bool
+	options.ReportProgress = func(reportedPhase string, _, _ int64) {
+		if reportedPhase == phase && !hasRun.Swap(true) {
+			action()
+		}
+	}
+	options.Concurrency = 2
+	return options
+}
+
+func TestBackupUnderLoadSurvivesStoreKillsAndGarbageCollection(t *testing.T) {
+	const rowCount = 600
+	fs := vfs.NewCrashableMem()
+	options := backup.Options{FS: fs, Directory: directoryName}
+	var expected map[string]string
+	var summary backup.Summary
+	runSession(t, &pb.ClusterSettings{GcRetentionMs: 1000}, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+		loadRows(t, session.Client, rowCount)
+		loadContext, stopLoad := context.WithCancel(t.Context())
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer stopLoad()
+		writer.Go(func() {
+			for ; loadContext.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				_, _ = session.Client.ExecuteBatch(loadContext,
+					client.AddInt64(formatKey(rand.IntN(rangeCount), rand.IntN(rowCount)), 1),
+					client.AddInt64(formatKey(rangeCount-1, 0), -1))
+			}
+		})
+		time.Sleep(time.Second)
+		snapshot := openSnapshot(t, session.Client)
+		expected = readAllRows(t, snapshot)
+		slowOptions := onFirstProgress(options, backup.PhaseBackup, func() {
+			time.Sleep(15 * time.Second)
+			cluster.ListStores()[0].Kill()
+		})
+		slowOptions.Concurrency = 1
+		var err error
+		summary, err = backup.CreateBackup(t.Context(), session, snapshot, slowOptions)
+		requireSuccess(t, err)
+		if maps.Equal(expected, readAllRows(t, openSnapshot(t, session.Client))) {
+			t.Fatal("no row changed during the backup")
+		}
+	})
+	if summary.RowCount != int64(len(expected)) {
+		t.Fatalf("row_count=%d: expected %d", summary.RowCount, len(expected))
+	}
+	options.FS = fs.CrashClone(vfs.CrashCloneCfg{}) // Only synced data remains.
+	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+		restored, err := backup.RestoreBackup(t.Context(), session,
+			onFirstProgress(options, backup.PhaseRestore, cluster.ListStores()[1].Kill))
+		if requireSuccess(t, err); restored != summary {
+			t.Fatalf("restored %+v: expected %+v", restored, summary)
+		}
+		requireRows(t, session.Client, expected)
+		if routes, err := cluster.ListRanges(t.Context()); err != nil || len(routes) < 2 {
+			t.Fatalf("the restore left %d ranges, error %v: expected a split", len(routes), err)
+		}
+	})
+}
+
+func TestRestoreWithStoreDownAdvancesTimestamps(t *testing.T) {
+	futureTS := client.NewTimestamp(time.Date(2010, 1, 1, 0, 0, 0, 0, time.UTC)) // A bubble starts in 2000.
+	options, expected := createBackup(t, func(t *testing.T, session *admin.Session) {
+		request := &pb.AdvanceOracleRequest{MinimumTs: uint64(futureTS)}
+		requireSuccess(t, session.Meta.Call(t.Context(), transport.MethodAdvanceOracle, request, &pb.Empty{}))
+		loadFewRows(t, session)
+	})
+	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+		cluster.ListStores()[0].Kill()
+		summary, err := backup.RestoreBackup(t.Context(), session, options)
+		requireSuccess(t, err)
+		leader, err := cluster.FindMetaLeader(t.Context())
+		requireSuccess(t, err)
+		leader.CutPower(0)
+		if ts := openSnapshot(t, session.Client).GetTimestamp(); ts <= futureTS || uint64(ts) <= summary.Timestamp {
+			t.Fatalf("a new timestamp is %d: expected more than the backup's %d", ts, summary.Timestamp)
+		}
+		requireRows(t, session.Client, expected)
+	})
+}
+
+func TestEmptyClusterAndLargestValuesAreRestored(t *testing.T) {
+	for _, valueCount := range []int{0, 5} {
+		options, expected := createBackup(t, func(t *testing.T, session *admin.Session) {
+			for index := range valueCount {
+				value := strings.Repeat(fmt.Sprint(index), 4<<20)
+				_, err := session.Client.ExecuteBatch(t.Context(), client.SetValue(formatKey(0, index), []byte(value)))
+				requireSuccess(t, err)
+			}
+		})
+		runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+			summary, err := backup.RestoreBackup(t.Context(), session, options)
+			if requireSuccess(t, err); summary.FileCount != (valueCount+3)/4 || len(expected) != valueCount {
+				t.Fatalf("%d values are in %d files: expected %d, 4 to a file", len(expected), summary.FileCount, valueCount)
+			}
+			requireRows(t, session.Client, expected)
+		})
+	}
+}
+
+func writeFile(t *testing.T, fs vfs.FS, path string, content []byte) {
+	t.Helper()
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	requireSuccess(t, err)
+	_, err = file.Write(content)
+	requireSuccess(t, errors.Join(err, file.Close()))
+}
+
+func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
+	options, expected := createBackup(t, loadFewRows)
+	names, err := options.FS.List(directoryName)
+	if requireSuccess(t, err); len(names) <= rangeCount {
+		t.Fatalf("the backup has the files %q: expected a manifest and one for each range", names)
+	}
+	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+		requireRefusal := func(name, damage string) {
+			_, err := backup.RestoreBackup(t.Context(), session, options)
+			if !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("%s with %s: error is %v: expected ErrDamaged with the file name", name, damage, err)
+			}
+		}
+		for _, name := range names {
+			path := options.FS.PathJoin(directoryName, name)
+			file, err := options.FS.Open(path)
+			requireSuccess(t, err)
+			content, err := io.ReadAll(file)
+			requireSuccess(t, errors.Join(err, file.Close(), options.FS.Remove(path)))
+			requireRefusal(name, "no file")
+			writeFile(t, options.FS, path, content[:len(content)-2])
+			requireRefusal(name, "truncation")
+			writeFile(t, options.FS, path, append(content[:len(content):len(content)], 'x'))
+			requireRefusal(name, "an extra byte")
+			altered := []byte(string(content))
+			altered[len(altered)/2] ^= 1
+			writeFile(t, options.FS, path, altered)
+			requireRefusal(name, "a flipped bit")
+			writeFile(t, options.FS, path, content)
+		}
+		requireRows(t, session.Client, nil)
+		if routes, err := cluster.ListRanges(t.Context()); err != nil || len(routes) != 1 {
+			t.Fatalf("the cluster has %d ranges, error %v: expected 1", len(routes), err)
+		}
+		_, err := backup.RestoreBackup(t.Context(), session, options)
+		requireSuccess(t, err)
+		_, err = backup.RestoreBackup(t.Context(), session, options)
+		requireError(t, err, "cluster is not empty")
+		_, err = backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), options)
+		requireError(t, err, "expected an empty or absent directory")
+		requireRows(t, session.Client, expected)
+	})
+}
+
+func interruptRestore(t *testing.T, session *admin.Session, options backup.Options) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := backup.RestoreBackup(ctx, session, onFirstProgress(options, backup.PhaseRestore, cancel))
+	requireError(t, err, "the restore is unfinished")
+}
+
+func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
+	// A file needs two transactions, so the interruption leaves a part of one.
+	options, expected := createBackup(t, func(t *testing.T, session *admin.Session) { loadRows(t, session.Client, 4200) })
+	otherOptions, _ := createBackup(t, loadFewRows)
+	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+		interruptRestore(t, session, options)
+		_, err := backup.RestoreBackup(t.Context(), session, otherOptions)
+		requireError(t, err, "unfinished restore of another backup")
+		refusedOptions := backup.Options{FS: vfs.NewMem(), Directory: directoryName}
+		_, err = backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), refusedOptions)
+		requireError(t, err, "holds an unfinished restore")
+		if names, err := refusedOptions.FS.List(directoryName); err != nil || len(names) > 0 {
+			t.Fatalf("the failed backup left %q, error %v: expected no file", names, err)
+		}
+
+		foreignKey := []byte("3/foreign")
+		_, err = session.Client.ExecuteBatch(t.Context(), client.SetValue(foreignKey, nil))
+		requireSuccess(t, err)
+		_, err = backup.RestoreBackup(t.Context(), session, options)
+		requireError(t, err, "differs from the backup")
+		_, err = session.Client.ExecuteBatch(t.Context(), client.DeleteKey(foreignKey))
+		requireSuccess(t, err)
+
+		summary, err := backup.RestoreBackup(t.Context(), session, options)
+		if requireSuccess(t, err); !summary.IsResumed {
+			t.Fatal("is_resumed=false: expected true")
+		}
+		requireRows(t, session.Client, expected)
+	})
+}
+
+func TestPausedRestoreCannotOverwriteLaterWrites(t *testing.T) {
+	options, expected := createBackup(t, loadFewRows)
+	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+		key := formatKey(rangeCount-1, 0)
+		pausedOptions := onFirstProgress(options, backup.PhaseRestore, func() {
+			_, restoreErr := backup.RestoreBackup(t.Context(), session, options)
+			_, writeErr := session.Client.ExecuteBatch(t.Context(), client.SetValue(key, []byte("new")))
+			if err := errors.Join(restoreErr, writeErr); err != nil {
+				t.Error(err)
+			}
+		})
+		pausedOptions.Concurrency = 1
+		_, err := backup.RestoreBackup(t.Context(), session, pausedOptions)
+		requireError(t, err, "another process has taken over")
+		expected[string(key)] = "new"
+		requireRows(t, session.Client, expected)
+	})
+}

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Installs and type-checks the example, then runs it against a temporary cluster. Requires Go and Node.js 20 or later.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+npm ci --ignore-scripts --no-audit --no-fund
+npm run build
+
+directory=$(mktemp -d)
+trap '"$directory/perkv" cluster stop --directory "$directory/cluster" || true; rm -rf "$directory"' EXIT
+go build -o "$directory/perkv" ../../cmd/perkv
+"$directory/perkv" cluster start --directory "$directory/cluster" --base-port 0 --memory-limit 256MiB
+node dist/transfer.js "http://$(node -p 'require(process.argv[1]).gateway_address' "$directory/cluster/cluster.json")"

@@ -1,0 +1,45 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/localcluster"
+)
+
+func TestBackupUnderWalletLoadRestoresValidLedgers(t *testing.T) {
+	t.Parallel()
+	source, target, directory := newShell(t), newShell(t), filepath.Join(t.TempDir(), "backup")
+	benchArguments := strings.Fields("bench wallet --wallet-count 5000 --rate 100 --duration")
+	cluster := source.startCluster("--meta-count", "1", "--no-gateway")
+	source.runCommand(append(benchArguments, "1s")...)
+	idleSummary := decodeJSON[backup.Summary](t, source.runCommand("backup", "--output", t.TempDir(), "--json"))
+	load := source.startCommand(append(benchArguments, "4s", "--coordinator-crash-rate", "0.1")...)
+	waitUntil(t, "the load has added rows", func() bool {
+		return int64(strings.Count(source.runCommand("scan", "", ""), "\n")) > idleSummary.RowCount+20
+	})
+	command := source.startCommand("backup", "--output", directory, "--json")
+	requireSuccess(t, localcluster.KillNodes(cluster.Nodes[1]))
+	summary := decodeJSON[backup.Summary](t, source.waitForExit(command, 0, "100%"))
+	source.waitForExit(load, 0)
+	expectedRows := source.runCommand("scan", "", "", "--at", strconv.FormatUint(summary.Timestamp, 10))
+	source.requireFailure("not empty", "restore", "--input", directory)
+	source.runCommand("cluster", "stop", "--directory", cluster.Directory)
+
+	target.runCommand("restore", "--input", directory, "--verify-only")
+	target.startCluster("--meta-count", "1", "--no-gateway")
+	if restored := decodeJSON[backup.Summary](t, target.runCommand("restore", "--input", directory, "--json")); restored != summary {
+		t.Errorf("restored %+v: expected %+v", restored, summary)
+	}
+	if target.runCommand("scan", "", "") != expectedRows {
+		t.Error("the restored rows differ from those of the source at the backup's timestamp")
+	}
+	target.runCommand(append(benchArguments, "1s")...)
+
+	requireSuccess(t, os.Remove(filepath.Join(directory, "manifest.json")))
+	target.requireFailure("incomplete", "restore", "--input", directory, "--verify-only")
+}

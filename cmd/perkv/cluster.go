@@ -31,7 +31,7 @@ type clusterStartCommand struct {
 	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: all cores."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
-	Gateway        bool          `default:"true" negatable:"" help:"Also run a gateway, on the port after those of the nodes."`
+	Gateway        bool          `default:"true" negatable:"" help:"Also run a gateway, on the next port."`
 	outputFlags
 
 	serviceRoles []string

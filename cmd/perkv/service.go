@@ -34,7 +34,9 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	if err != nil {
 		return err
 	}
-	environment := serviceEnvironment{logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))}
+	environment := serviceEnvironment{
+		logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})),
+	}
 	if environment.clientTLS, err = f.loadTLS(); err != nil {
 		return err
 	}
@@ -54,6 +56,14 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 		}
 		defer pidFile.Close()
 	}
-	environment.logger.Info("listening", "version", getVersion(), "address", environment.listener.Addr(), "pid", os.Getpid())
+	environment.logger.Info(
+		"listening",
+		"version",
+		getVersion(),
+		"address",
+		environment.listener.Addr(),
+		"pid",
+		os.Getpid(),
+	)
 	return serve(environment)
 }

@@ -43,7 +43,11 @@ func requireError(t *testing.T, err error, fragment string) {
 }
 
 // runSession calls test with a session on a new simulated cluster.
-func runSession(t *testing.T, settings *pb.ClusterSettings, test func(*testing.T, *testcluster.Cluster, *admin.Session)) {
+func runSession(
+	t *testing.T,
+	settings *pb.ClusterSettings,
+	test func(*testing.T, *testcluster.Cluster, *admin.Session),
+) {
 	testcluster.RunSimulated(t, testcluster.Config{Settings: settings}, func(t *testing.T, cluster *testcluster.Cluster) {
 		test(t, cluster, &admin.Session{Connection: cluster.Admin, Client: cluster.MustNewClient(t)})
 	})
@@ -97,7 +101,10 @@ func requireRows(t *testing.T, database *client.Client, expected map[string]stri
 }
 
 // createBackup returns the options and rows of the backup of a new cluster that load has filled.
-func createBackup(t *testing.T, load func(*testing.T, *admin.Session)) (options backup.Options, rows map[string]string) {
+func createBackup(
+	t *testing.T,
+	load func(*testing.T, *admin.Session),
+) (options backup.Options, rows map[string]string) {
 	options = backup.Options{FS: vfs.NewMem(), Directory: directoryName}
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		load(t, session)
@@ -129,7 +136,8 @@ func TestBackupUnderLoadSurvivesStoreKillsAndGarbageCollection(t *testing.T) {
 	options := backup.Options{FS: fs, Directory: directoryName}
 	var expected map[string]string
 	var summary backup.Summary
-	runSession(t, &pb.ClusterSettings{GcRetentionMs: 1000}, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+	settings := &pb.ClusterSettings{GcRetentionMs: 1000}
+	runSession(t, settings, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
 		loadRows(t, session.Client, rowCount)
 		loadContext, stopLoad := context.WithCancel(t.Context())
 		var writer sync.WaitGroup
@@ -244,7 +252,7 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 			requireRefusal(name, "no file")
 			writeFile(t, options.FS, path, content[:len(content)-2])
 			requireRefusal(name, "truncation")
-			writeFile(t, options.FS, path, append(content[:len(content):len(content)], 'x'))
+			writeFile(t, options.FS, path, []byte(string(content)+"x"))
 			requireRefusal(name, "an extra byte")
 			altered := []byte(string(content))
 			altered[len(altered)/2] ^= 1

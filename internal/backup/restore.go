@@ -78,7 +78,8 @@ func RestoreBackup(ctx context.Context, session *admin.Session, options Options)
 		return Summary{}, err
 	}
 	err = job.retryStep(ctx, func(ctx context.Context) error {
-		return session.Meta.Call(ctx, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: m.Timestamp}, &pb.Empty{})
+		request := &pb.AdvanceOracleRequest{MinimumTs: m.Timestamp}
+		return session.Meta.Call(ctx, transport.MethodAdvanceOracle, request, &pb.Empty{})
 	})
 	if err != nil {
 		return Summary{}, fmt.Errorf("advance the timestamp oracle: %w", err)

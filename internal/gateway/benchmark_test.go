@@ -73,7 +73,8 @@ func newGatewayTransfer(newHTTPClient func() *http.Client, option connect.Client
 			for _, row := range buildRows(keys, begun.Values[0].Value, begun.Values[1].Value) {
 				request.Mutations = append(request.Mutations, newSetMutation(string(row.Key), string(row.Value)))
 			}
-			if _, err = gatewayClient.CommitTransaction(ctx, request); getDetail(err).GetReason() != pb.Reason_REASON_CONFLICT {
+			_, err = gatewayClient.CommitTransaction(ctx, request)
+			if getDetail(err).GetReason() != pb.Reason_REASON_CONFLICT {
 				return err
 			}
 		}
@@ -133,7 +134,8 @@ func runTransfers(b *testing.B, transfer transferFunction) {
 			for startedCount.Add(1) <= int64(b.N) {
 				payerIndex := rand.IntN(walletCount)
 				payeeIndex := (payerIndex + 1 + rand.IntN(walletCount-1)) % walletCount
-				if err := transfer(b.Context(), workerIndex, [][]byte{formatWalletKey(payerIndex), formatWalletKey(payeeIndex)}); err != nil {
+				keys := [][]byte{formatWalletKey(payerIndex), formatWalletKey(payeeIndex)}
+				if err := transfer(b.Context(), workerIndex, keys); err != nil {
 					b.Error(err)
 					return
 				}

@@ -24,10 +24,17 @@ import (
 func TestBatchesAndSnapshotReads(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		newAddition := func(delta int64, minimum *int64) *pb.Operation {
-			return &pb.Operation{Key: []byte("n"), Action: &pb.Operation_AddInt64{AddInt64: &pb.AddInt64{Delta: delta, Minimum: minimum}}}
+			return &pb.Operation{
+				Key:    []byte("n"),
+				Action: &pb.Operation_AddInt64{AddInt64: &pb.AddInt64{Delta: delta, Minimum: minimum}},
+			}
 		}
 		largestValue := strings.Repeat("v", 4<<20)
-		first, err := h.executeOperations(newSetOperation("empty", ""), newAddition(-2, nil), newSetOperation("large", largestValue))
+		first, err := h.executeOperations(
+			newSetOperation("empty", ""),
+			newAddition(-2, nil),
+			newSetOperation("large", largestValue),
+		)
 		requireSuccess(t, err)
 		second, err := h.executeOperations(
 			&pb.Operation{Key: []byte("empty"), Action: &pb.Operation_CompareValue{}},
@@ -128,13 +135,13 @@ func TestScansReturnOneSnapshotWhileStoreIsKilled(t *testing.T) {
 func TestTransactionsAreIsolatedAndEndOnce(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		winner, loser := h.beginWithMutations(newSetMutation("a", "winner")), h.beginWithMutations()
-		h.requireValue(&pb.GetValuesRequest{Source: &pb.GetValuesRequest_TransactionId{TransactionId: winner.TransactionId}}, "a", "winner")
+		h.requireValue(newTransactionRead(winner), "a", "winner")
 		h.requireValue(&pb.GetValuesRequest{}, "a", "absent")
 		requireSuccess(t, h.commitWithMutations(winner.TransactionId, newSetMutation("b", "winner")))
 		requireReason(t, h.commitWithMutations(winner.TransactionId), pb.Reason_REASON_TRANSACTION_NOT_FOUND)
 		h.requireOutcome(winner.CommitToken, true)
 
-		h.requireValue(&pb.GetValuesRequest{Source: &pb.GetValuesRequest_TransactionId{TransactionId: loser.TransactionId}}, "b", "absent")
+		h.requireValue(newTransactionRead(loser), "b", "absent")
 		buffered, err := h.BufferMutations(t.Context(), &pb.BufferMutationsRequest{
 			TransactionId: loser.TransactionId, Mutations: []*pb.Mutation{{Key: []byte("b"), Action: &pb.Mutation_LockKey{}}},
 		})
@@ -149,7 +156,8 @@ func TestTransactionsAreIsolatedAndEndOnce(t *testing.T) {
 
 		partial := h.beginWithMutations()
 		_, err = h.BufferMutations(t.Context(), &pb.BufferMutationsRequest{
-			TransactionId: partial.TransactionId, Mutations: []*pb.Mutation{newSetMutation("a", "partial"), newSetMutation("", "")},
+			TransactionId: partial.TransactionId,
+			Mutations:     []*pb.Mutation{newSetMutation("a", "partial"), newSetMutation("", "")},
 		})
 		requireReason(t, err, pb.Reason_REASON_INVALID_ARGUMENT)
 		requireReason(t, h.commitWithMutations(partial.TransactionId), pb.Reason_REASON_TRANSACTION_NOT_FOUND)
@@ -171,10 +179,11 @@ func TestOpenTransactionsAreBoundedAndExpire(t *testing.T) {
 		requireReason(t, err, pb.Reason_REASON_OVERLOADED)
 		for range 3 {
 			time.Sleep(2 * time.Second)
-			h.requireValue(&pb.GetValuesRequest{Source: &pb.GetValuesRequest_TransactionId{TransactionId: active.TransactionId}}, "a", "absent")
+			h.requireValue(newTransactionRead(active), "a", "absent")
 		}
 		requireReason(t, h.commitWithMutations(idle.TransactionId), pb.Reason_REASON_TRANSACTION_NOT_FOUND)
-		_, err = h.RollbackTransaction(t.Context(), &pb.RollbackTransactionRequest{TransactionId: h.beginWithMutations(large).TransactionId})
+		discardedID := h.beginWithMutations(large).TransactionId
+		_, err = h.RollbackTransaction(t.Context(), &pb.RollbackTransactionRequest{TransactionId: discardedID})
 		requireSuccess(t, err)
 		requireSuccess(t, h.commitWithMutations(active.TransactionId, large))
 	})

@@ -70,7 +70,10 @@ func runGateway(t *testing.T, config gateway.Config, test func(*testing.T, *harn
 				t.Error(err)
 			}
 		}()
-		test(t, &harness{pb.NewGatewayClient(httpClient, "http://"+gatewayAddress, connect.WithGRPC()), t, cluster, httpClient})
+		test(
+			t,
+			&harness{pb.NewGatewayClient(httpClient, "http://"+gatewayAddress, connect.WithGRPC()), t, cluster, httpClient},
+		)
 	})
 }
 
@@ -108,6 +111,10 @@ func newSetMutation(key, value string) *pb.Mutation {
 	return &pb.Mutation{Key: []byte(key), Action: &pb.Mutation_SetValue{SetValue: []byte(value)}}
 }
 
+func newTransactionRead(begun *pb.BeginTransactionResponse) *pb.GetValuesRequest {
+	return &pb.GetValuesRequest{Source: &pb.GetValuesRequest_TransactionId{TransactionId: begun.TransactionId}}
+}
+
 func (h *harness) executeOperations(operations ...*pb.Operation) (*pb.ExecuteBatchResponse, error) {
 	return h.ExecuteBatch(h.t.Context(), &pb.ExecuteBatchRequest{Operations: operations})
 }
@@ -142,7 +149,11 @@ func (h *harness) requireValue(request *pb.GetValuesRequest, key, expected strin
 func (h *harness) requireOutcome(token string, expectedCommitted bool) {
 	h.t.Helper()
 	response, err := h.ResolveCommit(h.t.Context(), &pb.ResolveCommitRequest{CommitToken: token})
-	if requireSuccess(h.t, err); response.Committed != expectedCommitted || response.Committed != (response.CommitTs != 0) {
+	if requireSuccess(
+		h.t,
+		err,
+	); response.Committed != expectedCommitted ||
+		response.Committed != (response.CommitTs != 0) {
 		h.t.Fatalf("the outcome is %v: expected committed=%t", response, expectedCommitted)
 	}
 }

@@ -148,7 +148,8 @@ func (s *service) ScanRange(
 		readTimer.Stop()
 		defer readTimer.Reset(s.config.RequestTimeout)
 		// The deadline also covers the error that may follow the next read.
-		if sendErr = controller.SetWriteDeadline(time.Now().Add(transferTimeout + s.config.RequestTimeout)); sendErr == nil {
+		deadline := time.Now().Add(transferTimeout + s.config.RequestTimeout)
+		if sendErr = controller.SetWriteDeadline(deadline); sendErr == nil {
 			sendErr = stream.Send(page)
 		}
 		return sendErr == nil

@@ -89,7 +89,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if server.Shutdown(shutdownContext) != nil {
 		_ = server.Close() // It only repeats the listener's error.
 	}
-	<-serveErrs
+	if err := <-serveErrs; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }
 

@@ -103,7 +103,11 @@ func (t *transactionTable) endTransaction(open *openTransaction) {
 func (t *transactionTable) chargeBytes(open *openTransaction, size int64) error {
 	open.chargedSize += size
 	if t.bufferedSize.Add(size) > t.config.MaxBufferedSize {
-		return fmt.Errorf("%w: the gateway's open transactions exceed %d bytes", client.ErrOverloaded, t.config.MaxBufferedSize)
+		return fmt.Errorf(
+			"%w: the gateway's open transactions exceed %d bytes",
+			client.ErrOverloaded,
+			t.config.MaxBufferedSize,
+		)
 	}
 	return nil
 }

@@ -79,7 +79,10 @@ func (s *service) RollbackTransaction(
 	return &pb.RollbackTransactionResponse{}, err
 }
 
-func (s *service) ResolveCommit(ctx context.Context, request *pb.ResolveCommitRequest) (*pb.ResolveCommitResponse, error) {
+func (s *service) ResolveCommit(
+	ctx context.Context,
+	request *pb.ResolveCommitRequest,
+) (*pb.ResolveCommitResponse, error) {
 	var token client.CommitToken
 	if err := token.UnmarshalText([]byte(request.CommitToken)); err != nil {
 		return nil, err

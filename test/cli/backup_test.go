@@ -32,7 +32,8 @@ func TestBackupUnderWalletLoadRestoresValidLedgers(t *testing.T) {
 
 	target.runCommand("restore", "--input", directory, "--verify-only")
 	target.startCluster("--meta-count", "1", "--no-gateway")
-	if restored := decodeJSON[backup.Summary](t, target.runCommand("restore", "--input", directory, "--json")); restored != summary {
+	restored := decodeJSON[backup.Summary](t, target.runCommand("restore", "--input", directory, "--json"))
+	if restored != summary {
 		t.Errorf("restored %+v: expected %+v", restored, summary)
 	}
 	if target.runCommand("scan", "", "") != expectedRows {

@@ -42,7 +42,11 @@ func concatenateFiles(t *testing.T, path string, sourcePaths ...string) {
 
 // issueCredentials returns a directory with only the certificate and key of role from issuerDirectory, which trusts
 // the authority in trustedDirectory, and its TLS configuration.
-func issueCredentials(t *testing.T, role security.Role, issuerDirectory, trustedDirectory string) (string, *tls.Config) {
+func issueCredentials(
+	t *testing.T,
+	role security.Role,
+	issuerDirectory, trustedDirectory string,
+) (string, *tls.Config) {
 	t.Helper()
 	directory := t.TempDir()
 	concatenateFiles(t, filepath.Join(directory, "ca.crt"), filepath.Join(trustedDirectory, "ca.crt"))
@@ -93,12 +97,21 @@ func probePorts(t *testing.T, cluster *localcluster.Cluster, tlsConfig *tls.Conf
 			errs[node.HTTPAddress] = errors.New(body)
 		}
 	}
-	_, errs[cluster.GatewayAddress] = newGatewayClient(t, cluster, tlsConfig).GetValues(t.Context(), &gatewaypb.GetValuesRequest{})
+	_, errs[cluster.GatewayAddress] = newGatewayClient(
+		t,
+		cluster,
+		tlsConfig,
+	).GetValues(t.Context(), &gatewaypb.GetValuesRequest{})
 	return errs
 }
 
 // requireMethodsDenied sends each of methods to every node.
-func requireMethodsDenied(t *testing.T, cluster *localcluster.Cluster, tlsConfig *tls.Config, methods []transport.Method) {
+func requireMethodsDenied(
+	t *testing.T,
+	cluster *localcluster.Cluster,
+	tlsConfig *tls.Config,
+	methods []transport.Method,
+) {
 	t.Helper()
 	opened, err := connection.Open(t.Context(), nil, tlsConfig, cluster.Endpoints)
 	requireSuccess(t, err)
@@ -141,8 +154,13 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 	requireAccess("foreign", foreignTLS, false)
 
 	nodeMethods := []transport.Method{
-		transport.MethodRegisterStore, transport.MethodStoreHeartbeat, transport.MethodAllocateRangeIDs,
-		transport.MethodGetChecksum, transport.FirstMetaPeerMethod, transport.FirstRaftMethod, transport.FirstRaftMethod + 1,
+		transport.MethodRegisterStore,
+		transport.MethodStoreHeartbeat,
+		transport.MethodAllocateRangeIDs,
+		transport.MethodGetChecksum,
+		transport.FirstMetaPeerMethod,
+		transport.FirstRaftMethod,
+		transport.FirstRaftMethod + 1,
 	}
 	adminMethods := []transport.Method{
 		transport.MethodInit, transport.MethodAdvanceOracle, transport.MethodRemoveNode, transport.MethodChangeReplicas,
@@ -168,13 +186,14 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 		Mutations: []*gatewaypb.Mutation{{Key: []byte("k"), Action: &gatewaypb.Mutation_DeleteKey{}}},
 	})
 	requireSuccess(t, err)
+	id := begun.TransactionId
 	getError := func(_ any, err error) error { return err }
 	for index, err := range []error{
 		writeThroughGateway(t.Context(), reader, "k", "denied"),
 		getError(reader.BeginTransaction(t.Context(), &gatewaypb.BeginTransactionRequest{})),
-		getError(reader.BufferMutations(t.Context(), &gatewaypb.BufferMutationsRequest{TransactionId: begun.TransactionId})),
-		getError(reader.CommitTransaction(t.Context(), &gatewaypb.CommitTransactionRequest{TransactionId: begun.TransactionId})),
-		getError(reader.RollbackTransaction(t.Context(), &gatewaypb.RollbackTransactionRequest{TransactionId: begun.TransactionId})),
+		getError(reader.BufferMutations(t.Context(), &gatewaypb.BufferMutationsRequest{TransactionId: id})),
+		getError(reader.CommitTransaction(t.Context(), &gatewaypb.CommitTransactionRequest{TransactionId: id})),
+		getError(reader.RollbackTransaction(t.Context(), &gatewaypb.RollbackTransactionRequest{TransactionId: id})),
 		getError(reader.ResolveCommit(t.Context(), &gatewaypb.ResolveCommitRequest{CommitToken: begun.CommitToken})),
 	} {
 		if connect.CodeOf(err) != connect.CodePermissionDenied {

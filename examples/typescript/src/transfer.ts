@@ -1,4 +1,4 @@
-// Moves money through a perkv gateway, once with a batch and once with an interactive transaction, and checks the result.
+// Moves money through a perkv gateway, with batches and with interactive transactions, and checks the result.
 // Usage: node dist/transfer.js [GATEWAY_URL]
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";

@@ -57,10 +57,13 @@ func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *pb.
 // findBlockingLocks returns the first key in scan order that the page must not reach, or nil: that of the first
 // blocking lock or, if there are too many locks to examine, of the first one that was not examined.
 func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions) (stopKey []byte, locks []*Lock) {
-	remainingCount := maxExaminedLockCount
+	// For a short scan, adjacent locks of one transaction count once: a group of batches locks hundreds of new keys
+	// next to a hot one, and a page that ended among them would cost another request.
+	remainingCount, remainingRunCount := maxExaminedLockCount, maxExaminedLockCount
 	if request.Limit != 0 {
-		remainingCount = int(min(64+uint64(request.Limit), maxExaminedLockCount))
+		remainingRunCount = int(min(64+uint64(request.Limit), maxExaminedLockCount))
 	}
+	var previousStartTS kv.Timestamp
 	visit := func(entry lockEntry) bool {
 		switch {
 		case !kv.IsBeforeEnd(entry.key, request.EndKey):
@@ -69,11 +72,13 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 			return false
 		case options.isBlockedBy(entry.lock):
 			locks = append(locks, entry.lock)
-		case remainingCount == 0:
+		case remainingCount == 0, remainingRunCount == 0:
 			stopKey = entry.key
 		}
-		remainingCount--
-		return remainingCount >= 0 && len(locks) < maxReturnedLockCount
+		if remainingCount--; entry.lock.StartTS != previousStartTS {
+			previousStartTS, remainingRunCount = entry.lock.StartTS, remainingRunCount-1
+		}
+		return stopKey == nil && remainingCount >= 0 && remainingRunCount >= 0 && len(locks) < maxReturnedLockCount
 	}
 	r.locks.mutex.Lock()
 	switch {

@@ -1,0 +1,155 @@
+package client_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/perkv/perkv/client"
+)
+
+// docs/payments.md quotes the functions of this file.
+
+var (
+	errInsufficientFunds = errors.New("insufficient funds")
+	errUnknownPayee      = errors.New("unknown payee")
+)
+
+type transfer struct {
+	id, payer, payee string
+	amount           int64
+}
+
+func getBalanceKey(wallet string) []byte { return []byte("balance/" + wallet) }
+
+func getLedgerKey(wallet, transferID string) []byte {
+	return []byte("ledger/" + wallet + "/" + transferID)
+}
+
+func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
+	_, err := db.ExecuteBatch(ctx,
+		client.InsertValue(getLedgerKey(t.payer, t.id), fmt.Append(nil, -t.amount)),
+		client.AddInt64WithMinimum(getBalanceKey(t.payer), -t.amount, 0),
+		client.RequireKey(getBalanceKey(t.payee)),
+		client.AddInt64(getBalanceKey(t.payee), t.amount),
+		client.SetValue(getLedgerKey(t.payee, t.id), fmt.Append(nil, t.amount)))
+	if failed, ok := errors.AsType[*client.OperationError](err); ok {
+		switch failed.Index {
+		case 0:
+			return nil // An earlier call with this id has paid.
+		case 1:
+			return errInsufficientFunds
+		case 2:
+			return errUnknownPayee
+		}
+	}
+	return err
+}
+
+func settleTransfer(ctx context.Context, db *client.Client, t transfer, timeout time.Duration) (isPaid bool, err error) {
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = executeTransfer(attemptCtx, db, t)
+	unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err)
+	if !isUnknown {
+		return err == nil, err
+	}
+	if _, committed, err := db.ResolveCommit(ctx, unknown.Token); err != nil {
+		return false, unknown // Save unknown.Token.String() and resolve it later, in any process.
+	} else if committed {
+		return true, nil
+	}
+	return false, nil // This call never pays.
+}
+
+func sumBalances(ctx context.Context, db *client.Client, ts client.Timestamp) (total int64, err error) {
+	snapshot, err := db.OpenSnapshotAt(ctx, ts)
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	for row, err := range snapshot.ScanRange(ctx, []byte("balance/"), []byte("balance0"), client.ScanOptions{}) {
+		if err != nil {
+			return 0, err
+		}
+		total += int64(binary.BigEndian.Uint64(row.Value))
+	}
+	return total, nil
+}
+
+// openWallets returns a client of a new cluster in which ada has 100 and grace 0.
+func openWallets(ctx context.Context) (db *client.Client, stop func()) {
+	endpoints, stopCluster := startCluster()
+	db, err := client.NewClient(ctx, client.Config{Endpoints: endpoints})
+	exitOnError(err)
+	_, err = db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey("ada"), 100), client.AddInt64(getBalanceKey("grace"), 0))
+	exitOnError(err)
+	return db, func() {
+		exitOnError(db.Close())
+		stopCluster()
+	}
+}
+
+// The payer's ledger entry makes a transfer idempotent.
+func ExampleClient_ExecuteBatch() {
+	ctx := context.Background()
+	db, stop := openWallets(ctx)
+	defer stop()
+
+	fmt.Println(executeTransfer(ctx, db, transfer{"t1", "ada", "grace", 70}))
+	fmt.Println(executeTransfer(ctx, db, transfer{"t1", "ada", "grace", 70}))
+	fmt.Println(executeTransfer(ctx, db, transfer{"t2", "ada", "grace", 70}))
+	fmt.Println(executeTransfer(ctx, db, transfer{"t3", "ada", "grcae", 10}))
+	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
+	exitOnError(err)
+	fmt.Println("grace has", binary.BigEndian.Uint64(result.Values[0]))
+	// Output:
+	// <nil>
+	// <nil>
+	// insufficient funds
+	// unknown payee
+	// grace has 70
+}
+
+// Whenever a timeout strikes, the reported outcome agrees with the balance.
+func ExampleClient_ExecuteBatch_unknownOutcome() {
+	ctx := context.Background()
+	db, stop := openWallets(ctx)
+	defer stop()
+
+	paidCount := uint64(0)
+	for index := range 20 {
+		timeout := time.Duration(index*index) * 20 * time.Microsecond
+		isPaid, err := settleTransfer(ctx, db, transfer{fmt.Sprint("t", index), "ada", "grace", 1}, timeout)
+		if isPaid {
+			paidCount++
+		} else if errors.Is(err, client.ErrCommitUnknown) {
+			exitOnError(err)
+		}
+	}
+	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
+	exitOnError(err)
+	fmt.Println("outcomes match the balance:", binary.BigEndian.Uint64(result.Values[0]) == paidCount)
+	// Output: outcomes match the balance: true
+}
+
+// A hold keeps the end of the day readable while later writes continue.
+func ExampleClient_CreateHold() {
+	ctx := context.Background()
+	db, stop := openWallets(ctx)
+	defer stop()
+	time.Sleep(200 * time.Millisecond)
+	midnight := time.Now().Add(-100 * time.Millisecond)
+	_, err := db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey("ada"), 500)) // A deposit on the next day.
+	exitOnError(err)
+
+	ts := client.NewTimestamp(midnight)
+	exitOnError(db.CreateHold(ctx, "end-of-day", ts, 6*time.Hour))
+	total, err := sumBalances(ctx, db, ts)
+	exitOnError(err)
+	exitOnError(db.DeleteHold(ctx, "end-of-day"))
+	fmt.Println("total:", total)
+	// Output: total: 100
+}

@@ -150,7 +150,9 @@ func decodeBatchResponse(operations []*pb.BatchOperation, response *pb.ExecuteBa
 			response.Values[i] = slices.Clip(value)
 		}
 	}
-	return BatchResult{CommitTS: Timestamp(response.CommitTs), Sequence: int(response.Sequence), Values: response.Values}, nil
+	return BatchResult{
+		CommitTS: Timestamp(response.CommitTs), Sequence: int(response.Sequence), Values: response.Values,
+	}, nil
 }
 
 // executeBatchLocally evaluates a batch that is too large for one message in an interactive transaction.
@@ -187,7 +189,8 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 			if !key.IsWritten {
 				value = nil
 			}
-			if err := transaction.addWrite(batch.GetMutationKind(key.IsWritten, values[i]), key.Key, value, false); err != nil {
+			kind := batch.GetMutationKind(key.IsWritten, values[i])
+			if err := transaction.addWrite(kind, key.Key, value, false); err != nil {
 				return err
 			}
 		}

@@ -153,7 +153,9 @@ func TestReadFromBeforeABatchArrivedFailsNoCondition(t *testing.T) {
 		var stalled sync.WaitGroup
 		defer stalled.Wait()
 		ctx := f.newDeadline(500 * time.Millisecond)
-		stalled.Go(func() { _, _ = f.client.ExecuteBatch(ctx, home, client.AddInt64(payer, 0), client.RequireKey(slowKey)) })
+		stalled.Go(func() {
+			_, _ = f.client.ExecuteBatch(ctx, home, client.AddInt64(payer, 0), client.RequireKey(slowKey))
+		})
 		time.Sleep(200 * time.Millisecond) // The reservation of payer expires.
 		f.commitWrites(string(encodeInt64(5)), string(payer))
 		f.executeBatch(home, client.AddInt64WithMinimum(payer, -5, 0))

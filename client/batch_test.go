@@ -182,7 +182,7 @@ func TestBatchHandlesLargeValues(t *testing.T) {
 			expected []byte
 		}{{"ba", large}, {"bq", large}, {"a", large}, {"biii", medium}} {
 			var operations []client.Operation
-			for _, key := range strings.Split(test.keys, "") {
+			for key := range strings.SplitSeq(test.keys, "") {
 				if key == "b" {
 					operations = append(operations, client.AddInt64([]byte(key), 1))
 				} else {

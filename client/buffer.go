@@ -16,7 +16,7 @@ const maxUnindexedCount = 16
 // writeBuffer holds the uncommitted mutations of a transaction, one for each key. A mutation is immutable; a later
 // write to its key replaces it.
 type writeBuffer struct {
-	mutations []*pb.Mutation          // In the order of each key's first write, so the first is the primary.
+	mutations []*pb.Mutation          // The first is the primary: the key written first, unless selectPrimary ran.
 	index     *btree.Map[string, int] // Key to index in mutations. Nil for a small buffer.
 	size      int                     // Bytes of all keys and values.
 }
@@ -35,6 +35,17 @@ func (b *writeBuffer) findMutation(key []byte) (*pb.Mutation, int) {
 		}
 	}
 	return nil, -1
+}
+
+// selectPrimary moves the mutation of key, if there is one, to the front.
+func (b *writeBuffer) selectPrimary(key []byte) {
+	if _, index := b.findMutation(key); index > 0 {
+		b.mutations[0], b.mutations[index] = b.mutations[index], b.mutations[0]
+		if b.index != nil {
+			b.index.Set(string(key), 0)
+			b.index.Set(string(b.mutations[index].Key), index)
+		}
+	}
 }
 
 // findWrite returns the put or delete that hides the snapshot's value of key, or nil.

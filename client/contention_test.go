@@ -103,6 +103,10 @@ func (f *fixture) incrementInteractively(key string) error {
 	return err
 }
 
+func compareResults(a, b client.BatchResult) int {
+	return cmp.Or(cmp.Compare(a.CommitTS, b.CommitTS), cmp.Compare(a.Sequence, b.Sequence))
+}
+
 func TestBatchesOnAHotKeyShareCommits(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		var mutex sync.Mutex
@@ -115,9 +119,7 @@ func TestBatchesOnAHotKeyShareCommits(t *testing.T) {
 			results = append(results, result)
 			return err
 		})
-		slices.SortFunc(results, func(a, b client.BatchResult) int {
-			return cmp.Or(cmp.Compare(a.CommitTS, b.CommitTS), cmp.Compare(a.Sequence, b.Sequence))
-		})
+		slices.SortFunc(results, compareResults)
 		for i, result := range results {
 			if balance := decodeInt64(result.Values[1]); balance != int64(i+1) {
 				f.Fatalf("batch %d in the order of CommitTS and Sequence has balance=%d: expected %d", i, balance, i+1)
@@ -157,14 +159,13 @@ func TestHotPayerIsNeverOverdrawnOrWronglyRefused(t *testing.T) {
 			commits = append(commits, event{startTime, time.Now(), result})
 			return err
 		})
-		slices.SortFunc(commits, func(a, b event) int {
-			return cmp.Or(cmp.Compare(a.result.CommitTS, b.result.CommitTS), cmp.Compare(a.result.Sequence, b.result.Sequence))
-		})
+		slices.SortFunc(commits, func(a, b event) int { return compareResults(a.result, b.result) })
 		// The balance may have been 0 from the start of the batch that emptied it to the end of the next one.
 		emptyPeriods, balance := []event{{endTime: commits[0].endTime}}, int64(0)
 		for i, commit := range commits {
 			previous := balance
-			if balance = decodeInt64(commit.result.Values[1]); balance < 0 || balance != previous-1 && balance != previous+100 {
+			balance = decodeInt64(commit.result.Values[1])
+			if balance < 0 || balance != previous-1 && balance != previous+100 {
 				f.Fatalf("balance=%d follows balance=%d", balance, previous)
 			}
 			if period := (event{startTime: commit.startTime, endTime: time.Now()}); balance == 0 {
@@ -179,7 +180,8 @@ func TestHotPayerIsNeverOverdrawnOrWronglyRefused(t *testing.T) {
 			if !slices.ContainsFunc(emptyPeriods, func(period event) bool {
 				return !refusal.startTime.After(period.endTime) && !period.startTime.After(refusal.endTime)
 			}) {
-				f.Fatalf("a payment from %v to %v was refused while the payer had funds", refusal.startTime, refusal.endTime)
+				f.Fatalf("a payment from %v to %v was refused while the payer had funds",
+					refusal.startTime, refusal.endTime)
 			}
 		}
 		if len(emptyPeriods) < 5 || len(refusals) == 0 {
@@ -210,7 +212,8 @@ func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
 					}
 					balances[payer].Add(-1)
 					balances[payee].Add(1)
-					return transfer([]*client.Client{f.client, f.observer}[index%2], getSpreadKey(payer), getSpreadKey(payee))
+					sender := []*client.Client{f.client, f.observer}[index%2]
+					return transfer(sender, getSpreadKey(payer), getSpreadKey(payee))
 				})
 				for index := range balances {
 					f.requireInt64(string(getSpreadKey(index)), balances[index].Load())
@@ -242,18 +245,21 @@ func TestHotPayerAndHotPayeesMakeProgress(t *testing.T) {
 
 func TestInteractiveThroughputOnOneKeyHoldsWithManyClients(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
-		increment := func(int) error { return f.incrementInteractively("hot") }
-		few := f.runLoad(4, 500*time.Millisecond, increment)
-		coldLatency := f.runLoad(1, 100*time.Millisecond, func(int) error { return f.incrementInteractively("i") }).maxLatency
+		increment := func(index int) error {
+			return f.transferInteractively(f.client, fmt.Append(nil, "a", index), []byte("hot"))
+		}
+		incrementCold := func(int) error { return f.incrementInteractively("i") }
+		single := f.runLoad(1, 500*time.Millisecond, increment)
+		coldLatency := f.runLoad(1, 100*time.Millisecond, incrementCold).maxLatency
 		var cold *loadResult
 		var background sync.WaitGroup
-		background.Go(func() { cold = f.runLoad(1, time.Second, func(int) error { return f.incrementInteractively("i") }) })
+		background.Go(func() { cold = f.runLoad(1, time.Second, incrementCold) })
 		many := f.runLoad(1000, time.Second, increment)
 		background.Wait()
-		f.requireValues(fmt.Sprint(few.getTotal()+many.getTotal()), "hot")
-		if turnTime := time.Duration(1000 / many.getRate() * float64(time.Second)); many.getRate() < 0.8*few.getRate() ||
-			many.maxLatency > turnTime*3/2 || cold.maxLatency > 2*coldLatency {
-			f.Fatalf("expected 80%% of the rate of 4 clients, one turn in %v for each client, and no effect on key \"i\"",
+		f.requireInt64("hot", single.getTotal()+many.getTotal())
+		turnTime := time.Duration(1000 / many.getRate() * float64(time.Second))
+		if many.getRate() < 0.8*single.getRate() || many.maxLatency > turnTime*3/2 || cold.maxLatency > 2*coldLatency {
+			f.Fatalf("expected 80%% of the rate of 1 client, one turn in %v for each client, and no effect on key \"i\"",
 				turnTime)
 		}
 	})
@@ -296,7 +302,9 @@ func TestSlowTransactionIsNotStarvedByBatches(t *testing.T) {
 
 func TestStalledHolderDelaysWritersBrieflyAndReadersNever(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
-		f.filterFrames(transport.MethodReleaseKeys, func(simnet.FrameInfo) simnet.Action { return simnet.Action{Drop: true} })
+		f.filterFrames(transport.MethodReleaseKeys, func(simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: true}
+		})
 		attemptCount := 0
 		_, err := f.client.RunTransaction(f.ctx, func(transaction *client.Transaction) error {
 			if attemptCount++; attemptCount == 1 {

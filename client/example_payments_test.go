@@ -56,12 +56,10 @@ func settleTransfer(ctx context.Context, db *client.Client, t transfer, timeout 
 	if !isUnknown {
 		return err == nil, err
 	}
-	if _, committed, err := db.ResolveCommit(ctx, unknown.Token); err != nil {
+	if _, isPaid, err = db.ResolveCommit(ctx, unknown.Token); err != nil {
 		return false, unknown // Save unknown.Token.String() and resolve it later, in any process.
-	} else if committed {
-		return true, nil
 	}
-	return false, nil // This call never pays.
+	return isPaid, nil
 }
 
 func sumBalances(ctx context.Context, db *client.Client, ts client.Timestamp) (total int64, err error) {
@@ -113,7 +111,7 @@ func ExampleClient_ExecuteBatch() {
 	// grace has 70
 }
 
-// Whenever a timeout strikes, the reported outcome agrees with the balance.
+// At every timeout, the reported outcome agrees with the balance.
 func ExampleClient_ExecuteBatch_unknownOutcome() {
 	ctx := context.Background()
 	db, stop := openWallets(ctx)
@@ -140,13 +138,13 @@ func ExampleClient_CreateHold() {
 	ctx := context.Background()
 	db, stop := openWallets(ctx)
 	defer stop()
-	time.Sleep(200 * time.Millisecond)
-	midnight := time.Now().Add(-100 * time.Millisecond)
-	_, err := db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey("ada"), 500)) // A deposit on the next day.
+	lastOfDay, err := db.ExecuteBatch(ctx)
 	exitOnError(err)
-
-	ts := client.NewTimestamp(midnight)
+	ts := lastOfDay.CommitTS // A real report uses client.NewTimestamp(midnight).
 	exitOnError(db.CreateHold(ctx, "end-of-day", ts, 6*time.Hour))
+
+	_, err = db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey("ada"), 500)) // A deposit on the next day.
+	exitOnError(err)
 	total, err := sumBalances(ctx, db, ts)
 	exitOnError(err)
 	exitOnError(db.DeleteHold(ctx, "end-of-day"))

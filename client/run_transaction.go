@@ -25,6 +25,7 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 	backoff := retry.Backoff{Initial: initialConflictBackoff, Maximum: maximumConflictBackoff}
 	writer := reservation.Writer{Router: c.connection.Router}
 	var committed []*pb.Mutation
+	var conflictKey []byte
 	defer func() { writer.ReleaseKeys(committed) }()
 	for attemptCount := 0; ; attemptCount++ {
 		startTime := time.Now()
@@ -33,6 +34,7 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 			return 0, err
 		}
 		transaction.attemptCount, transaction.reservationOwner = attemptCount, writer.Owner
+		transaction.contendedKey = conflictKey
 		commitTS, err := transaction.runAndCommit(ctx, fn)
 		if err == nil {
 			committed = transaction.buffer.mutations
@@ -45,7 +47,7 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 		}
 		// The TTL covers the next attempt up to its prewrite, and grows in case it has proved too short.
 		ttl := (minReservationTTL + 2*transaction.commitTime.Sub(startTime)) * time.Duration(1+attemptCount/2)
-		conflictKey := kv.ConvertError(transaction.commitError).Key
+		conflictKey = kv.ConvertError(transaction.commitError).Key
 		if len(conflictKey) == 0 || writer.ReserveKeys(ctx, conflictKey, transaction.buffer.mutations, ttl) != nil {
 			_ = backoff.Wait(ctx) // Reported below.
 		}

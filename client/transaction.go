@@ -17,6 +17,8 @@ type Transaction struct {
 	buffer           writeBuffer
 	attemptCount     int // Earlier aborted attempts of the same RunTransaction.
 	reservationOwner uint64
+	contendedKey     []byte // Of the previous attempt's conflict.
+	hasToken         bool   // GetCommitToken has fixed the primary.
 	hasRead          atomic.Bool
 	insertError      error // A failed InsertValue, which Commit repeats.
 
@@ -91,6 +93,7 @@ func (t *Transaction) GetCommitToken() (CommitToken, error) {
 	if len(t.buffer.mutations) == 0 {
 		return CommitToken{}, newError(ErrInvalidArgument, "the transaction has no commit token before its first write")
 	}
+	t.hasToken = true
 	return t.snapshot.client.newCommitToken(tokenKindTransaction, t.buffer.mutations[0].Key, t.snapshot.hold.ts), nil
 }
 
@@ -116,6 +119,9 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	}
 	if len(t.buffer.mutations) == 0 {
 		return t.GetTimestamp(), nil
+	}
+	if t.contendedKey != nil && !t.hasToken {
+		t.buffer.selectPrimary(t.contendedKey) // Its lock then ends with the commit, not two round trips later.
 	}
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,

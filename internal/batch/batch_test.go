@@ -39,7 +39,9 @@ func TestMalformedRequestIsRefused(t *testing.T) {
 			pb.Code_CODE_INVALID_ARGUMENT,
 		},
 		"size": {
-			&pb.ExecuteBatchRequest{BatchId: 1, Operations: []*pb.BatchOperation{{Key: valid.Key, Value: make([]byte, MaxSize)}}},
+			&pb.ExecuteBatchRequest{
+				BatchId: 1, Operations: []*pb.BatchOperation{{Key: valid.Key, Value: make([]byte, MaxSize)}},
+			},
 			pb.Code_CODE_TOO_LARGE,
 		},
 	} {

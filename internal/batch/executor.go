@@ -75,7 +75,9 @@ type Executor struct {
 
 // NewExecutor returns an Executor.
 func NewExecutor(config Config) *Executor {
-	e := &Executor{Config: config, coordinator: coordinator.NewCoordinator(config.Router, config.Meta), ownerSeed: rand.Uint64()}
+	e := &Executor{
+		Config: config, coordinator: coordinator.NewCoordinator(config.Router, config.Meta), ownerSeed: rand.Uint64(),
+	}
 	e.signals.New = func() any { return make(chan signal, 1) }
 	return e
 }
@@ -88,7 +90,9 @@ func (e *Executor) Close() {
 
 // ExecuteBatch serves request. It returns an error only before the batch has started, or if the store does not lead
 // the home key; response.Failure holds the other failures, which say nothing about the client's route.
-func (e *Executor) ExecuteBatch(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+func (e *Executor) ExecuteBatch(
+	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse,
+) error {
 	m, err := newMember(request, response)
 	if err != nil {
 		return err

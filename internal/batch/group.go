@@ -188,7 +188,8 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 		transaction.Mutations = append(transaction.Mutations, &c.mutation)
 	}
 	if g.isContended {
-		transaction.PrewriteTimeout = (minPrewriteTimeout + 4*g.Host.GetExpectedLockTime()) << min(transaction.AttemptCount, 3)
+		timeout := minPrewriteTimeout + 4*g.Host.GetExpectedLockTime()
+		transaction.PrewriteTimeout = timeout << min(transaction.AttemptCount, 3)
 	}
 	if transaction.StartTS, err = g.Meta.GetPrefetchedTimestamp(ctx, newestTS); err != nil {
 		return 0, err

@@ -49,8 +49,8 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	if h = shard.homes[string(key)]; h == nil {
 		h = shard.addHome(&home{Executor: e, shard: shard, key: key, hash: hash, owner: (uint64(hash) ^ e.ownerSeed) | 1})
 	} else if len(h.members) >= maxHomeBatchCount {
-		return nil, nil, kv.NewError(pb.Code_CODE_OVERLOADED, "key=%.64q has too many batches: the limit is %d: retry later",
-			key, maxHomeBatchCount)
+		return nil, nil, kv.NewError(pb.Code_CODE_OVERLOADED,
+			"key=%.64q has too many batches: the limit is %d: retry later", key, maxHomeBatchCount)
 	} else {
 		e.Ranks.RecordContention(hash)
 	}

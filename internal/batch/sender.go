@@ -101,7 +101,9 @@ func isUnknown(err error) bool {
 }
 
 // sendAttempt sends request once, under a new id, and resolves an unknown outcome.
-func (s *Sender) sendAttempt(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
+func (s *Sender) sendAttempt(
+	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse,
+) error {
 	request.HomeIndex, request.HomeRank = s.selectHome(request.Operations)
 	homeKey := request.Operations[request.HomeIndex].Key
 	route, err := s.connection.Router.LocateKey(ctx, homeKey)
@@ -150,7 +152,8 @@ func (s *Sender) resolveAttempt(ctx context.Context, unknown *UnknownError, resp
 			*response = pb.ExecuteBatchResponse{CommitTs: commitTS, Sequence: uint32(sequence)}
 			return nil
 		case err == nil:
-			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d was rolled back after: %v", unknown.BatchID, unknown.Cause)
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d was rolled back after: %v",
+				unknown.BatchID, unknown.Cause)
 		case ctx.Err() == nil && !routing.IsTransient(err) && !kv.HasCode(err, pb.Code_CODE_DISK_FULL):
 			unknown.Cause = fmt.Errorf("%v: resolution failed: %v", unknown.Cause, err)
 			return unknown
@@ -206,7 +209,9 @@ func (s *Sender) setRank(hash reservation.KeyHash, rank uint32) {
 	defer s.mutex.Unlock()
 	if now.Sub(s.pruneTime) > hotKeyTTL/2 {
 		s.pruneTime = now
-		maps.DeleteFunc(s.hotKeys, func(_ reservation.KeyHash, key hotKey) bool { return now.Sub(key.updateTime) > hotKeyTTL })
+		maps.DeleteFunc(s.hotKeys, func(_ reservation.KeyHash, key hotKey) bool {
+			return now.Sub(key.updateTime) > hotKeyTTL
+		})
 	}
 	if delete(s.hotKeys, hash); rank == 0 {
 		return

@@ -20,7 +20,9 @@ func SendRequest(ctx context.Context, router *routing.Router, request *pb.Reserv
 	sendSpan(ctx, router, request, 0, len(request.Keys), receive)
 }
 
-func sendSpan(ctx context.Context, router *routing.Router, request *pb.ReserveKeysRequest, start, end int, receive Receiver) {
+func sendSpan(
+	ctx context.Context, router *routing.Router, request *pb.ReserveKeysRequest, start, end int, receive Receiver,
+) {
 	for {
 		route, err := router.LocateKey(ctx, request.Keys[start])
 		if err != nil {

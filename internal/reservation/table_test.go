@@ -142,7 +142,8 @@ func TestWaitersAreBounded(t *testing.T) {
 			waiters.Go(func() { measureWait(t.Context(), table, testKey, 2+owner) })
 		}
 		synctest.Wait()
-		if _, err := table.Acquire(t.Context(), testKey, newTicket(1<<20), time.Now()); !kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+		_, err := table.Acquire(t.Context(), testKey, newTicket(1<<20), time.Now())
+		if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
 			t.Fatalf("err=%v: expected CODE_OVERLOADED", err)
 		}
 	})

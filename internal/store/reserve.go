@@ -103,7 +103,8 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 			return status, err
 		}
 		if !hasWaited && len(request.IsOptional) > 0 && request.IsOptional[index] {
-			if isReserved, _ := c.reservations.CheckWrite(hash, request.Owner); !isReserved && view.columns.GetLock(key) == nil {
+			isReserved, _ := c.reservations.CheckWrite(hash, request.Owner)
+			if !isReserved && view.columns.GetLock(key) == nil {
 				return status, nil
 			}
 		}
@@ -212,8 +213,11 @@ func (s *store) findForeignReservation(keys [][]byte, owner uint64) foreignReser
 
 // waitForReservation returns nil once reserved is released, and CODE_KEY_LOCKED if the transaction that started at
 // startTS must abort instead. The wait is short, because the holder may be waiting for a lock of that transaction.
-func (s *store) waitForReservation(ctx context.Context, reserved foreignReservation, startTS kv.Timestamp, deadline time.Time) error {
-	if timeout := min(minUnreservedWait+s.GetExpectedLockTime(), time.Until(deadline)); reserved.released != nil && timeout > 0 {
+func (s *store) waitForReservation(
+	ctx context.Context, reserved foreignReservation, startTS kv.Timestamp, deadline time.Time,
+) error {
+	timeout := min(minUnreservedWait+s.GetExpectedLockTime(), time.Until(deadline))
+	if reserved.released != nil && timeout > 0 {
 		timer := time.NewTimer(timeout)
 		defer timer.Stop()
 		select {
@@ -224,7 +228,8 @@ func (s *store) waitForReservation(ctx context.Context, reserved foreignReservat
 		}
 	}
 	err := kv.NewError(pb.Code_CODE_KEY_LOCKED,
-		"write conflict: key=%q start_ts=%d is reserved by another writer: retry with a new start_ts", reserved.key, startTS)
+		"write conflict: key=%q start_ts=%d is reserved by another writer: retry with a new start_ts",
+		reserved.key, startTS)
 	err.Key = reserved.key
 	return err
 }

@@ -133,10 +133,12 @@ func executeBatchTransfer(ctx context.Context, database database, t *transfer) (
 	outcome := receipt{commitTS: result.CommitTS, hasBalances: result.Values != nil}
 	if outcome.hasBalances {
 		for side, index := range [2]int{payerSide: debitIndex, payeeSide: creditIndex} {
-			var isValid bool
-			if outcome.balances[side], isValid = decodeBalance(result.Values[index]); !isValid || outcome.balances[side] < 0 {
-				return receipt{}, fmt.Errorf("%w: key=%q value=%x", errInvalidBalance, rows.balanceKeys[side], result.Values[index])
+			key, value := rows.balanceKeys[side], result.Values[index]
+			balance, isValid := decodeBalance(value)
+			if !isValid || balance < 0 {
+				return receipt{}, fmt.Errorf("%w: key=%q value=%x", errInvalidBalance, key, value)
 			}
+			outcome.balances[side] = balance
 		}
 	}
 	return outcome, err

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"math/bits"
+
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -13,13 +16,13 @@ func (s *store) registerNewWork() {
 	transport.Handle(s.listener, transport.MethodGet, transport.Handler[pb.GetRequest, pb.GetResponse]{
 		Serve: s.serveGet,
 		ServeInline: func(request *pb.GetRequest, responder transport.Responder) bool {
-			return responder.RefuseIfOverloaded(request.ReadTs) || s.serveCachedGet(request, responder)
+			return refuseRead(responder, request.ReadTs, request.IsBackground) || s.serveCachedGet(request, responder)
 		},
 	})
 	transport.Handle(s.listener, transport.MethodScan, transport.Handler[pb.ScanRequest, pb.ScanResponse]{
 		Serve: s.serveScan,
 		ServeInline: func(request *pb.ScanRequest, responder transport.Responder) bool {
-			return responder.RefuseIfOverloaded(request.ReadTs)
+			return refuseRead(responder, request.ReadTs, request.IsBackground)
 		},
 	})
 	transport.Handle(s.listener, transport.MethodPrewrite, transport.Handler[pb.PrewriteRequest, pb.PrewriteResponse]{
@@ -31,6 +34,11 @@ func (s *store) registerNewWork() {
 	s.metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "perkv_store_refused_requests_total", Help: "New reads and transactions refused because of overload.",
 	}, func() float64 { return float64(s.listener.GetRefusalCount()) }))
+}
+
+// refuseRead makes a bulk read pass two independent draws, so that it yields to other work and still progresses.
+func refuseRead(responder transport.Responder, readTS kv.Timestamp, isBackground bool) bool {
+	return responder.RefuseIfOverloaded(readTS) || isBackground && responder.RefuseIfOverloaded(bits.Reverse64(readTS))
 }
 
 // refuseBatch answers a batch that must not start. The check for duplicates comes first, because a refusal promises

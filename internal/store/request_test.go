@@ -233,7 +233,7 @@ func TestSweepSparesALockThatIsKeptAlive(t *testing.T) {
 	})
 }
 
-func TestLargeRangeSplitsBetweenKeys(t *testing.T) {
+func TestOP1LargeRangeSplitsOnlyBetweenKeys(t *testing.T) {
 	const rangeSize = 64 << 10
 	config := testcluster.Config{Settings: &pb.ClusterSettings{RangeSizeBytes: rangeSize}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -123,4 +124,28 @@ func formatResult(result *workload.Result) string {
 		text += fmt.Sprintf("%.0f,", sample.TransferP99MS)
 	}
 	return text
+}
+
+// TestSteadyLoadCausesNoSpuriousElection runs at 80% of the peak for -duration. A follower campaigns unasked only after
+// it has found its leader's node unreachable or its disk slow, which the logs record.
+func TestSteadyLoadCausesNoSpuriousElection(t *testing.T) {
+	c := startMeasuredCluster(t, false)
+	database := c.newClient()
+	config := newMeasuredMix(*faultDuration)
+	config.Rate = 0.8 * c.measurePeak(database, config.Skew)
+	logSizes := map[*node]int{}
+	for _, n := range c.nodes {
+		logSizes[n] = len(n.readLog())
+	}
+	result := c.startWalletMix(database, config).awaitResult()
+	result.Timeline = nil
+	t.Logf("rate=%.0f: %s", config.Rate, formatResult(result))
+	for _, n := range c.nodes {
+		for line := range strings.Lines(string(n.readLog()[logSizes[n]:])) {
+			if strings.Contains(line, "is_reachable=false") || strings.Contains(line, "is_slow=true") ||
+				strings.Contains(line, "leading the meta group") {
+				t.Errorf("%s: %s", n.name, line)
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -33,4 +34,16 @@ func newMeasuredMix(duration time.Duration) workload.Config {
 		WalletCount: *walletCount, RangeCount: measuredRangeCount, Rate: *transferRate, Duration: duration,
 		Skew: workload.SkewUniform, API: *apiName,
 	}
+}
+
+// measurePeak returns the highest transfer rate of two closed loops.
+func (c *cluster) measurePeak(database *client.Client, skew string) (peakRate float64) {
+	config := newMeasuredMix(6 * time.Second)
+	config.Skew, config.Rate, config.Warmup = skew, 0, 2*time.Second
+	for _, config.Concurrency = range []int{1024, 3072} {
+		result := c.startWalletMix(database, config).awaitResult()
+		c.t.Logf("%d clients: %s", config.Concurrency, formatResult(result))
+		peakRate = max(peakRate, result.TransfersPerSecond)
+	}
+	return peakRate
 }

@@ -57,23 +57,12 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 	const leadSeconds, surgeSeconds, recoverySeconds, finalSeconds = 4, 15, 5, 3
 	c := startMeasuredCluster(t, false)
 	database := c.newClient()
-	config := newMeasuredMix(6 * time.Second)
-	config.Skew, config.Rate, config.Warmup = *overloadSkew, 0, 2*time.Second
-	peak := new(workload.Result)
-	for _, config.Concurrency = range []int{1024, 3072} {
-		result := c.startWalletMix(database, config).awaitResult()
-		t.Logf("%d clients: %s", config.Concurrency, formatResult(result))
-		if result.TransfersPerSecond > peak.TransfersPerSecond {
-			peak = result
-		}
-	}
-
-	config.Warmup, config.Timeout, config.Concurrency = 0, time.Second, 16384
-	config.Rate = peak.TransfersPerSecond / 2
-	config.Duration = (leadSeconds + surgeSeconds + recoverySeconds + finalSeconds) * time.Second
+	peakRate := c.measurePeak(database, *overloadSkew)
+	config := newMeasuredMix((leadSeconds + surgeSeconds + recoverySeconds + finalSeconds) * time.Second)
+	config.Skew, config.Rate, config.Timeout, config.Concurrency = *overloadSkew, peakRate/2, time.Second, 16384
 	config.StartTime = time.Now().Add(time.Second)
 	mix := c.startWalletMix(database, config)
-	config.Rate, config.Duration = 2.5*peak.TransfersPerSecond, surgeSeconds*time.Second
+	config.Rate, config.Duration = 2.5*peakRate, surgeSeconds*time.Second
 	config.StartTime = config.StartTime.Add(leadSeconds * time.Second)
 	commitCounts := c.runSurge(config)[:surgeSeconds]
 	base := mix.awaitResult()
@@ -83,7 +72,7 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 		commitCounts[second] += base.Timeline[leadSeconds+second].TransferCount
 		commitCount += commitCounts[second]
 	}
-	share, peakMemory := float64(commitCount)/surgeSeconds/peak.TransfersPerSecond, c.readPeakMemory()
+	share, peakMemory := float64(commitCount)/surgeSeconds/peakRate, c.readPeakMemory()
 	t.Logf("overload: share_of_peak=%.2f commits_by_second=%v peak_memory_mib=%d", share, commitCounts, peakMemory>>20)
 	t.Logf("half load throughout: %s", formatResult(base))
 	if share < 0.8 || peakMemory > *memoryLimit {

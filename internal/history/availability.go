@@ -67,7 +67,7 @@ func (c *checker) checkOutages() {
 	for _, w := range c.writes {
 		if w.status == StatusCommitted && !w.isInferred {
 			checkCall(w.Record, w.outcome.ReturnTime, func(span Scan) bool {
-				return slices.ContainsFunc(w.Operations, func(operation Operation) bool { return span.containsKey(operation.Key) })
+				return slices.ContainsFunc(w.Operations, func(o Operation) bool { return span.containsKey(o.Key) })
 			})
 		}
 	}

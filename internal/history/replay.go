@@ -168,7 +168,8 @@ func (c *checker) checkFailures() {
 		}
 		isPresent := func(state keyState) bool { return state.value.IsPresent }
 		if !slices.ContainsFunc(w.Operations, func(operation Operation) bool {
-			return operation.Kind == OperationInsert && c.keys[operation.Key].hasStateBetween(w.Timestamp, highTS, isPresent)
+			return operation.Kind == OperationInsert &&
+				c.keys[operation.Key].hasStateBetween(w.Timestamp, highTS, isPresent)
 		}) {
 			c.report(PromiseSnapshot, "%v failed because a key exists, but none that it inserts did up to ts=%d", w, highTS)
 		}

@@ -48,9 +48,9 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 			}
 		}
 		status, err := c.GetStatus(ctx)
-		if err == nil && (!status.IsDirectoryComplete || status.UnavailableRangeCount+status.UnderReplicatedRangeCount > 0) {
-			err = fmt.Errorf("is_directory_complete=%t unavailable_range_count=%d under_replicated_range_count=%d problems=%q",
-				status.IsDirectoryComplete, status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.Problems)
+		degradedCount := status.UnavailableRangeCount + status.UnderReplicatedRangeCount
+		if err == nil && (!status.IsDirectoryComplete || degradedCount > 0) {
+			err = fmt.Errorf("ranges are unreported, unavailable or under-replicated: %q", status.Problems)
 		}
 		return err
 	})

@@ -157,7 +157,8 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		database, err := s.cluster.NewClient(s.t.Context(), getClientHost(index))
 		s.requireNoError("connect a client", err)
 		config.Seed = s.seed*clientCount + uint64(index)
-		s.clients, s.drivers = append(s.clients, database), append(s.drivers, driver.NewDriver(database, s.recorder, config))
+		s.clients = append(s.clients, database)
+		s.drivers = append(s.drivers, driver.NewDriver(database, s.recorder, config))
 	}
 }
 

@@ -51,9 +51,8 @@ func (s *simulation) commitExternally(cluster *connection.Connection, random *ra
 	defer func() { s.recorder.Append(outcome) }()
 
 	// The stores are left to settle the secondaries, and all locks of an abort.
-	prewrite := coordinator.Prewrite{
-		StartTS: startTS, PrimaryKey: mutations[0].Key, LockTTL: drawDuration(random, time.Millisecond, 300*time.Millisecond),
-	}
+	lockTTL := drawDuration(random, time.Millisecond, 300*time.Millisecond)
+	prewrite := coordinator.Prewrite{StartTS: startTS, PrimaryKey: mutations[0].Key, LockTTL: lockTTL}
 	if _, err := cluster.Coordinator.PrewriteKeys(ctx, prewrite, mutations); err != nil {
 		return
 	}

@@ -1,0 +1,62 @@
+package driver_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/history/driver"
+	"github.com/perkv/perkv/internal/testcluster"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var paths []string
+		var drivers []*driver.Driver
+		var group errgroup.Group
+		for index := range uint64(2) {
+			file, err := os.Create(filepath.Join(t.TempDir(), "history.jsonl"))
+			requireNoError(t, err)
+			defer file.Close()
+			workload := driver.NewDriver(c.MustNewClient(t), history.NewRecorder(file, fmt.Sprint("process", index)),
+				driver.Config{Seed: index, MeanThinkTime: 5 * time.Millisecond, CrashRate: 0.1, BatchRate: 0.5})
+			paths, drivers = append(paths, file.Name()), append(drivers, workload)
+			group.Go(func() error { return errors.Join(workload.Run(ctx), workload.ResolveOutcomes(t.Context())) })
+		}
+		requireNoError(t, group.Wait())
+		checkFinalState := func() *history.Result {
+			requireNoError(t, drivers[0].ReadFinalState(t.Context()))
+			records, err := history.ReadFiles(paths...)
+			requireNoError(t, err)
+			return history.Check(records, history.Options{})
+		}
+
+		result := checkFinalState()
+		requireNoError(t, result.GetError())
+		if min(result.BatchCommitCount, result.CommitCount-result.BatchCommitCount, result.ResolvedCount) == 0 {
+			t.Fatalf("expected batches, transactions and resolved outcomes: %v", result)
+		}
+		_, err := c.MustNewClient(t).ExecuteBatch(t.Context(), client.SetValue(drivers[0].GetKey(0), []byte("foreign")))
+		requireNoError(t, err)
+		if result := checkFinalState(); result.ViolationCount != 1 {
+			t.Fatalf("expected one violation after a write that is not recorded: %v", result)
+		}
+	})
+}

@@ -1,0 +1,41 @@
+# Bugs
+
+Each entry gives the symptom, the cause, how it was found and the test that covers it.
+
+## Found by the simulation
+
+Seeds refer to the simulation at the time. Later changes to its faults gave the same seeds other meanings.
+
+### Two racing moves left a range with two voters, and one lost disk then took the range
+- **Found:** seeds 373, 625 and 650, 3 of about 940: after one empty disk, a range never became available again.
+- **Cause:** placement and an administrator each moved a replica to the same store. `ChangeReplicas` is idempotent, so
+  the second call found its target added and went on to remove its own source. Until the repair, which a partition or
+  placement's backoff could delay for seconds, the range had no redundancy. A stale directory entry can do the same.
+- **Fix:** the leader refuses any step that leaves fewer voters than the replica count. It checks its own membership,
+  so no caller's view matters. The simulation now fails on such a descriptor directly, without needing the lost disk.
+- **Test:** `TestMoveToAnExistingVoterRemovesNoReplica`.
+
+### A voter stayed without data for 25 s
+- **Found:** seed 538: a voter produced no checksum although the status showed a healthy cluster.
+- **Cause:** a store missed both a split and its removal from the left half. Its idle replica still covered the old
+  span, so the store refused the snapshot of the right half until the periodic audit, up to 30 s later.
+- **Fix:** refusing an overlapping snapshot audits the replica that is in the way. Only the simulation covers it.
+
+### A full disk stopped the store
+- **Found:** 9 of 150 seeds, as soon as a full disk returned `ENOSPC` instead of only reporting that it was full.
+- **Cause:** the Raft host retries a flush that fails with `ENOSPC`, but the engine's `ErrDiskFull` did not wrap it.
+  Each package's own test passed.
+- **Test:** `TestST5FullDiskDelaysFlushWithoutFailure` now checks the property on which the host relies.
+
+### A failed sync in the engine panicked, or spun forever
+- **Found:** seed 2 panicked; seeds 74 and 449 stopped virtual time.
+- **Cause:** Pebble panics if the directory sync fails while it rotates its manifest. After a manifest error it retries
+  flushes and move compactions without a backoff, and `pebble.Open` waits for such a flush, so the store never exited.
+- **Wrong fix:** hiding only the directory error replaced the panic with the endless `Open`.
+- **Fix:** any error on a file other than a table fails the engine, freezes its files and is hidden from Pebble.
+- **Test:** `TestST3FailedSyncDuringOpenIsAnError` fails each sync of `Open` in turn.
+
+### A corrupt table made Pebble spin until the store closed
+- **Found:** seed 10 stopped virtual time after a bit flip.
+- **Cause:** the collector of table statistics rereads a corrupt table without a backoff.
+- **Fix:** a repeated corruption report sleeps. Only the simulation covers it.

@@ -32,13 +32,17 @@ const (
 )
 
 type metaCommand struct {
-	Listen string   `default:"127.0.0.1:7400" help:"Address to listen on."`
-	Join   []string `placeholder:"ADDRESS" help:"Addresses of the meta members. Omit it for a single member."`
+	Listen               string   `default:"127.0.0.1:7400" help:"Address to listen on."`
+	Join                 []string `placeholder:"ADDRESS" help:"Addresses of the meta members. Omit it for a single member."`
+	MaxOracleRequestRate uint32   `placeholder:"RATE" help:"Timestamp requests/s above which callers are paced and relayed."`
 	serverFlags
 }
 
 func (c *metaCommand) Run(ctx context.Context) error {
-	return runServer(ctx, &c.serverFlags, c.Listen, c.Join, 4, meta.NewServer)
+	return runServer(ctx, &c.serverFlags, c.Listen, c.Join, 4, func(config node.Config) (*meta.Server, error) {
+		config.MaxOracleRequestRate = int(c.MaxOracleRequestRate)
+		return meta.NewServer(config)
+	})
 }
 
 type storeCommand struct {

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -73,13 +74,14 @@ func (g *loopbackGroup) connect(address string) *transport.Peer {
 	return pool.GetPeer(address, transport.LaneRequest)
 }
 
-// startStores sends heartbeats for 1,000 stores with 150 ranges each. Every heartbeat reports a tenth of them.
+// startStores sends heartbeats for 1,000 stores with 150 ranges each. Each store has its own connection,
+// reports a tenth of its ranges in every heartbeat, and looks up 20 keys a second.
 func (g *loopbackGroup) startStores() {
 	const storeCount, rangesPerStore, reportsPerHeartbeat = 1000, 150, 15
 	var stores sync.WaitGroup
 	g.Cleanup(stores.Wait)
-	peer := g.connect(g.cluster.LeaderAddress)
 	for index := range storeCount {
+		peer := g.connect(g.cluster.LeaderAddress)
 		address, response := fmt.Sprint("store", index), &pb.RegisterStoreResponse{}
 		g.requireSuccess(peer.Call(g.Context(), transport.MethodRegisterStore, &pb.RegisterStoreRequest{
 			Address: address, Zone: fmt.Sprint(index % 3), RegistrationToken: uint64(index + 1),
@@ -109,8 +111,15 @@ func (g *loopbackGroup) startStores() {
 				_ = peer.Call(g.Context(), transport.MethodStoreHeartbeat, request, &pb.StoreHeartbeatResponse{}, 0)
 			}
 		})
+		stores.Go(func() {
+			for ; g.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+				key := fmt.Appendf(nil, "%08d", 1+rand.IntN(storeCount*rangesPerStore))
+				request := &pb.LocateRangesRequest{Key: key, Limit: 1}
+				_ = peer.Call(g.Context(), transport.MethodLocateRanges, request, &pb.LocateRangesResponse{}, 0)
+			}
+		})
 	}
-	status := &pb.GetStatusResponse{}
+	peer, status := g.connect(g.cluster.LeaderAddress), &pb.GetStatusResponse{}
 	for status.RangeCount < storeCount*rangesPerStore {
 		time.Sleep(500 * time.Millisecond)
 		g.requireSuccess(peer.Call(g.Context(), transport.MethodGetStatus, &pb.Empty{}, status, 0))
@@ -133,10 +142,8 @@ func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount, depth int) 
 			for index := requestCount.Add(1) - 1; index < int64(b.N); index = requestCount.Add(1) - 1 {
 				startTime, previousTS := time.Now(), response.LastTs
 				err := peer.Call(context.Background(), transport.MethodGetTimestamps, request, response, 0)
-				if latencies[index] = time.Since(
-					startTime,
-				); err != nil ||
-					response.LastTs < previousTS+timestampsPerRequest {
+				latencies[index] = time.Since(startTime)
+				if err != nil || response.LastTs < previousTS+timestampsPerRequest {
 					b.Errorf("last_ts=%d after %d, error=%v", response.LastTs, previousTS, err)
 					return
 				}

@@ -22,6 +22,8 @@ const (
 	busySendInterval = 2 * time.Millisecond
 
 	maxDirectedInterval = 100 * time.Millisecond
+	// A caller spreads its requests over relaysPerCaller relays, which evens out their load.
+	relaysPerCaller = 4
 	// relayAvoidanceDuration exceeds the time that the leader needs to replace a silent relay.
 	relayAvoidanceDuration = 5 * time.Second
 	// relayRoleDuration is how long after it relayed a request a store sends its own requests to the leader.
@@ -50,10 +52,11 @@ func (c *Client) SetConfirmation(confirmation Confirmation) {
 // attemptPlanner chooses the relay or the followers of each attempt. The batcher's mutex guards it.
 type attemptPlanner struct {
 	confirmation Confirmation
-	seed         maphash.Seed        // Decides whether this caller is in the relayed fraction, and which relay it uses.
+	seed         maphash.Seed        // Decides whether this caller is in the relayed fraction, and which relays it uses.
 	directive    *pb.OracleDirective // The newest, or nil.
 	voters       *voterSet           // Of directive. Nil if they need no attestation or cannot give one.
-	relay        *member
+	relays       []*member           // Used in turn.
+	relayTurn    int
 
 	avoidedRelays                map[string]time.Time // When each failed.
 	lastProbeTime, lastRelayTime time.Time
@@ -96,7 +99,7 @@ func (p *attemptPlanner) adoptDirective(pool *transport.Pool, directive *pb.Orac
 	}
 	p.directive = directive.CloneVT() // The copy releases the reply's buffer.
 	p.voters = p.newVoterSet(pool)
-	p.selectRelay(pool)
+	p.selectRelays(pool)
 }
 
 func isNewerDirective(directive *pb.OracleDirective, term, version uint64) bool {
@@ -146,21 +149,20 @@ func (p *attemptPlanner) getFollower(pool *transport.Pool, voter *pb.OracleVoter
 	}
 }
 
-// selectRelay uses rendezvous hashing, so a change of the relay list moves few callers.
-func (p *attemptPlanner) selectRelay(pool *transport.Pool) {
-	p.relay = nil
+// selectRelays uses rendezvous hashing, so a change of the relay list moves few callers.
+func (p *attemptPlanner) selectRelays(pool *transport.Pool) {
+	p.relays = nil
 	if float64(maphash.String(p.seed, ""))/math.MaxUint64 >= p.directive.RelayedFraction {
 		return
 	}
-	var bestAddress string
-	var bestScore uint64
-	for _, address := range p.directive.RelayAddresses {
-		if score := maphash.String(p.seed, address); score >= bestScore && p.avoidedRelays[address].IsZero() {
-			bestAddress, bestScore = address, score
-		}
-	}
-	if bestAddress != "" {
-		p.relay = &member{address: bestAddress, peer: pool.GetPeer(bestAddress, transport.LaneRequest)}
+	addresses := slices.DeleteFunc(slices.Clone(p.directive.RelayAddresses), func(address string) bool {
+		return !p.avoidedRelays[address].IsZero()
+	})
+	slices.SortFunc(addresses, func(a, b string) int {
+		return cmp.Compare(maphash.String(p.seed, a), maphash.String(p.seed, b))
+	})
+	for _, address := range addresses[:min(len(addresses), relaysPerCaller)] {
+		p.relays = append(p.relays, &member{address: address, peer: pool.GetPeer(address, transport.LaneRequest)})
 	}
 }
 
@@ -169,7 +171,7 @@ func (p *attemptPlanner) avoidRelay(pool *transport.Pool, relay *member) {
 		p.avoidedRelays = map[string]time.Time{}
 	}
 	p.avoidedRelays[relay.address] = time.Now()
-	p.selectRelay(pool)
+	p.selectRelays(pool)
 }
 
 // restoreRelays makes relays that failed more than relayAvoidanceDuration ago eligible again.
@@ -177,7 +179,7 @@ func (p *attemptPlanner) restoreRelays(pool *transport.Pool, now time.Time) {
 	for address, failureTime := range p.avoidedRelays {
 		if now.Sub(failureTime) > relayAvoidanceDuration {
 			delete(p.avoidedRelays, address)
-			p.selectRelay(pool)
+			p.selectRelays(pool)
 		}
 	}
 }
@@ -204,8 +206,9 @@ func (p *attemptPlanner) planAttempt(pool *transport.Pool, attempt *timestampAtt
 	if hasRelayedRequests {
 		p.lastRelayTime = now
 	}
-	if p.restoreRelays(pool, now); p.relay != nil && now.Sub(p.lastRelayTime) > relayRoleDuration {
-		attempt.relay = p.relay
+	if p.restoreRelays(pool, now); len(p.relays) > 0 && now.Sub(p.lastRelayTime) > relayRoleDuration {
+		p.relayTurn = (p.relayTurn + 1) % len(p.relays)
+		attempt.relay = p.relays[p.relayTurn]
 		return
 	}
 	if p.voters == nil || p.confirmation == ConfirmAtLeader {

@@ -35,6 +35,10 @@ type reporter struct {
 	// Owned by sendHeartbeats.
 	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
 	reportedTerm  uint64 // The term of the directory for which every led range is reported.
+	// The results of the last scanReplicas.
+	scanTime    time.Time
+	leaderCount uint32
+	lockCount   uint64
 }
 
 func (r *reporter) requestHeartbeat() {
@@ -145,23 +149,34 @@ func (s *store) sendHeartbeat() error {
 
 // describeStore sets the statistics and the leaderless ranges of request.
 func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
-	const maxLeaderlessCount = 128
 	statistics := s.statistics.summary.Load().CloneVT()
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
-	leaderlessSince := time.Now().Add(-leaderlessDelay)
+	if time.Since(s.reporter.scanTime) >= s.getScanInterval() {
+		request.LeaderlessRanges = s.scanReplicas()
+	}
+	statistics.ReplicaCount = uint32(len(s.replicas.listReplicas()))
+	statistics.LeaderCount, statistics.LockCount = s.reporter.leaderCount, s.reporter.lockCount
+	request.Statistics = statistics
+}
+
+// scanReplicas updates the reporter's counts, and returns some of the ranges that have long had no leader.
+func (s *store) scanReplicas() (leaderless []*pb.RangeDescriptor) {
+	const maxLeaderlessCount = 128
+	r := &s.reporter
+	r.scanTime, r.leaderCount, r.lockCount = time.Now(), 0, 0
+	leaderlessSince := r.scanTime.Add(-leaderlessDelay)
 	for view := range s.replicas.listViews() {
-		statistics.ReplicaCount++
 		if view.leadership.IsServing {
-			statistics.LeaderCount++
-			statistics.LockCount += uint64(view.columns.GetLockCount())
+			r.leaderCount++
+			r.lockCount += uint64(view.columns.GetLockCount())
 		} else if view.leadership.LeaderNodeID == 0 && view.leadershipChange.Before(leaderlessSince) &&
-			len(request.LeaderlessRanges) < maxLeaderlessCount {
-			request.LeaderlessRanges = append(request.LeaderlessRanges, view.descriptor)
+			len(leaderless) < maxLeaderlessCount {
+			leaderless = append(leaderless, view.descriptor)
 		}
 	}
-	request.Statistics = statistics
+	return leaderless
 }
 
 func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err error) {

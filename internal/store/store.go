@@ -29,6 +29,8 @@ const (
 	redirectPeriod = 100 * time.Millisecond
 	// callTimeout is the least time that getCallContext leaves for a call to another node.
 	callTimeout = time.Second
+	// A visit to an idle replica costs 100 to 300 ns in cache misses, so each periodic scan takes about 0.1% of a core.
+	scanIntervalPerReplica = 200 * time.Microsecond
 )
 
 // store is the running state of one node id.
@@ -129,10 +131,10 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 			s.stop(err)
 		}
 	})
-	s.runPeriodically(sweepInterval, s.sweepExpiredLocks)
-	s.runPeriodically(safePointInterval, s.settleOldLocks)
-	s.runPeriodically(safePointInterval, s.collectGarbage)
-	s.runPeriodically(loadInterval, s.measureRanges)
+	s.runReplicaScans(sweepInterval, s.sweepExpiredLocks)
+	s.runReplicaScans(safePointInterval, s.settleOldLocks)
+	s.runReplicaScans(safePointInterval, s.collectGarbage)
+	s.runReplicaScans(loadInterval, s.measureRanges)
 	s.logger.Info("store is serving", "address", s.config.AdvertiseAddress, "replica_count", len(ranges))
 	return nil
 }
@@ -203,6 +205,20 @@ func (s *store) runPeriodically(interval time.Duration, task func()) {
 			task()
 		}
 	})
+}
+
+// runReplicaScans is runPeriodically for a task that visits every replica. Its pauses are at least getScanInterval.
+func (s *store) runReplicaScans(interval time.Duration, task func()) {
+	s.tasks.Go(func() {
+		for sleepFor(s.ctx, max(interval, s.getScanInterval())) {
+			task()
+		}
+	})
+}
+
+// getScanInterval returns the minimum time between two runs of a task that visits every replica.
+func (s *store) getScanInterval() time.Duration {
+	return time.Duration(len(s.replicas.listReplicas())) * scanIntervalPerReplica
 }
 
 // getCallContext returns a context that ends in one to two callTimeouts. Requests share it to avoid a timer each.

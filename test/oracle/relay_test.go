@@ -16,10 +16,11 @@ import (
 
 const maxRequestRate = 1500
 
-func newThrottledConfig(storeCount int) testcluster.Config {
-	return testcluster.Config{StoreCount: storeCount, ConfigureNode: func(_ *testcluster.Node, config *node.Config) {
-		config.MaxOracleRequestRate = maxRequestRate
-	}}
+func newThrottledConfig(metaCount, storeCount, maxRate int) testcluster.Config {
+	return testcluster.Config{
+		MetaCount: metaCount, StoreCount: storeCount,
+		ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.MaxOracleRequestRate = maxRate },
+	}
 }
 
 // requireLimitedRate returns the requests of two seconds.
@@ -33,7 +34,7 @@ func requireLimitedRate(t *testing.T, c *testcluster.Cluster, callers *callerGro
 }
 
 func TestPacingLimitsTheRateOfASmallCluster(t *testing.T) {
-	runCluster(t, newThrottledConfig(3), func(t *testing.T, c *testcluster.Cluster) {
+	runCluster(t, newThrottledConfig(3, 3, maxRequestRate), func(t *testing.T, c *testcluster.Cluster) {
 		callers := startCallers(t, c, 12, 2, time.Millisecond)
 		time.Sleep(3 * time.Second)
 		if count := requireLimitedRate(t, c, callers).getTotal(transport.MethodRelayTimestamps); count > 0 {
@@ -43,7 +44,7 @@ func TestPacingLimitsTheRateOfASmallCluster(t *testing.T) {
 }
 
 func TestRelaysLimitTheRateAndKeepRealTimeOrder(t *testing.T) {
-	runCluster(t, newThrottledConfig(16), func(t *testing.T, c *testcluster.Cluster) {
+	runCluster(t, newThrottledConfig(3, 16, maxRequestRate), func(t *testing.T, c *testcluster.Cluster) {
 		lightCaller := startCallers(t, c, 1, 1, 50*time.Millisecond)
 		callers := startCallers(t, c, 24, 1, time.Millisecond)
 		time.Sleep(5 * time.Second)

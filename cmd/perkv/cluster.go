@@ -32,6 +32,7 @@ type clusterStartCommand struct {
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
 	Gateway        bool          `default:"true" negatable:"" help:"Also run a gateway, on the next port."`
+	TiKV           bool          `name:"tikv" help:"Also run a front end for TiKV clients, listed in tikv_endpoints."`
 	outputFlags
 
 	serviceRoles []string
@@ -60,6 +61,9 @@ func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.C
 func (c *clusterStartCommand) Run(ctx context.Context) error {
 	if c.Gateway {
 		c.serviceRoles = append(c.serviceRoles, localcluster.RoleGateway)
+	}
+	if c.TiKV {
+		c.serviceRoles = append(c.serviceRoles, localcluster.RoleTiKV)
 	}
 	if existing, err := localcluster.Load(c.Directory); err == nil {
 		if c.CertsDirectory != "" && existing.CertsDirectory == "" {

@@ -26,6 +26,7 @@ type commandLine struct {
 	Meta    metaCommand    `cmd:"" group:"Clusters" help:"Run a meta member in the foreground."`
 	Store   storeCommand   `cmd:"" group:"Clusters" help:"Run a store in the foreground."`
 	Gateway gatewayCommand `cmd:"" group:"Clusters" help:"Serve gRPC and HTTP/JSON in the foreground."`
+	TiKV    tikvCommand    `cmd:"" name:"tikv" group:"Clusters" help:"Serve TiKV clients in the foreground."`
 	Init    initCommand    `cmd:"" group:"Clusters" help:"Create a cluster from running meta members, once."`
 
 	Get    getCommand    `cmd:"" group:"Data" help:"Print the value of a key. Exit 1 if it is absent."`

@@ -141,18 +141,7 @@ func (c *Coordinator) decideTransaction(
 ) (kv.Timestamp, indexSpan, error) {
 	response := &pb.CommitResponse{}
 	call := routing.Call{Method: transport.MethodCommit, Response: response}
-	span := indexSpan{0, len(lockedKeys)}
-	for {
-		var primaryIndex int
-		span, primaryIndex = c.selectPrimaryKeys(lockedKeys, span, primaryKey)
-		keys := slices.Clone(lockedKeys[span.start:span.end])
-		call.Key, call.LastKey = keys[0], keys[len(keys)-1]
-		keys[0], keys[primaryIndex-span.start] = primaryKey, keys[0]
-		call.Request = &pb.CommitRequest{StartTs: startTS, Keys: keys}
-		if !errors.Is(c.router.Send(ctx, &call), routing.ErrRangeSplit) {
-			break
-		}
-	}
+	span := c.sendCommit(ctx, &call, startTS, 0, primaryKey, lockedKeys)
 	if call.Err == nil {
 		if response.CommitTs > startTS {
 			return response.CommitTs, span, nil
@@ -162,6 +151,27 @@ func (c *Coordinator) decideTransaction(
 	}
 	commitTS, err := c.resolveFailedCommit(ctx, startTS, primaryKey, &call)
 	return commitTS, indexSpan{}, err
+}
+
+// sendCommit completes call with a request for primaryKey and its neighbours in the ascending lockedKeys, sends it and
+// returns its keys. externalCommitTS is the commit timestamp of an external coordinator, or 0.
+func (c *Coordinator) sendCommit(
+	ctx context.Context, call *routing.Call, startTS, externalCommitTS kv.Timestamp, primaryKey []byte, lockedKeys [][]byte,
+) indexSpan {
+	span := indexSpan{0, len(lockedKeys)}
+	for {
+		var primaryIndex int
+		span, primaryIndex = c.selectPrimaryKeys(lockedKeys, span, primaryKey)
+		keys := slices.Clone(lockedKeys[span.start:span.end])
+		call.Key, call.LastKey = keys[0], keys[len(keys)-1]
+		keys[0], keys[primaryIndex-span.start] = primaryKey, keys[0]
+		call.Request = &pb.CommitRequest{
+			StartTs: startTS, CommitTs: externalCommitTS, Keys: keys, IsExternal: externalCommitTS != 0,
+		}
+		if !errors.Is(c.router.Send(ctx, call), routing.ErrRangeSplit) {
+			return span
+		}
+	}
 }
 
 // selectPrimaryKeys returns the part of span that fits in one request to the range of primaryKey, and the index of

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -70,7 +71,16 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 	return s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 		commitTS := request.CommitTs
 		lock := view.columns.GetLock(request.Keys[0])
-		if lock != nil && lock.StartTS == request.StartTs && commitTS < lock.MinCommitTS {
+		hasOwnLock := lock != nil && lock.StartTS == request.StartTs
+		response.Reset()
+		switch {
+		case hasOwnLock && request.IsExternal && !bytes.Equal(lock.Key, lock.PrimaryKey):
+			response.PrimaryKey = bytes.Clone(lock.PrimaryKey)
+			return nil
+		case hasOwnLock && request.IsExternal && commitTS < lock.MinCommitTS:
+			response.MinCommitTs = lock.MinCommitTS
+			return nil
+		case hasOwnLock && commitTS < lock.MinCommitTS:
 			// No reader can push the lock while it is latched, so this timestamp stays valid.
 			if commitTS, err = s.fetchCommitTS(lock); err != nil {
 				return err
@@ -102,13 +112,36 @@ func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
 }
 
 func (s *store) serveRollback(ctx context.Context, request *pb.RollbackRequest, _ *pb.Empty) error {
-	err := s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) error {
-		return view.columns.EvaluateRollback(effects, request.Keys, request.StartTs)
-	})
-	if err != nil {
-		return err
+	for {
+		var secondaryLocks []*mvcc.Lock
+		err := s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) error {
+			if request.IsExternal {
+				if secondaryLocks = view.listSecondaryLocks(request.Keys, request.StartTs); len(secondaryLocks) > 0 {
+					return errLockFound
+				}
+			}
+			return view.columns.EvaluateRollback(effects, request.Keys, request.StartTs)
+		})
+		if err == nil {
+			return s.checkSafePoint(request.StartTs) // Below it, success would not prove that the transaction never committed.
+		}
+		if !errors.Is(err, errLockFound) {
+			return err
+		}
+		if _, err := s.settleLocks(secondaryLocks, statusQuery{isForced: true}); err != nil {
+			return err
+		}
 	}
-	return s.checkSafePoint(request.StartTs) // Below it, success would not prove that the transaction never committed.
+}
+
+// listSecondaryLocks returns the locks on keys of the transaction that started at startTS, except its primary lock.
+func (v *rangeView) listSecondaryLocks(keys [][]byte, startTS kv.Timestamp) (locks []*mvcc.Lock) {
+	for _, key := range keys {
+		if lock := v.columns.GetLock(key); lock != nil && lock.StartTS == startTS && !bytes.Equal(key, lock.PrimaryKey) {
+			locks = append(locks, lock)
+		}
+	}
+	return locks
 }
 
 func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksRequest, _ *pb.Empty) error {

@@ -639,10 +639,13 @@ func (x *PrewriteResponse) GetCommitTs() uint64 {
 // The leader fetches the commit timestamp itself if commit_ts is 0 or a reader has invalidated it.
 // CODE_ROLLED_BACK means that the transaction never commits.
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	CommitTs      uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartTs  uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	CommitTs uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	Keys     [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The sender relays the request of an external coordinator, so it can neither change commit_ts nor be sure that
+	// keys[0] is the primary. If either assumption fails, nothing is written and the response says which.
+	IsExternal    bool `protobuf:"varint,4,opt,name=is_external,json=isExternal,proto3" json:"is_external,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,9 +701,18 @@ func (x *CommitRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *CommitRequest) GetIsExternal() bool {
+	if x != nil {
+		return x.IsExternal
+	}
+	return false
+}
+
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // The recorded timestamp, which secondaries must use.
+	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`            // The recorded timestamp, which secondaries must use. 0 if one of the other fields is set.
+	MinCommitTs   uint64                 `protobuf:"varint,2,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"` // With is_external: the request's commit_ts is below this bound.
+	PrimaryKey    []byte                 `protobuf:"bytes,3,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`       // With is_external: keys[0] is a secondary of this key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,11 +754,28 @@ func (x *CommitResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+func (x *CommitResponse) GetMinCommitTs() uint64 {
+	if x != nil {
+		return x.MinCommitTs
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
+}
+
 // RollbackRequest writes a rollback record for each key, locked or not, or fails with CODE_ALREADY_COMMITTED.
 type RollbackRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Keys    [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The sender does not know whether the transaction has committed. The store decides it at the primary before it
+	// removes a secondary lock.
+	IsExternal    bool `protobuf:"varint,3,opt,name=is_external,json=isExternal,proto3" json:"is_external,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +822,13 @@ func (x *RollbackRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *RollbackRequest) GetIsExternal() bool {
+	if x != nil {
+		return x.IsExternal
+	}
+	return false
 }
 
 // LockResolution applies an outcome that was learnt from the primary. Keys without the transaction's lock are skipped.
@@ -1642,16 +1678,23 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\a \x01(\rR\tmaxWaitMs\x12\"\n" +
 	"\ris_first_step\x18\b \x01(\bR\visFirstStep\"/\n" +
 	"\x10PrewriteResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"[\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"|\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"-\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x1f\n" +
+	"\vis_external\x18\x04 \x01(\bR\n" +
+	"isExternal\"r\n" +
 	"\x0eCommitResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"@\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12\"\n" +
+	"\rmin_commit_ts\x18\x02 \x01(\x04R\vminCommitTs\x12\x1f\n" +
+	"\vprimary_key\x18\x03 \x01(\fR\n" +
+	"primaryKey\"a\n" +
 	"\x0fRollbackRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\\\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1f\n" +
+	"\vis_external\x18\x03 \x01(\bR\n" +
+	"isExternal\"\\\n" +
 	"\x0eLockResolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +

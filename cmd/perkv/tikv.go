@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+
+	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/tikvcompat"
+)
+
+const tikvHeapHeadroom = 128 << 20
+
+type tikvCommand struct {
+	Listen string `default:"127.0.0.1:7413" help:"Address to listen on. TiKV clients use it as their PD endpoint."`
+	serviceFlags
+}
+
+func (c *tikvCommand) Run(ctx context.Context) error {
+	process.SetHeapHeadroom(tikvHeapHeadroom)
+	return c.runService(c.Listen, func(environment serviceEnvironment) error {
+		connectContext, cancel := c.limitTime(ctx)
+		defer cancel()
+		cluster, err := connection.Open(connectContext, nil, environment.clientTLS, c.Endpoints)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return tikvcompat.Serve(ctx, environment.listener, tikvcompat.Config{
+			Cluster: cluster, TLS: environment.serverTLS, Logger: environment.logger, RequestTimeout: c.Timeout,
+		})
+	})
+}

@@ -1,0 +1,224 @@
+package tikvcompat
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// The ids of the only member, store, region and peer that clients see.
+const (
+	memberID = 1
+	storeID  = 1
+	regionID = 2
+	peerID   = 3
+)
+
+const (
+	memberName        = "perkv"
+	tikvVersion       = "8.5.0" // The release whose protocol the front end follows.
+	safePointLifetime = time.Second
+)
+
+// placementDriver serves timestamps and a topology that never changes.
+type placementDriver struct {
+	pdpb.UnimplementedPDServer
+	Config
+	safePoint atomic.Pointer[cachedSafePoint]
+}
+
+type cachedSafePoint struct {
+	timestamp kv.Timestamp
+	fetchTime time.Time
+}
+
+func newPeer() *metapb.Peer { return &metapb.Peer{Id: peerID, StoreId: storeID} }
+
+// newRegion returns the region of the whole key space. Its bounds are empty, so they need no memcomparable encoding.
+func newRegion() *metapb.Region {
+	epoch := &metapb.RegionEpoch{ConfVer: 1, Version: 1}
+	return &metapb.Region{Id: regionID, RegionEpoch: epoch, Peers: []*metapb.Peer{newPeer()}}
+}
+
+func listRegions() []*pdpb.Region { return []*pdpb.Region{{Region: newRegion(), Leader: newPeer()}} }
+
+// getDialedAddress returns the address by which the caller reached this front end. Advertising it keeps a client
+// behind the load balancer or address translation that it started with.
+func getDialedAddress(ctx context.Context) string {
+	for _, authority := range metadata.ValueFromIncomingContext(ctx, ":authority") {
+		if _, _, err := net.SplitHostPort(authority); err == nil {
+			return authority
+		}
+	}
+	caller, _ := peer.FromContext(ctx) // gRPC sets it for every call.
+	return caller.LocalAddr.String()
+}
+
+func newStore(ctx context.Context) *metapb.Store {
+	return &metapb.Store{Id: storeID, Address: getDialedAddress(ctx), Version: tikvVersion, NodeState: metapb.NodeState_Serving}
+}
+
+func (d *placementDriver) listURLs(ctx context.Context) []string {
+	if d.TLS != nil {
+		return []string{"https://" + getDialedAddress(ctx)}
+	}
+	return []string{"http://" + getDialedAddress(ctx)}
+}
+
+func (d *placementDriver) getClusterID() uint64 { return d.Cluster.Meta.GetCluster().GetClusterId() }
+
+func (d *placementDriver) newHeader() *pdpb.ResponseHeader {
+	return &pdpb.ResponseHeader{ClusterId: d.getClusterID()}
+}
+
+func (d *placementDriver) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+	member := &pdpb.Member{Name: memberName, MemberId: memberID, ClientUrls: d.listURLs(ctx), PeerUrls: d.listURLs(ctx)}
+	return &pdpb.GetMembersResponse{
+		Header: d.newHeader(), Members: []*pdpb.Member{member}, Leader: member, EtcdLeader: member,
+	}, nil
+}
+
+func (d *placementDriver) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
+	return &pdpb.GetClusterInfoResponse{Header: d.newHeader(), ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_PD_SVC_MODE}}, nil
+}
+
+func (d *placementDriver) GetStore(ctx context.Context, _ *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
+	return &pdpb.GetStoreResponse{Header: d.newHeader(), Store: newStore(ctx)}, nil
+}
+
+func (d *placementDriver) GetAllStores(ctx context.Context, _ *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+	return &pdpb.GetAllStoresResponse{Header: d.newHeader(), Stores: []*metapb.Store{newStore(ctx)}}, nil
+}
+
+func (d *placementDriver) GetRegion(context.Context, *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	return &pdpb.GetRegionResponse{Header: d.newHeader(), Region: newRegion(), Leader: newPeer()}, nil
+}
+
+// GetPrevRegion returns no region, because none precedes the only one.
+func (d *placementDriver) GetPrevRegion(context.Context, *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	return &pdpb.GetRegionResponse{Header: d.newHeader()}, nil
+}
+
+func (d *placementDriver) GetRegionByID(ctx context.Context, _ *pdpb.GetRegionByIDRequest) (*pdpb.GetRegionResponse, error) {
+	return d.GetRegion(ctx, nil)
+}
+
+func (d *placementDriver) ScanRegions(context.Context, *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
+	return &pdpb.ScanRegionsResponse{
+		Header: d.newHeader(), Regions: listRegions(),
+		RegionMetas: []*metapb.Region{newRegion()}, Leaders: []*metapb.Peer{newPeer()},
+	}, nil
+}
+
+func (d *placementDriver) BatchScanRegions(context.Context, *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+	return &pdpb.BatchScanRegionsResponse{Header: d.newHeader(), Regions: listRegions()}, nil
+}
+
+func (d *placementDriver) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
+	return answerStream(stream.Recv, stream.Send, func(request *pdpb.QueryRegionRequest) (*pdpb.QueryRegionResponse, error) {
+		return &pdpb.QueryRegionResponse{
+			Header:       d.newHeader(),
+			KeyIdMap:     slices.Repeat([]uint64{regionID}, len(request.Keys)),
+			PrevKeyIdMap: make([]uint64, len(request.PrevKeys)),
+			RegionsById:  map[uint64]*pdpb.RegionResponse{regionID: {Region: newRegion(), Leader: newPeer()}},
+		}, nil
+	})
+}
+
+// answerStream answers the requests of a stream in order, until the caller closes it or a step fails.
+func answerStream[Request, Response any](
+	receive func() (Request, error), send func(Response) error, answer func(Request) (Response, error),
+) error {
+	for {
+		request, err := receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		response, err := answer(request)
+		if err == nil {
+			err = send(response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Tso answers each request with the last of its consecutive timestamps.
+func (d *placementDriver) Tso(stream pdpb.PD_TsoServer) error {
+	return answerStream(stream.Recv, stream.Send, func(request *pdpb.TsoRequest) (*pdpb.TsoResponse, error) {
+		if clusterID := request.GetHeader().GetClusterId(); clusterID != d.getClusterID() {
+			return nil, status.Errorf(codes.FailedPrecondition, "request has cluster_id=%d: this front end serves cluster_id=%d",
+				clusterID, d.getClusterID())
+		}
+		if request.Count == 0 || request.Count > metaclient.MaxTimestampCount {
+			return nil, status.Errorf(codes.InvalidArgument, "count is %d: expected 1 to %d timestamps",
+				request.Count, metaclient.MaxTimestampCount)
+		}
+		lastTS, err := d.allocateTimestamps(stream.Context(), int(request.Count))
+		if err != nil {
+			return nil, newTransportError(err)
+		}
+		timestamp := &pdpb.Timestamp{Physical: int64(lastTS >> kv.LogicalBits), Logical: int64(lastTS % (1 << kv.LogicalBits))}
+		return &pdpb.TsoResponse{Header: d.newHeader(), Count: request.Count, Timestamp: timestamp}, nil
+	})
+}
+
+// allocateTimestamps returns the last of count timestamps within one millisecond: clients derive the others from its
+// logical part alone.
+func (d *placementDriver) allocateTimestamps(ctx context.Context, count int) (kv.Timestamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.RequestTimeout)
+	defer cancel()
+	for {
+		firstTS, err := d.Cluster.Meta.GetTimestamps(ctx, count)
+		if lastTS := firstTS + kv.Timestamp(count-1); err != nil || firstTS>>kv.LogicalBits == lastTS>>kv.LogicalBits {
+			return lastTS, err
+		}
+	}
+}
+
+// getSafePoint returns a recent value of the timestamp below which stores refuse reads.
+func (d *placementDriver) getSafePoint(ctx context.Context) (kv.Timestamp, error) {
+	if cached := d.safePoint.Load(); cached != nil && time.Since(cached.fetchTime) < safePointLifetime {
+		return cached.timestamp, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.RequestTimeout)
+	defer cancel()
+	response := &pb.GetStatusResponse{}
+	if err := d.Cluster.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, response); err != nil {
+		return 0, newTransportError(err)
+	}
+	d.safePoint.Store(&cachedSafePoint{response.ReadSafePoint, time.Now()})
+	return response.ReadSafePoint, nil
+}
+
+func (d *placementDriver) GetGCSafePoint(ctx context.Context, _ *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
+	safePoint, err := d.getSafePoint(ctx)
+	return &pdpb.GetGCSafePointResponse{Header: d.newHeader(), SafePoint: safePoint}, err
+}
+
+// UpdateGCSafePoint ignores the proposal and returns the cluster's safe point, which follows its own retention and holds.
+func (d *placementDriver) UpdateGCSafePoint(
+	ctx context.Context, _ *pdpb.UpdateGCSafePointRequest,
+) (*pdpb.UpdateGCSafePointResponse, error) {
+	safePoint, err := d.getSafePoint(ctx)
+	return &pdpb.UpdateGCSafePointResponse{Header: d.newHeader(), NewSafePoint: safePoint}, err
+}

@@ -1,0 +1,123 @@
+package tikvcompat
+
+import (
+	"context"
+	"math"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// latestTimestamp reads the newest data. In CheckTxnStatus, it forces a rollback or asks for no push.
+const latestTimestamp = math.MaxUint64
+
+// readRequest is a get, batch get or scan.
+type readRequest interface {
+	GetContext() *kvrpcpb.Context
+	GetVersion() uint64
+}
+
+// resolveReadTS checks the options of request and returns the timestamp at which stores serve it.
+func (s *storeService) resolveReadTS(ctx context.Context, request readRequest) (kv.Timestamp, error) {
+	if options, ok := request.(interface{ GetNeedCommitTs() bool }); ok && options.GetNeedCommitTs() {
+		return 0, newUnsupportedError("need_commit_ts")
+	}
+	switch {
+	case request.GetContext().GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS:
+		return 0, newUnsupportedError("the isolation level RCCheckTS")
+	case request.GetVersion() == latestTimestamp:
+		return s.Cluster.Meta.GetTimestamp(ctx)
+	}
+	return request.GetVersion(), s.Cluster.Meta.ValidateTimestamp(ctx, request.GetVersion())
+}
+
+func (s *storeService) getValue(ctx context.Context, request *kvrpcpb.GetRequest) *kvrpcpb.GetResponse {
+	response, isFound := &kvrpcpb.GetResponse{}, false
+	readTS, err := s.resolveReadTS(ctx, request)
+	if err == nil {
+		response.Value, isFound, err = s.Cluster.Coordinator.GetValue(ctx, readTS, request.Key)
+	}
+	response.NotFound = err == nil && !isFound
+	response.RegionError, response.Error = convertError(err)
+	return response
+}
+
+// rowBuffer collects the rows of one response, up to maxMessageSize.
+type rowBuffer struct {
+	rows []*kvrpcpb.KvPair
+	size int
+}
+
+func (b *rowBuffer) addRow(key, value []byte) {
+	const rowOverhead = 128
+	if b.size += len(key) + len(value) + rowOverhead; b.size <= maxMessageSize {
+		b.rows = append(b.rows, &kvrpcpb.KvPair{Key: key, Value: value})
+	}
+}
+
+// getRows fails if rows were dropped, because a client takes a short response for a complete one.
+func (b *rowBuffer) getRows() ([]*kvrpcpb.KvPair, error) {
+	if b.size > maxMessageSize {
+		return nil, kv.NewError(pb.Code_CODE_TOO_LARGE,
+			"the rows of one response exceed %d bytes: request fewer keys or use a smaller scan batch size", maxMessageSize)
+	}
+	return b.rows, nil
+}
+
+func (s *storeService) getValues(ctx context.Context, request *kvrpcpb.BatchGetRequest) *kvrpcpb.BatchGetResponse {
+	response, buffer := &kvrpcpb.BatchGetResponse{}, rowBuffer{rows: make([]*kvrpcpb.KvPair, 0, len(request.Keys))}
+	readTS, err := s.resolveReadTS(ctx, request)
+	if err == nil {
+		err = s.Cluster.Coordinator.GetValues(ctx, readTS, request.Keys, buffer.addRow)
+	}
+	if err == nil {
+		response.Pairs, err = buffer.getRows()
+	}
+	response.RegionError, response.Error = convertError(err)
+	return response
+}
+
+func (s *storeService) scanRange(ctx context.Context, request *kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+	rows, err := s.collectRows(ctx, request)
+	response := &kvrpcpb.ScanResponse{Pairs: rows}
+	response.RegionError, response.Error = convertError(err)
+	return response
+}
+
+// collectRows returns request.Limit rows, or fewer only if the span has no more.
+func (s *storeService) collectRows(ctx context.Context, request *kvrpcpb.ScanRequest) ([]*kvrpcpb.KvPair, error) {
+	if request.SampleStep != 0 {
+		return nil, newUnsupportedError("sample_step")
+	}
+	readTS, err := s.resolveReadTS(ctx, request)
+	if err != nil || request.Limit == 0 {
+		return nil, err
+	}
+	scan := coordinator.Scan{
+		ReadTS: readTS, StartKey: request.StartKey, EndKey: request.EndKey, Limit: int(request.Limit),
+		IsReverse: request.Reverse, IsKeyOnly: request.KeyOnly,
+	}
+	if request.Reverse { // TiKV's start_key is then the exclusive upper bound.
+		scan.StartKey, scan.EndKey = request.EndKey, request.StartKey
+	}
+	var buffer rowBuffer
+	for page, err := range s.Cluster.Coordinator.ScanPages(ctx, scan) {
+		if err != nil {
+			return nil, err
+		}
+		for index, key := range page.Keys {
+			if request.KeyOnly {
+				buffer.addRow(key, nil)
+			} else {
+				buffer.addRow(key, page.Values[index])
+			}
+		}
+		if buffer.size > maxMessageSize {
+			break
+		}
+	}
+	return buffer.getRows()
+}

@@ -1,0 +1,120 @@
+// Package tikvcompat lets unmodified TiKV clients run optimistic transactions on a cluster. See docs/tikv.md.
+//
+// One gRPC port serves the placement driver (PD), etcd and store services. Clients see one region on one store, and
+// package coordinator regroups their keys by range. The front end keeps no state about any transaction.
+//
+// Invariants:
+//  1. Every timestamp in a request is checked against the oracle before a store uses it.
+//  2. A commit is answered only if its outcome is known. Otherwise the call or its stream fails, because a transport
+//     error is the only failure that clients treat as an unknown outcome.
+//  3. No response names a lock. Stores resolve locks from their primaries, and never on the word of a TiKV client.
+//  4. The front end reaches the cluster with its own certificate, so it checks the caller's role itself.
+package tikvcompat
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/meta_storagepb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/security"
+)
+
+const (
+	defaultRequestTimeout = 10 * time.Second
+	maxMessageSize        = 256 << 20 // Of a request, and of the rows of one response.
+	maxStreamCount        = 1024      // Concurrent calls on one connection.
+	windowSize            = 4 << 20   // A fixed flow-control window saves gRPC's bandwidth probes.
+)
+
+// Config configures a front end.
+type Config struct {
+	Cluster        *connection.Connection // The caller closes it after Serve returns.
+	TLS            *tls.Config            // Requires client certificates. Nil selects plaintext, which grants every role.
+	Logger         *slog.Logger
+	RequestTimeout time.Duration // Limit on the retries of one request. 0 selects 10 s.
+}
+
+// Serve serves on listener until ctx ends. Calls in flight then fail with a transport error.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
+	options := []grpc.ServerOption{
+		grpc.ForceServerCodec(messageCodec{}), grpc.WaitForHandlers(true),
+		grpc.MaxRecvMsgSize(maxMessageSize), grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.InitialWindowSize(windowSize), grpc.InitialConnWindowSize(windowSize),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	}
+	if config.TLS != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
+	}
+	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
+	pdpb.RegisterPDServer(server, driver)
+	tikvpb.RegisterTikvServer(server, &storeService{Config: config})
+	etcd := &etcdService{driver: driver}
+	etcdserverpb.RegisterKVServer(server, etcd)
+	etcdserverpb.RegisterClusterServer(server, etcd)
+	meta_storagepb.RegisterMetaStorageServer(server, &metaStorageService{driver: driver})
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+
+	defer server.Stop()
+	defer context.AfterFunc(ctx, server.Stop)()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// getCallerRole returns the role of the caller's certificate. A plaintext caller has every permission.
+func (c *Config) getCallerRole(ctx context.Context) security.Role {
+	if c.TLS == nil {
+		return security.RoleNode
+	}
+	if caller, ok := peer.FromContext(ctx); ok {
+		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
+			return security.GetRole(info.State)
+		}
+	}
+	return security.RoleNone
+}
+
+// messageCodec calls the generated methods of TiKV's messages directly, without the default codec's reflection.
+type messageCodec struct{}
+
+func (messageCodec) Name() string { return "proto" }
+
+func (messageCodec) Marshal(value any) ([]byte, error) {
+	switch message := value.(type) {
+	case interface{ Marshal() ([]byte, error) }:
+		return message.Marshal()
+	case proto.Message:
+		return proto.Marshal(message)
+	}
+	return nil, fmt.Errorf("cannot encode %T: expected a protobuf message", value)
+}
+
+func (messageCodec) Unmarshal(data []byte, value any) error {
+	switch message := value.(type) {
+	case interface{ Unmarshal([]byte) error }:
+		return message.Unmarshal(data)
+	case proto.Message:
+		return proto.Unmarshal(data, message)
+	}
+	return fmt.Errorf("cannot decode %T: expected a protobuf message", value)
+}

@@ -1,0 +1,157 @@
+package tikvcompat
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// A stream stops receiving while its unanswered commands exceed maxPendingSize. Each counts for its encoded size
+	// plus commandOverhead, which stands for its goroutine and bounds their number to 4,096.
+	maxPendingSize  = 128 << 20
+	commandOverhead = 32 << 10
+
+	maxIdleWorkerCount = 256
+	maxResponseCount   = 128     // Of one message.
+	maxResponseSize    = 1 << 20 // A message takes no further response beyond this size.
+)
+
+// streamCommand is one entry of a BatchCommands stream.
+type streamCommand struct {
+	id       uint64
+	size     int64
+	request  *commandRequest
+	response *commandResponse
+}
+
+// commandStream runs the commands of one stream concurrently, and answers them in the order in which they finish.
+type commandStream struct {
+	service *storeService
+	stream  tikvpb.Tikv_BatchCommandsServer
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+
+	capacity        *semaphore.Weighted
+	handOff         chan streamCommand // Unbuffered: a send succeeds only if a worker is idle.
+	finished        chan streamCommand
+	idleWorkerCount atomic.Int32
+
+	mutex   sync.Mutex // Orders the start of a worker with the end of the stream.
+	workers sync.WaitGroup
+}
+
+// BatchCommands ends at the first command without an answer. The client then repeats its pending commands, which are
+// idempotent.
+func (s *storeService) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
+	c := &commandStream{
+		service: s, stream: stream, capacity: semaphore.NewWeighted(maxPendingSize),
+		handOff: make(chan streamCommand), finished: make(chan streamCommand, maxResponseCount),
+	}
+	c.ctx, c.fail = context.WithCancelCause(stream.Context())
+	go func() { c.fail(c.receiveCommands()) }() // A pending Recv ends only when this method returns.
+	err := c.sendResponses()
+	c.mutex.Lock()
+	c.fail(err)
+	c.mutex.Unlock()
+	c.workers.Wait()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (c *commandStream) receiveCommands() error {
+	for {
+		message, err := c.stream.Recv()
+		if errors.Is(err, io.EOF) {
+			_ = c.capacity.Acquire(c.ctx, maxPendingSize) // Waits for the last responses, or for a failure.
+		}
+		if err != nil {
+			return err
+		}
+		if len(message.Requests) != len(message.RequestIds) {
+			return status.Errorf(codes.InvalidArgument, "message has %d requests and %d request_ids: expected equal counts",
+				len(message.Requests), len(message.RequestIds))
+		}
+		for index, request := range message.Requests {
+			size := int64(min(request.Size()+commandOverhead, maxPendingSize))
+			if err := c.capacity.Acquire(c.ctx, size); err != nil {
+				return err
+			}
+			c.startCommand(streamCommand{id: message.RequestIds[index], size: size, request: request})
+		}
+	}
+}
+
+// startCommand prefers an idle worker, whose stack has already grown.
+func (c *commandStream) startCommand(command streamCommand) {
+	select {
+	case c.handOff <- command:
+	default:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.ctx.Err() == nil {
+			c.workers.Go(func() { c.runWorker(command) })
+		}
+	}
+}
+
+func (c *commandStream) runWorker(command streamCommand) {
+	for {
+		var err error
+		if command.response, err = c.service.executeCommand(c.ctx, command.request); err != nil {
+			c.fail(err)
+			return
+		}
+		select {
+		case c.finished <- command:
+		case <-c.ctx.Done():
+			return
+		}
+		command = streamCommand{} // An idle worker retains no message.
+		if c.idleWorkerCount.Add(1) > maxIdleWorkerCount {
+			c.idleWorkerCount.Add(-1)
+			return
+		}
+		select {
+		case command = <-c.handOff:
+			c.idleWorkerCount.Add(-1)
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// sendResponses puts the commands that have finished during one send into the next message.
+func (c *commandStream) sendResponses() error {
+	for {
+		var command streamCommand
+		select {
+		case command = <-c.finished:
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+		count := min(1+len(c.finished), maxResponseCount)
+		message := &tikvpb.BatchCommandsResponse{Responses: make([]*commandResponse, 0, count), RequestIds: make([]uint64, 0, count)}
+		responseSize, releasedSize := 0, int64(0)
+		for ; ; command = <-c.finished {
+			message.Responses, message.RequestIds = append(message.Responses, command.response), append(message.RequestIds, command.id)
+			responseSize, releasedSize = responseSize+command.response.Size(), releasedSize+command.size
+			if len(message.Responses) == count || responseSize > maxResponseSize {
+				break
+			}
+		}
+		if err := c.stream.Send(message); err != nil {
+			return err
+		}
+		c.capacity.Release(releasedSize)
+	}
+}

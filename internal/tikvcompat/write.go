@@ -1,0 +1,194 @@
+package tikvcompat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Bounds on the time for which a lock outlives its last prewrite or heartbeat.
+const (
+	minimumLockTTL = 100 * time.Millisecond
+	maximumLockTTL = 2 * time.Minute
+)
+
+// admitWrite checks the caller's role, and that the oracle has issued timestamp.
+func (s *storeService) admitWrite(ctx context.Context, timestamp kv.Timestamp) error {
+	if role := s.getCallerRole(ctx); role < security.RoleClient {
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED, "a write requires the %s role: the certificate has the %s role",
+			security.RoleClient, role)
+	}
+	return s.Cluster.Meta.ValidateTimestamp(ctx, timestamp)
+}
+
+// getTransactionAge measures on the oracle's clock. It is too low if this process has fetched no recent timestamp.
+func (s *storeService) getTransactionAge(startTS kv.Timestamp) time.Duration {
+	return max(kv.GetTime(s.Cluster.Meta.GetHighestTimestamp()).Sub(kv.GetTime(startTS)), 0)
+}
+
+// convertLockTTL converts TiKV's TTL, in milliseconds from startTS, to a duration from now.
+func (s *storeService) convertLockTTL(startTS kv.Timestamp, ttlMS uint64) time.Duration {
+	age := s.getTransactionAge(startTS)
+	ttlMS = min(ttlMS, uint64((age + maximumLockTTL).Milliseconds()))
+	return max(time.Duration(ttlMS)*time.Millisecond-age, minimumLockTTL)
+}
+
+// prewriteKeys declines async commit and one-phase commit by leaving their timestamps 0.
+func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteResponse {
+	mutations, err := convertMutations(request)
+	if err == nil {
+		err = s.admitWrite(ctx, request.StartVersion)
+	}
+	if err == nil {
+		_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, coordinator.Prewrite{
+			StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock,
+			LockTTL: s.convertLockTTL(request.StartVersion, request.LockTtl),
+		}, mutations)
+	}
+	if err == nil {
+		return &kvrpcpb.PrewriteResponse{}
+	}
+	regionError, keyError := convertPrewriteError(request, err)
+	if regionError != nil {
+		return &kvrpcpb.PrewriteResponse{RegionError: regionError}
+	}
+	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}
+}
+
+func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) {
+	if request.ForUpdateTs != 0 || slices.Contains(request.PessimisticActions, kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK) {
+		return nil, newUnsupportedError("pessimistic transactions")
+	}
+	if len(request.TxnFileChunks) > 0 {
+		return nil, newUnsupportedError("file-based transactions")
+	}
+	mutations := make([]*pb.Mutation, len(request.Mutations))
+	for index, source := range request.Mutations {
+		if source.Assertion != kvrpcpb.Assertion_None && request.AssertionLevel != kvrpcpb.AssertionLevel_Off {
+			return nil, newUnsupportedError("assertions")
+		}
+		mutation := &pb.Mutation{Key: source.Key}
+		switch source.Op {
+		case kvrpcpb.Op_Put, kvrpcpb.Op_Insert:
+			mutation.Value, mutation.RequireAbsent = source.Value, source.Op == kvrpcpb.Op_Insert
+		case kvrpcpb.Op_Del:
+			mutation.Kind = pb.MutationKind_MUTATION_KIND_DELETE
+		case kvrpcpb.Op_Lock:
+			mutation.Kind = pb.MutationKind_MUTATION_KIND_LOCK
+		case kvrpcpb.Op_CheckNotExists:
+			mutation.Kind, mutation.RequireAbsent = pb.MutationKind_MUTATION_KIND_CHECK, true
+		default:
+			return nil, newUnsupportedError(fmt.Sprintf("the mutation %s", source.Op))
+		}
+		if err := cmp.Or(kv.ValidateKey(mutation.Key), kv.ValidateValue(mutation.Value)); err != nil {
+			return nil, err
+		}
+		mutations[index] = mutation
+	}
+	return mutations, nil
+}
+
+// commitKeys returns an error unless the outcome is known (invariant 2). A key error also makes the client forget that
+// an earlier attempt had an unknown outcome, so "this attempt had no effect" is not enough for one.
+func (s *storeService) commitKeys(ctx context.Context, request *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
+	response := &kvrpcpb.CommitResponse{}
+	err := s.admitWrite(ctx, request.CommitVersion)
+	if kv.HasCode(err, pb.Code_CODE_PERMISSION_DENIED) && s.getCallerRole(ctx) < security.RoleClient {
+		return &kvrpcpb.CommitResponse{Error: newAbortError(err)}, nil
+	}
+	if err == nil {
+		response.CommitVersion, err = s.Cluster.Coordinator.CommitExternalKeys(
+			ctx, request.StartVersion, request.CommitVersion, request.Keys)
+	}
+	if err == nil {
+		return response, nil
+	}
+	if expired, isExpired := errors.AsType[*coordinator.CommitTSExpiredError](err); isExpired {
+		return &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
+			StartTs: expired.StartTS, AttemptedCommitTs: expired.CommitTS, Key: expired.PrimaryKey, MinCommitTs: expired.MinCommitTS,
+		}}}, nil
+	}
+	switch kv.ConvertError(err).Code {
+	case pb.Code_CODE_ROLLED_BACK: // Applications match the prefix to decide on a retry.
+		return &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{Retryable: "TxnLockNotFound: " + err.Error()}}, nil
+	case pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE, pb.Code_CODE_FUTURE_TIMESTAMP:
+		return &kvrpcpb.CommitResponse{Error: newAbortError(err)}, nil
+	}
+	s.Logger.Debug("the outcome of a commit is unknown", "start_ts", request.StartVersion, "error", err)
+	return nil, newTransportError(fmt.Errorf("the outcome of start_ts=%d is unknown: %w", request.StartVersion, err))
+}
+
+func (s *storeService) rollBackKeys(ctx context.Context, request *kvrpcpb.BatchRollbackRequest) *kvrpcpb.BatchRollbackResponse {
+	err := s.admitWrite(ctx, request.StartVersion)
+	if err == nil {
+		err = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, request.Keys)
+	}
+	response := &kvrpcpb.BatchRollbackResponse{}
+	response.RegionError, response.Error = convertError(err)
+	return response
+}
+
+func newTransactionNotFoundError(startTS kv.Timestamp, primaryKey []byte) *kvrpcpb.KeyError {
+	return &kvrpcpb.KeyError{TxnNotFound: &kvrpcpb.TxnNotFound{StartTs: startTS, PrimaryKey: primaryKey}}
+}
+
+func (s *storeService) keepLockAlive(ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest) *kvrpcpb.TxnHeartBeatResponse {
+	err := s.admitWrite(ctx, request.StartVersion)
+	if err == nil {
+		err = s.Cluster.Router.CallKey(ctx, request.PrimaryLock, transport.MethodKeepAlive, &pb.KeepAliveRequest{
+			PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion,
+			LockTtlMs: uint32(s.convertLockTTL(request.StartVersion, request.AdviseLockTtl).Milliseconds()),
+		}, &pb.Empty{})
+	}
+	if kv.HasCode(err, pb.Code_CODE_NOT_FOUND) {
+		return &kvrpcpb.TxnHeartBeatResponse{Error: newTransactionNotFoundError(request.StartVersion, request.PrimaryLock)}
+	}
+	response := &kvrpcpb.TxnHeartBeatResponse{LockTtl: request.AdviseLockTtl}
+	response.RegionError, response.Error = convertError(err)
+	return response
+}
+
+// checkStatus lets an application learn an unknown outcome. The store's clock decides expiry, not request.CurrentTs.
+func (s *storeService) checkStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.CheckTxnStatusResponse {
+	query := &pb.CheckStatusRequest{
+		PrimaryKey: request.PrimaryKey, StartTs: request.LockTs,
+		RollbackIfAbsent: request.RollbackIfNotExist, ForceRollback: request.CurrentTs == latestTimestamp,
+	}
+	if request.CallerStartTs != latestTimestamp {
+		query.ReadTs = request.CallerStartTs
+	}
+	status, response := &pb.CheckStatusResponse{}, &kvrpcpb.CheckTxnStatusResponse{}
+	err := s.admitWrite(ctx, max(query.StartTs, query.ReadTs))
+	if err == nil {
+		err = s.Cluster.Router.CallKey(ctx, request.PrimaryKey, transport.MethodCheckStatus, query, status)
+	}
+	if err == nil && status.IsBelowSafePoint {
+		err = kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
+			"start_ts=%d is below the GC safe point: its commit record may have been collected", request.LockTs)
+	}
+	switch {
+	case err != nil:
+		response.RegionError, response.Error = convertError(err)
+	case status.State == pb.TransactionState_TRANSACTION_STATE_ABSENT:
+		response.Error = newTransactionNotFoundError(request.LockTs, request.PrimaryKey)
+	case status.State == pb.TransactionState_TRANSACTION_STATE_LOCKED:
+		response.LockTtl = uint64(s.getTransactionAge(request.LockTs).Milliseconds()) + uint64(max(status.RemainingTtlMs, 1))
+		if query.ReadTs != 0 {
+			response.Action = kvrpcpb.Action_MinCommitTSPushed
+		}
+	default: // Without a TTL, a commit_version of 0 means rolled back.
+		response.CommitVersion = status.CommitTs
+	}
+	return response
+}

@@ -49,6 +49,7 @@ type Group struct {
 
 	isDirty, isAwake bool
 	isRemoved        bool
+	isRemovalPending bool // See removeAfterApply.
 	isExcluded       bool // The replica committed its own removal as leader, and applies nothing more.
 	needsReply       bool // A message other than a commit notice was stepped since the last Ready.
 	hasAddedGroups   bool // AddGroup was called while the replica applied an entry.

@@ -66,8 +66,8 @@ type Host struct {
 	failOnce       sync.Once
 	closeLog       func() error
 
-	isStarted, isResigning, isDiskSlow, isStalled atomic.Bool
-	isDisconnected, prefersConnectedLeader        atomic.Bool // See checkService.
+	isStarted, isRecovered, isResigning, isDiskSlow, isStalled atomic.Bool
+	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
 
 	syncDelayTicks  atomic.Int32 // The longest recent sync.
 	addedGroupCount atomic.Uint64
@@ -140,6 +140,7 @@ func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 			close(l.stopped)
 		}
 	}
+	h.startGoroutine(h.awaitRecovery)
 	h.startGoroutine(h.runMonitor)
 	h.startGoroutine(h.runTruncation)
 	h.startGoroutine(func() { h.confirmer.run(h.ctx) })

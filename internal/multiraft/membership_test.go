@@ -271,3 +271,22 @@ func TestReplicaWithALogButNoStateGetsASnapshot(t *testing.T) {
 		})
 	})
 }
+
+func TestRemovedReplicaFirstReplaysItsSplit(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		parent := c.bootstrapGroup(1, 1, 2, 3)
+		checkNoError(t, c.changeReplicas(1, 4, 0)) // Replaying this change waits for a sync.
+		checkNoError(t, parent.proposeValue("split=2"))
+		checkNoError(t, c.waitForLeader(2, time.Second).proposeValue("value"))
+		c.waitForConvergence(2, time.Second)
+		c.nodes[3].crash(simnet.CrashSilently)
+		checkNoError(t, c.changeReplicas(1, 0, 3))
+		c.nodes[3].syncDelay.Store(int64(100 * time.Millisecond))
+		c.startNodes(3)
+		c.findMachine(1, 3).group.RemoveIfExcluded(parent.getState().Membership)
+		c.waitUntil(time.Second, "the removal", func() bool { return c.findMachine(1, 3) == nil })
+		if c.findMachine(2, 3) == nil || c.getProcess(3).installCount.Load() != 0 {
+			t.Error("node_id=3 dropped the entry that creates group_id=2, whose quorum counts on it")
+		}
+	})
+}

@@ -148,6 +148,9 @@ func (g *Group) applyCommitted() {
 			g.log.ReleaseCache(g.appliedIndex)
 		}
 	}
+	if g.isRemovalPending && !g.hasUnappliedCommits() {
+		g.loop.postTask(g.removeAfterApply)
+	}
 	if g.raft.HasReady() {
 		g.markDirty()
 	}

@@ -112,7 +112,7 @@ func (l *loop) findReplica(groupID uint64, replicaID kv.ReplicaID, mayCreate boo
 		return nil
 	}
 	if g != nil {
-		g.remove()
+		g.removeAfterApply()
 	}
 	if g = l.host.registerReplica(groupID, replicaID); g != nil {
 		g.open()
@@ -123,8 +123,42 @@ func (l *loop) findReplica(groupID uint64, replicaID kv.ReplicaID, mayCreate boo
 // RemoveIfExcluded destroys the replica if membership, a committed one, is newer than its own and excludes it.
 func (g *Group) RemoveIfExcluded(membership *pb.Membership) {
 	if isRemovedFrom(membership, g.replicaID) {
-		g.loop.postTask(g.remove)
+		g.loop.postTask(g.removeAfterApply)
 	}
+}
+
+// hasUnappliedCommits reports whether the log holds committed entries that the state machine is going to apply.
+func (g *Group) hasUnappliedCommits() bool {
+	return g.stateMachine != nil && !g.isExcluded && g.appliedIndex < g.commit
+}
+
+// removeAfterApply is remove for a replica that another node reports as removed. Its committed entries are applied
+// first: one may create a group, whose quorum counts on this node to hold the data. During recovery, an uninitialized
+// replica may be such a group, with such entries of its own; it stays, and its next query repeats the report.
+func (g *Group) removeAfterApply() {
+	if g.stateMachine == nil && g.recovered != (recoveredLog{}) && !g.host.isRecovered.Load() {
+		return
+	}
+	if g.isRemovalPending = g.hasUnappliedCommits(); !g.isRemovalPending {
+		g.remove()
+	}
+}
+
+// awaitRecovery sets isRecovered once every replica has applied the recovered entries that it knows to be committed.
+// The second clean pass sees the groups that were being added during the first.
+func (h *Host) awaitRecovery() {
+	cleanPassCount := 0
+	_ = h.pollUntil(h.ctx, pollInterval, func() (bool, error) {
+		addedGroupCount, isReplaying := h.addedGroupCount.Load(), false
+		err := h.visitGroups(func(g *Group) {
+			isReplaying = isReplaying || g.hasUnappliedCommits() && g.appliedIndex < g.recovered.lastIndex
+		})
+		if cleanPassCount++; err != nil || isReplaying || h.addedGroupCount.Load() != addedGroupCount {
+			cleanPassCount = 0
+		}
+		h.isRecovered.Store(cleanPassCount == 2)
+		return cleanPassCount == 2, err
+	})
 }
 
 // remove stops the replica, writes its tombstone and then destroys its data.

@@ -206,6 +206,9 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 	case g.stateMachine != nil && g.appliedIndex < g.commit && !g.isExcluded:
 		// An unapplied split may be the only source of a state machine for entries that this node has acknowledged.
 		return false, errors.New("replica is still applying its log")
+	case g.hasUnappliedCommits():
+		// One of them may create a group, whose data the snapshot lacks.
+		return false, fmt.Errorf("replica has applied_index=%d and must first reach commit=%d", g.appliedIndex, g.commit)
 	case g.stateMachine != nil:
 		return s.checkpoint.Index > g.commit && !g.containsEntry(s.checkpoint.Index, s.checkpoint.Term), nil
 	case firstIndex > s.checkpoint.Index+1:

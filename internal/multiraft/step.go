@@ -34,7 +34,7 @@ func (l *loop) handleMessage(m *message) {
 
 func (g *Group) handleMessage(m *message) {
 	if m.kind == msgRemoved {
-		g.remove()
+		g.removeAfterApply()
 		return
 	}
 	if g.rejectRemovedSender(m) {

@@ -88,8 +88,8 @@ func (c *clusterStartCommand) Run(ctx context.Context) error {
 			}
 			fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%s\n", node.Name, node.Address, node.HTTPAddress, node.PID, state)
 		}
-		fmt.Fprintf(writer, "\nThe cluster is serving. To connect:\n  export PERKV_ENDPOINTS=%s\n",
-			strings.Join(cluster.Endpoints, ","))
+		fmt.Fprintf(writer, "\nDashboard: %s\nThe cluster is serving. To connect:\n  export PERKV_ENDPOINTS=%s\n",
+			cluster.GetDashboardURL(), strings.Join(cluster.Endpoints, ","))
 		if cluster.CertsDirectory != "" {
 			fmt.Fprintf(writer, "  export PERKV_CERTS_DIRECTORY=%s\n", cluster.CertsDirectory)
 		}

@@ -28,7 +28,8 @@ if [[ $funcstack[1] == _perkv ]]; then _perkv "$@"; else compdef _perkv perkv; f
 `,
 	"fish": `function __perkv_list_completions
   set -l words (commandline -opc)
-  perkv list-completions -- $words[2..] 2>/dev/null | string match --entire ''; or __fish_complete_path (commandline -ct)
+  perkv list-completions -- $words[2..] 2>/dev/null | string match --entire ''
+  or __fish_complete_path (commandline -ct)
 end
 complete --command perkv --no-files --arguments '(__perkv_list_completions)'
 `,
@@ -51,7 +52,8 @@ type listCompletionsCommand struct {
 func (c *listCompletionsCommand) Run(parsed *kong.Context) error {
 	command := parsed.Model.Node
 	for _, word := range c.Words {
-		if index := slices.IndexFunc(command.Children, func(child *kong.Node) bool { return child.Name == word }); index >= 0 {
+		index := slices.IndexFunc(command.Children, func(child *kong.Node) bool { return child.Name == word })
+		if index >= 0 {
 			command = command.Children[index]
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,6 +31,7 @@ type demoCommand struct {
 	WalletCount int64         `default:"100000" help:"Number of wallets."`
 	Rate        float64       `placeholder:"RATE" help:"Transfers per second. Default: 250 for each core, up to 8000."`
 	Duration    time.Duration `default:"40s" help:"Time for which the mix runs."`
+	KeepRunning bool          `help:"After the run, keep the cluster and its dashboard up until Ctrl-C."`
 	outputFlags
 }
 
@@ -61,12 +63,18 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 		err = errors.Join(err, localcluster.KillNodes(demo.cluster.ListProcesses()...))
 		demo.progress.printEvent("Stopped the cluster.")
 	}()
+	demo.progress.printEvent("Dashboard: %s", demo.cluster.GetDashboardURL())
 	demo.connection = connectionFlags{Endpoints: demo.cluster.Endpoints, Timeout: demoOperationTimeout}
 	result, err := demo.runWorkloadWithFault(ctx, config)
 	if result == nil {
 		return err
 	}
-	return errors.Join(reportResult(c.outputFlags, result), err)
+	if err = errors.Join(reportResult(c.outputFlags, result), err); err == nil && c.KeepRunning {
+		demo.progress.printEvent("The cluster stays up until Ctrl-C. Dashboard: %s\n  export PERKV_ENDPOINTS=%s",
+			demo.cluster.GetDashboardURL(), strings.Join(demo.cluster.Endpoints, ","))
+		<-ctx.Done()
+	}
+	return err
 }
 
 type demoRun struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"github.com/perkv/perkv/internal/dashboard"
 	"github.com/perkv/perkv/internal/meta"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/nodehttp"
@@ -58,7 +59,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 type serverFlags struct {
 	DataDirectory  string     `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's data."`
 	Advertise      string     `placeholder:"ADDRESS" help:"Address that others connect to. Default: --listen."`
-	HTTPListen     string     `placeholder:"ADDRESS" help:"Address of /metrics, /health and pprof. Default: a free port."`
+	HTTPListen     string     `placeholder:"ADDRESS" help:"Of /metrics and the dashboard. Default: a free port."`
 	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
 	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
 	MaxProcs       int        `placeholder:"COUNT" help:"Threads that run Go code at once (GOMAXPROCS). Default: all cores."`
@@ -114,9 +115,15 @@ func runServer[Server server](
 	if err != nil {
 		return err
 	}
-	defer nodehttp.StartServer(httpListener, nodehttp.Config{
+	httpConfig := nodehttp.Config{
 		TLS: config.ServerTLS, Metrics: registry, CheckHealth: server.CheckHealth, Logger: config.Logger,
-	}).Close()
+	}
+	if _, isMeta := any(server).(*meta.Server); isMeta {
+		source := dashboard.NewSource(config.AdvertiseAddress, config.ClientTLS)
+		defer source.Close()
+		httpConfig.Dashboard = dashboard.NewHandler(source.GetStatus)
+	}
+	defer nodehttp.StartServer(httpListener, httpConfig).Close()
 	config.Logger.Info("listening", "version", getVersion(), "address", config.AdvertiseAddress,
 		"http_address", config.HTTPAddress, "pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0),
 		"memory_limit", humanize.IBytes(uint64(config.MemoryLimit)))

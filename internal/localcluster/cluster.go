@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -117,6 +118,16 @@ func Load(directory string) (*Cluster, error) {
 			path, cluster.Directory)
 	}
 	return cluster, nil
+}
+
+// GetDashboardURL returns the URL of the dashboard on the first meta member.
+func (c *Cluster) GetDashboardURL() string {
+	index := slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Role == RoleMeta && !node.IsRemoved })
+	scheme := "http://"
+	if c.CertsDirectory != "" {
+		scheme = "https://"
+	}
+	return scheme + c.Nodes[max(index, 0)].HTTPAddress + "/"
 }
 
 func (c *Cluster) getManifestPath() string { return filepath.Join(c.Directory, manifestName) }

@@ -1,4 +1,4 @@
-// Package nodehttp serves and reads a node's HTTP endpoints: /metrics, /health and /debug/pprof.
+// Package nodehttp serves and reads a node's HTTP endpoints: /metrics, /health, /debug/pprof and the dashboard.
 package nodehttp
 
 import (
@@ -25,6 +25,7 @@ type Config struct {
 	TLS         *tls.Config // Requires client certificates. Nil selects plaintext, which grants every caller everything.
 	Metrics     prometheus.Gatherer
 	CheckHealth func() error
+	Dashboard   http.Handler // Serves every other path. Nil on a store.
 	Logger      *slog.Logger
 }
 
@@ -45,9 +46,13 @@ func NewRegistry() *prometheus.Registry {
 // StartServer serves on listener until the returned server is closed.
 func StartServer(listener net.Listener, config Config) *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(writer, "perkv node: /health /metrics /debug/pprof/")
-	})
+	if config.Dashboard != nil {
+		mux.Handle("/", config.Dashboard)
+	} else {
+		mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintln(writer, "perkv store: /health /metrics /debug/pprof/. The meta members serve the dashboard.")
+		})
+	}
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
 		health := Health{IsHealthy: true, PID: os.Getpid()}

@@ -45,6 +45,19 @@ func newStatistics(registerer prometheus.Registerer) *statistics {
 	return s
 }
 
+func (s *store) registerDiskMetrics() {
+	s.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "perkv_store_available_bytes", Help: "Free space on the file system of the data directory.",
+	}, func() float64 { return float64(s.availableBytes.Load()) }), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "perkv_store_is_disk_full", Help: "1 while the store refuses new writes for lack of space.",
+	}, func() float64 {
+		if s.isDiskFull.Load() {
+			return 1
+		}
+		return 0
+	}))
+}
+
 func (s *statistics) recordReplication(duration time.Duration) {
 	if isSampled() {
 		const maxDuration = 50 * time.Millisecond // An election must not lengthen later waits.

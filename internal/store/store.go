@@ -83,6 +83,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	s.waiters.New = newWaiter
 	s.reporter.wake = make(chan struct{}, 1)
 	s.statistics = newStatistics(s.metrics)
+	s.registerDiskMetrics()
 	s.renewCallContext()
 	return s
 }

@@ -175,4 +175,5 @@ func TestTLSGuardsBothPortsOfANode(t *testing.T) {
 			t.Errorf("%s answered %d to a caller without a certificate", node.Name, code)
 		}
 	}
+	requireHTTP(t, loadRole(security.RoleReadOnly), cluster.GetDashboardURL()+"api/status", http.StatusOK, `"stores"`)
 }

@@ -77,7 +77,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 
 func TestVersionAndHelpSucceed(t *testing.T) {
 	s := newShell(t)
-	requireFields(t, decodeJSON[any](t, s.runCommand("version", "--json")), "version", "go_version")
+	requireFields(t, decodeJSON[any](t, s.runCommand("version", "--json")), "version", "go_version", "format_versions")
 	if help := s.runCommand(); !strings.Contains(help, "bench wallet") {
 		t.Errorf("help is %q: expected the list of commands", help)
 	}

@@ -1,0 +1,99 @@
+# Alert rules for perkv. docs/monitoring.md describes the metrics; alerts_test.yml tests the rules.
+groups:
+  - name: perkv
+    rules:
+      - alert: PerkvNoMetaLeader
+        expr: count by (job) (up{job=~"perkv.*"}) unless on (job) (perkv_meta_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has no meta leader, so no transaction can start."
+          description: "Restart the meta members that are down. A majority must run."
+
+      - alert: PerkvRangesUnavailable
+        expr: max by (job) (perkv_meta_unavailable_ranges) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have lost a majority of their replicas."
+          description: "Restart the stores that are down, with their data directories."
+
+      - alert: PerkvDiskFull
+        expr: perkv_store_is_disk_full == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new writes because its disk is full."
+          description: "Free space, release old holds, or add a store."
+
+      - alert: PerkvNodeDown
+        expr: up{job=~"perkv.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: "Restart or replace the node."
+
+      - alert: PerkvStoresDown
+        expr: max by (job) (perkv_meta_down_stores) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stores send no heartbeats to meta."
+          description: "Restart them, or run `perkv node remove`."
+
+      - alert: PerkvRangesUnderReplicated
+        expr: max by (job) (perkv_meta_under_replicated_ranges) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have too few replicas."
+          description: "If the count does not fall, restart the stores that are down or add stores."
+
+      - alert: PerkvDiskSpaceLow
+        expr: perkv_store_available_bytes / (perkv_store_available_bytes + perkv_storage_disk_bytes) < 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 20% of its space left."
+          description: "Add stores."
+
+      - alert: PerkvOverloaded
+        expr: rate(perkv_store_refused_requests_total[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because its CPUs are saturated."
+          description: "Add stores or cores, or reduce the load."
+
+      - alert: PerkvSlowLogSync
+        expr: histogram_quantile(0.99, rate(perkv_raft_sync_latency_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of log syncs on {{ $labels.instance }} is above 100 ms."
+          description: "Check the disk, and what else uses it."
+
+      - alert: PerkvSlowRequests
+        expr: histogram_quantile(0.99, rate(perkv_store_request_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} p99 of {{ $labels.instance }} is above 100 ms."
+          description: "Check the store's CPU, disk and hot keys."
+
+      - alert: PerkvCompactionsBehind
+        expr: perkv_storage_read_amplification > 20
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A read on {{ $labels.instance }} may search {{ $value }} sorted runs."
+          description: "Reduce the write rate, or add disk bandwidth or stores."
+
+      - alert: PerkvGarbageCollectionStalled
+        expr: time() - max by (job) (perkv_meta_gc_safe_point_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The GC safe point is more than 26 hours old, so old versions accumulate."
+          description: "The dashboard shows what limits it. Release that hold, or make every range available."

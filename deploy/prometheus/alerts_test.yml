@@ -1,0 +1,59 @@
+# Run with: promtool test rules alerts_test.yml
+# Every rule must fire for the cluster "perkv-faulty", and none may fire or be pending for "perkv-healthy".
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="perkv-healthy"}', values: 1+0x1700}
+      - {series: 'up{job="perkv-faulty"}', values: 0+0x1700}
+      - {series: 'perkv_meta_is_leader{job="perkv-healthy",instance="leader"}', values: 1+0x1700}
+      - {series: 'perkv_meta_is_leader{job="perkv-healthy",instance="follower"}', values: 0+0x1700}
+      - {series: 'perkv_meta_is_leader{job="perkv-faulty"}', values: 0+0x1700}
+      - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-healthy",instance="leader"}', values: 0+60x1700}
+      - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-healthy",instance="follower"}', values: 0+0x1700}
+      - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-faulty"}', values: 60+0x1700}
+      - {series: 'perkv_meta_unavailable_ranges{job="perkv-healthy"}', values: 0+0x1700}
+      - {series: 'perkv_meta_unavailable_ranges{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_under_replicated_ranges{job="perkv-healthy"}', values: 0+0x1700}
+      - {series: 'perkv_meta_under_replicated_ranges{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_down_stores{job="perkv-healthy"}', values: 0+0x1700}
+      - {series: 'perkv_meta_down_stores{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_store_is_disk_full{job="perkv-healthy"}', values: 0+0x1700}
+      - {series: 'perkv_store_is_disk_full{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_store_available_bytes{job="perkv-healthy"}', values: 50+0x1700}
+      - {series: 'perkv_store_available_bytes{job="perkv-faulty"}', values: 10+0x1700}
+      - {series: 'perkv_storage_disk_bytes{job="perkv-healthy"}', values: 50+0x1700}
+      - {series: 'perkv_storage_disk_bytes{job="perkv-faulty"}', values: 90+0x1700}
+      - {series: 'perkv_store_refused_requests_total{job="perkv-healthy"}', values: 500+0x1700}
+      - {series: 'perkv_store_refused_requests_total{job="perkv-faulty"}', values: 0+600x1700}
+      - {series: 'perkv_storage_read_amplification{job="perkv-healthy"}', values: 6+0x1700}
+      - {series: 'perkv_storage_read_amplification{job="perkv-faulty"}', values: 30+0x1700}
+      - {series: 'perkv_raft_sync_latency_seconds_bucket{job="perkv-healthy",le="0.05"}', values: 0+100x1700}
+      - {series: 'perkv_raft_sync_latency_seconds_bucket{job="perkv-faulty",le="0.05"}', values: 0+50x1700}
+      - {series: 'perkv_raft_sync_latency_seconds_bucket{job="perkv-healthy",le="1"}', values: 0+100x1700}
+      - {series: 'perkv_raft_sync_latency_seconds_bucket{job="perkv-faulty",le="1"}', values: 0+100x1700}
+      - {series: 'perkv_raft_sync_latency_seconds_bucket{job="perkv-healthy",le="+Inf"}', values: 0+100x1700}
+      - {series: 'perkv_raft_sync_latency_seconds_bucket{job="perkv-faulty",le="+Inf"}', values: 0+100x1700}
+      - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-healthy",le="0.05"}', values: 0+100x1700}
+      - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-faulty",le="0.05"}', values: 0+50x1700}
+      - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-healthy",le="1"}', values: 0+100x1700}
+      - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-faulty",le="1"}', values: 0+100x1700}
+      - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-healthy",le="+Inf"}', values: 0+100x1700}
+      - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-faulty",le="+Inf"}', values: 0+100x1700}
+    promql_expr_test:
+      - expr: count by (alertname, alertstate, job) (ALERTS)
+        eval_time: 28h
+        exp_samples:
+          - {labels: '{alertname="PerkvNoMetaLeader",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvRangesUnavailable",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvDiskFull",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvNodeDown",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvStoresDown",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvRangesUnderReplicated",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvDiskSpaceLow",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvOverloaded",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvSlowRequests",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvCompactionsBehind",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvGarbageCollectionStalled",alertstate="firing",job="perkv-faulty"}', value: 1}

@@ -1,0 +1,47 @@
+package dashboard
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/perkv/perkv/internal/admin"
+)
+
+// Source gets the status through one meta member, and follows the leader from there. It connects on first use, because
+// the member may not belong to a cluster yet. It is safe for concurrent use.
+type Source struct {
+	address   string
+	tlsConfig *tls.Config
+	sessions  chan *admin.Session // Holds the session, or nil, while no call uses it.
+}
+
+// NewSource returns a Source for the meta member at address. A nil tlsConfig selects plaintext.
+func NewSource(address string, tlsConfig *tls.Config) *Source {
+	s := &Source{address: address, tlsConfig: tlsConfig, sessions: make(chan *admin.Session, 1)}
+	s.sessions <- nil
+	return s
+}
+
+// GetStatus asks the meta leader for the status.
+func (s *Source) GetStatus(ctx context.Context) (status *admin.Status, err error) {
+	session, isOpen := <-s.sessions
+	if !isOpen {
+		return nil, net.ErrClosed
+	}
+	defer func() { s.sessions <- session }()
+	if session == nil {
+		if session, err = admin.OpenSession(ctx, []string{s.address}, s.tlsConfig); err != nil {
+			return nil, err
+		}
+	}
+	return session.GetStatus(ctx)
+}
+
+// Close waits for a pending call and disconnects. It must be called at most once.
+func (s *Source) Close() {
+	if session := <-s.sessions; session != nil {
+		session.Close()
+	}
+	close(s.sessions)
+}

@@ -1,0 +1,65 @@
+// The fields of /api/status that the page reads. TestDeclaredFieldsExist compares them with the Go types.
+
+export interface Report {
+  time_ms: number;
+  status?: Status;
+  error?: string;
+}
+
+export interface Status {
+  cluster_id: string;
+  oracle_leader_address: string;
+  range_count: number;
+  under_replicated_range_count: number;
+  unavailable_range_count: number;
+  lock_count: number;
+  read_safe_point: number;
+  gc_safe_point: number;
+  settings: Settings;
+  meta_members: ClusterNode[];
+  stores: ClusterNode[];
+  holds: Hold[];
+  hottest_ranges: Range[];
+  hottest_keys: HotKey[];
+  problems: string[];
+}
+
+export interface Settings {
+  replica_count: number;
+  gc_retention_ms: number;
+}
+
+export interface ClusterNode {
+  node_id: number;
+  address: string;
+  zone: string;
+  state: string;
+  leader_count: number;
+  replica_count: number;
+  lock_count: number;
+  used_bytes: number;
+  available_bytes: number;
+  reads_per_second: number;
+  commits_per_second: number;
+  read_p99_ms: number;
+  commit_p99_ms: number;
+}
+
+export interface Hold {
+  name: string;
+  timestamp: number;
+  remaining_ttl_ms: number;
+}
+
+export interface Range {
+  start_key: string;
+  end_key: string;
+  leader_node_id: number;
+  size_bytes: number;
+  load: number;
+}
+
+export interface HotKey {
+  key: string;
+  writes_per_second: number;
+}

@@ -1,0 +1,151 @@
+package cli_test
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+// runProgram requires success of a program that has the shell's environment and the binary on its PATH.
+func (s *shell) runProgram(name string, arguments ...string) string {
+	s.t.Helper()
+	command := exec.CommandContext(s.t.Context(), name, arguments...)
+	var stderr strings.Builder
+	command.Env = append(slices.Clone(s.environment), "PATH="+filepath.Dir(binaryPath)+":"+os.Getenv("PATH"))
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		s.t.Fatalf("%s %q: %v\n%s", name, arguments, err, stderr.String())
+	}
+	return string(output)
+}
+
+func TestReadmeExampleRuns(t *testing.T) {
+	t.Parallel()
+	_, program, _ := strings.Cut(readFile(t, "../../examples/go/main.go"), "\n")
+	readme := readFile(t, "../../README.md")
+	if !strings.Contains(readme, "```go\n"+program+"```\n") {
+		t.Error("the example of README.md differs from examples/go/main.go")
+	}
+	s := newShell(t)
+	s.startCluster("--store-count", "1", "--meta-count", "1")
+	if output := s.runProgram("go", "run", "../../examples/go"); output != "balance/alice 70\nbalance/bob 30\n" {
+		t.Errorf("the example printed %q: expected the balances 70 and 30", output)
+	}
+}
+
+func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
+	t.Parallel()
+	var exposition string
+	for _, node := range newShell(t).startCluster("--store-count", "1", "--meta-count", "1").Nodes {
+		_, body, err := fetchURL(nil, "http://"+node.HTTPAddress+"/metrics")
+		if err != nil {
+			t.Fatal(err)
+		}
+		exposition += body
+	}
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/monitoring.md"} {
+		names := regexp.MustCompile(`\bperkv_\w+`).FindAllString(readFile(t, "../../"+path), -1)
+		if len(names) == 0 {
+			t.Errorf("%s names no metric", path)
+		}
+		for _, name := range names {
+			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(exposition) {
+				t.Errorf("%s names %s, which no node exports", path, name)
+			}
+		}
+	}
+}
+
+func TestSystemdVariablesAreFlags(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	for _, command := range []string{"meta", "store", "gateway"} {
+		files := readFile(t, "../../deploy/systemd/perkv-"+command+".service") +
+			readFile(t, "../../deploy/systemd/"+command+".env")
+		names, help := regexp.MustCompile(`PERKV_\w+`).FindAllString(files, -1), s.runCommand(command, "--help")
+		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool {
+			return !strings.Contains(help, "($"+name+")")
+		}) {
+			t.Errorf("the files of %s set %v: expected only variables of\n%s", command, names, help)
+		}
+	}
+}
+
+func TestShellsCompleteCommandsFlagsAndValues(t *testing.T) {
+	t.Parallel()
+	// Each script prints the candidates for the command line in its first argument. zsh's completion system needs a
+	// terminal, so its script replaces the function that receives the candidates.
+	scripts := map[string][]string{
+		"bash": {"-c", `eval "$(perkv completion bash)"; read -ra COMP_WORDS <<<"$1"; COMP_CWORD=$((${#COMP_WORDS[@]}-1))
+			_perkv; printf '%s\n' "${COMPREPLY[@]}"`, "bash"},
+		"zsh": {"-f", "-c", `compdef() { :; }; _describe() { print -rl -- ${(M)${${(P)2}%%:*}:#$words[-1]*}; }
+			eval "$(perkv completion zsh)"; words=(${=1}); CURRENT=$#words; _perkv`, "zsh"},
+		"fish": {"--no-config", "-c", `perkv completion fish | source; complete --do-complete $argv[1] | cut -f1`},
+	}
+	for shellName, arguments := range scripts {
+		t.Run(shellName, func(t *testing.T) {
+			if _, err := exec.LookPath(shellName); err != nil {
+				t.Skip(err)
+			}
+			s := newShell(t)
+			for line, expected := range map[string]string{
+				"perkv clu": "cluster", "perkv range tr": "transfer-leader", "perkv completion zs": "zsh",
+				"perkv cluster start --directory d --store-co": "--store-count", "perkv bench wallet --skew mer": "merchant",
+			} {
+				if actual := s.runProgram(shellName, append(slices.Clone(arguments), line)...); actual != expected+"\n" {
+					t.Errorf("candidates for %q are %q: expected %q", line, actual, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestDemoKeepsRunningUntilInterrupted(t *testing.T) {
+	t.Parallel()
+	s, directory := newShell(t), t.TempDir()
+	logPath := filepath.Join(t.TempDir(), "demo.log")
+	logFile, err := os.Create(logPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	demo := exec.CommandContext(t.Context(), binaryPath,
+		"demo", "--duration", "3s", "--wallet-count", "1000", "--rate", "50", "--keep-running")
+	demo.Env, demo.Stderr = append(slices.Clone(s.environment), "TMPDIR="+directory), logFile
+	demo.Cancel = func() error { return demo.Process.Signal(syscall.SIGTERM) }
+	if err := demo.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = demo.Wait() })
+	var match []string
+	waitUntil(t, "the demo has finished its run", func() bool {
+		log := readFile(t, logPath)
+		if strings.Contains(log, "Stopped the cluster") {
+			t.Fatalf("the demo stopped:\n%s", log)
+		}
+		match = regexp.MustCompile(`Ctrl-C. Dashboard: (\S+)`).FindStringSubmatch(log)
+		return match != nil
+	})
+	requireHTTP(t, nil, match[1]+"api/status", http.StatusOK, `"stores"`)
+	sendSignal(t, demo.Process.Pid, syscall.SIGINT)
+	if err := demo.Wait(); err != nil {
+		t.Errorf("demo: %v: expected exit code 0\n%s", err, readFile(t, logPath))
+	}
+	requireEmptyDirectory(t, directory)
+}

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -226,7 +227,7 @@ func writeFile(t *testing.T, fs vfs.FS, path string, content []byte) {
 	t.Helper()
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	requireSuccess(t, err)
-	_, err = file.Write(content)
+	_, err = file.Write(bytes.Clone(content)) // A vfs.File may overwrite its argument.
 	requireSuccess(t, errors.Join(err, file.Close()))
 }
 

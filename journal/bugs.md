@@ -6,6 +6,19 @@ Each entry gives the symptom, the cause, how it was found and the test that cove
 
 Seeds refer to the simulation at the time. Later changes to its faults gave the same seeds other meanings.
 
+### A restarted replica dropped a split that it had not replayed, and one lost disk then lost the range
+- **Found:** seed 372, 1 of about 900: the keys of one range never had a leader again.
+- **Cause:** a split becomes durable in the engine only with a later flush; until then the parent's log is the only
+  trace of the new range's data. A store restarted, heard that it had been removed from the parent, and dropped that log
+  before the replay had reached the split. Of the new range's other voters, one lagged and one had lost its disk.
+  The existing guard, a flush before the tombstone, covered only splits that the same process had applied.
+- **Fix:** a replica applies every entry that it knows to be committed before it is removed or accepts a snapshot.
+  Recovered replicas without a state machine are not removed until all replays have ended.
+- **Test:** `TestRemovedReplicaFirstReplaysItsSplit`.
+- **Still open, by reasoning and not seen in a run:** a voter that has a split in its log but has not learnt that it is
+  committed can still drop it, and the new range counts that voter's acknowledgements. If the third voter lags too, the
+  data has one copy until the leader's snapshot arrives.
+
 ### Two racing moves left a range with two voters, and one lost disk then took the range
 - **Found:** seeds 373, 625 and 650, 3 of about 940: after one empty disk, a range never became available again.
 - **Cause:** placement and an administrator each moved a replica to the same store. `ChangeReplicas` is idempotent, so

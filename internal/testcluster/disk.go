@@ -86,7 +86,8 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 		return syscall.ENOSPC
 	}
 	// Only log segments and tables are slow. Other syncs may run under a mutex, which would stop virtual time.
-	if operation.Kind == errorfs.OpFileSyncData && !strings.Contains(operation.Path, "MANIFEST") {
+	isEngineMetadata := strings.Contains(operation.Path, "/engine/") && !strings.HasSuffix(operation.Path, ".sst")
+	if operation.Kind == errorfs.OpFileSyncData && !isEngineMetadata {
 		m.delaySync()
 	}
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData

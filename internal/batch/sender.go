@@ -86,7 +86,7 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 		}
 		cause = err
 		isOverloaded := kv.HasCode(err, pb.Code_CODE_OVERLOADED)
-		if isOverloaded && !s.connection.Router.AllowOverloadRetry() {
+		if isOverloaded && !s.connection.Router.AcquireOverloadRetry(ctx) {
 			return err
 		}
 		if retryCount++; retryCount > immediateRetryCount || isOverloaded {

@@ -59,8 +59,11 @@ func IsTransient(err error) bool {
 	return false
 }
 
-// AllowOverloadRetry takes one retry from the budget for new work that a store refused with CODE_OVERLOADED.
-func (r *Router) AllowOverloadRetry() bool { return r.overloadBudget.Allow() }
+// AcquireOverloadRetry takes one retry from the budget for new work that a store refused with CODE_OVERLOADED.
+// A bounded number of callers wait for the refill, which slows a closed loop down instead of failing its calls.
+func (r *Router) AcquireOverloadRetry(ctx context.Context) bool {
+	return r.overloadBudget.Tokens() > -maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
+}
 
 // isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores
 // already throttle, retry without a budget.
@@ -110,7 +113,8 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			coded := kv.ConvertError(cause)
 			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:
-				if overloadCount++; call.isSheddable() && (overloadCount >= maxOverloadCount || !r.AllowOverloadRetry()) {
+				overloadCount++
+				if call.isSheddable() && (overloadCount >= maxOverloadCount || !r.AcquireOverloadRetry(ctx)) {
 					return cause
 				}
 			case pb.Code_CODE_INTERNAL:

@@ -23,15 +23,16 @@ import (
 )
 
 const (
-	maxLookupCount      = 4   // Concurrent directory look-ups for cache misses.
-	prefetchCount       = 128 // Routes for each look-up.
-	refreshQueueLength  = 1024
-	refreshInterval     = 100 * time.Millisecond // Minimum time between two refreshes of one route.
-	lookupFailureDelay  = 10 * time.Millisecond  // Minimum time for which a failed look-up occupies its slot.
-	initialBackoff      = 2 * time.Millisecond
-	maximumBackoff      = 100 * time.Millisecond
-	overloadRetryRate   = 1000   // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
-	overloadRetryBudget = 20_000 // Enough to turn the backlog of a failover into latency instead of errors.
+	maxLookupCount         = 4   // Concurrent directory look-ups for cache misses.
+	prefetchCount          = 128 // Routes for each look-up.
+	refreshQueueLength     = 1024
+	refreshInterval        = 100 * time.Millisecond // Minimum time between two refreshes of one route.
+	lookupFailureDelay     = 10 * time.Millisecond  // Minimum time for which a failed look-up occupies its slot.
+	initialBackoff         = 2 * time.Millisecond
+	maximumBackoff         = 100 * time.Millisecond
+	overloadRetryRate      = 1000   // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
+	overloadRetryBudget    = 20_000 // Enough to turn the backlog of a failover into latency instead of errors.
+	maxOverloadWaiterCount = 2000
 )
 
 // Router is safe for concurrent use.

@@ -203,7 +203,7 @@ func TestSendAllRetriesOnlyTheFailedCalls(t *testing.T) {
 func TestOP5OverloadBudgetShedsOnlyNewWork(t *testing.T) {
 	runWithRouter(t, newRanges(1, 1, 1, 2, 3), func(f *fixture) {
 		f.UpdateState(func(state *fakecluster.State) { state.StoreError = kv.NewError(pb.Code_CODE_OVERLOADED, "busy") })
-		const callerCount = 3000
+		const callerCount = 30_000 // Far above the 2,000 callers that may wait for the budget.
 		var callers sync.WaitGroup
 		var shedCount atomic.Int32
 		for i := range callerCount {
@@ -247,5 +247,27 @@ func TestDeadlineErrorNamesTheLastCause(t *testing.T) {
 			!strings.Contains(err.Error(), "not the range leader") {
 			f.t.Errorf("err=%v: expected the deadline, CODE_UNAVAILABLE and the cause", err)
 		}
+	})
+}
+
+func TestOP5FewCallersWaitForTheBudgetInsteadOfFailing(t *testing.T) {
+	runWithRouter(t, newRanges(1, 1, 1, 2, 3), func(f *fixture) {
+		const callerCount, overloadTime = 1500, 5 * time.Second
+		f.UpdateState(func(state *fakecluster.State) { state.StoreError = kv.NewError(pb.Code_CODE_OVERLOADED, "busy") })
+		var callers sync.WaitGroup
+		for range callerCount {
+			callers.Go(func() {
+				call := newGetCall(formatKey(0))
+				if err := f.sendCall(&call, time.Minute); err != nil {
+					f.t.Error(err)
+				}
+			})
+		}
+		time.Sleep(overloadTime)
+		if count := f.GetState().AttemptCount; count > callerCount+20_000+1000*int(overloadTime.Seconds()) {
+			f.t.Errorf("attempt_count=%d: expected at most the first attempts and the budget", count)
+		}
+		f.UpdateState(func(state *fakecluster.State) { state.StoreError = nil })
+		callers.Wait()
 	})
 }

@@ -49,6 +49,7 @@ func printStatus(writer io.Writer, status *admin.Status) {
 			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.UsedBytes), humanize.IBytes(node.AvailableBytes),
 			node.ReadsPerSecond, node.CommitsPerSecond)
 	}
+	printHottest(writer, status)
 	if len(status.Holds) > 0 {
 		fmt.Fprintln(writer, "\nHOLD\tTIMESTAMP\tEXPIRES IN")
 	}
@@ -61,6 +62,25 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	}
 	for _, problem := range status.Problems {
 		fmt.Fprintln(writer, "  "+problem)
+	}
+}
+
+func printHottest(writer io.Writer, status *admin.Status) {
+	const maxRowCount = 5
+	if len(status.HottestKeys) > 0 {
+		fmt.Fprintln(writer, "\nHOT KEY\tWRITES/S")
+	}
+	for _, key := range status.HottestKeys[:min(len(status.HottestKeys), maxRowCount)] {
+		fmt.Fprintf(writer, "%s\t%.0f\n", key.Key, key.WritesPerSecond)
+	}
+	for index, hot := range status.HottestRanges[:min(len(status.HottestRanges), maxRowCount)] {
+		if hot.Load == 0 { // The list descends.
+			break
+		}
+		if index == 0 {
+			fmt.Fprintln(writer, "\nHOT RANGE\tSTART\tLEADER\tLOAD")
+		}
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%.0f\n", hot.RangeID, cmp.Or(hot.StartKey, "-"), hot.LeaderAddress, hot.Load)
 	}
 }
 

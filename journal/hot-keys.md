@@ -1,0 +1,106 @@
+# Hot keys
+
+## Problem
+
+A key admits one Percolator transaction for each lock hold time. With plain retries and 1,000 clients that pay one
+wallet, a loopback cluster committed 20 to 109 transfers/s, and the slowest transfer took 10 to 32 s. The busiest
+merchant needs 1,600/s.
+
+## How the figures were taken
+
+- **Simulated**: the test cluster in virtual time, 3 stores, a round trip of 1 ms, no CPU cost. It shows round trips and
+  queueing only. The ablations predate the one-round-trip oracle; a timestamp cost two.
+- **Loopback**: 3 stores and `bench wallet`, 5 s after 2 s of warm-up, 100,000 wallets, 4 threads for each store and for
+  the client. The 16 cores were shared with other jobs, at a load average of 30 to 90 on 32 cores. One hop cost about
+  1 ms, so the latencies say little, and the same run varied by up to 60%. Every run is listed. None had an error or a
+  violation.
+
+Each mechanism was removed by a temporary switch, which was not committed: none of the variants is useful.
+
+## The gain of each mechanism
+
+**Reservations**, interactive transfers into one key. Transfers/s, and the longest latency:
+
+| Clients | Loopback, retries with backoff | Loopback, reservations | Simulated, retries | Simulated, reservations |
+| --- | --- | --- | --- | --- |
+| 10 | 213 (1.3 s), 111 (2.0 s) | 106 (0.16 s), 127 (0.13 s) | 111 (0.88 s) | 84 (0.12 s) |
+| 100 | 170 (4.8 s), 69 (6.0 s) | 108 (1.0 s), 118 (1.0 s) | 116 (2.0 s) | 84 (1.2 s) |
+| 1,000 | 109 (10 s), 20 (32 s) | 115 (8.1 s), 122 (7.8 s) | 133 (8.5 s) | 86 (12 s) |
+
+Reservations do not raise the peak, which we had expected. Blind retries overlap one attempt's timestamp and read with
+another's commit, so with free CPU they are faster. The gains are fairness, a flat rate, and CPU: at 1,000 clients a
+transfer cost the servers 15 to 16 ms instead of 46 to 100 ms. The simulated columns increment one key.
+
+The loopback columns predate one fix. A transfer writes its ledger entry first, so the hot key was a secondary, whose
+lock outlives the commit by two round trips. A retry now makes the contended key its primary. Simulated, with the
+one-round-trip oracle, 300 clients went from 84/s to 121/s; one client alone reaches 123/s.
+
+**Grouping and read-ahead**, 100 clients that send batches into one key. Transfers/s:
+
+| Variant | Loopback | Simulated |
+| --- | --- | --- |
+| Both | 4,535, 2,906 | 10,850 |
+| Groups of one batch | 278, 238 | 212 |
+| No read-ahead | 3,736, 2,518 | 6,136 |
+
+"No read-ahead" was emulated: each group fetched a fresh timestamp and read its keys at it before it prewrote, and the
+reservations stayed. At a simulated round trip of 3.5 ms and 5,000 transfers/s into one wallet, read-ahead lowers the
+transfer p99 from 79 ms to 48 ms.
+
+## The wallet mix with batches
+
+Loopback, 1,024 closed-loop clients, three runs:
+
+| Skew | Transfers/s | Transfer p99, ms | Busiest merchant's p99, ms | Server CPU, us |
+| --- | --- | --- | --- | --- |
+| uniform | 16,786, 18,584, 17,730 | 58, 62, 73 | | 341, 321, 384 |
+| merchant | 16,995, 21,617, 13,456 | 86, 72, 124 | 136, 121, 219 | 372, 342, 394 |
+| single | 18,069, 23,415, 14,806 | 61, 46, 68 | | 239, 242, 274 |
+| single, `--rate 20000` | 19,997, 20,017, 19,851 | 110, 47, 547 | | 227, 314, 197 |
+
+One hot wallet is cheaper than none, because groups share requests. The latency bounds were not met on the shared cores,
+under any skew. Killing the hot key's leader at 8,000/s (load average 117) left a gap of 1.5 s and no error.
+
+Simulated at 3.5 ms, 6 stores and 5,000 transfers/s, the transfer p99 was 31 ms (uniform), 61 ms (merchant; its busiest
+77 ms) and 47 ms (single).
+
+## Decisions
+
+- **Timestamps in advance.** While a process uses batches, each of its oracle requests asks for 256 extra timestamps.
+  They serve as batch ids and start timestamps. The request for a group's commit timestamp thus brings the next group's
+  start timestamp, and no separate request or timer exists.
+- **Duplicates are refused by the process, not by prewrite.** A check of the anchor's commit records would stop a second
+  commit, but not a duplicate that succeeds after the original has reported insufficient funds or "not leader". A
+  duplicate frame reaches the same process, so a 1 MiB filter sees each id before anything can refuse it, and answers a
+  repeated one with an unknown outcome. Ids from before the process started get the same answer.
+- **A failed condition writes nothing.** Lock records would validate it, but would cost a commit and abort concurrent
+  transactions. Instead the keys that the group did not prewrite are read at the group's commit timestamp, off the
+  pipeline. A different value restarts the batch.
+- **Redirects.** With hints in replies alone, 1,000 batches from a new client would queue one by one for the hot key
+  before the first hint helped. A busy key that outranks the batch's home now refuses it at once.
+- **An unreserved prewrite** fails at once behind a queue. Behind a sole holder it waits about 10 ms, since that holder
+  may release the key unwritten and no conflict would exist.
+- **Groups take every second turn** at their home key. With 3 interactive and 50 batch clients on one key, the simulated
+  rate rose from 1,120/s to 2,291/s.
+- **Uncontended batches share no request.** The transport and the timestamp client already merge frames. In a profile of
+  the uniform mix, `ExecuteBatch` was 18% of a store's CPU, including the engine reads and the commit handler. Calling
+  the home range's prewrite directly instead of through the socket changed the server CPU per transfer from 363, 372 and
+  342 us to 366, 336 and 328 us, which is within the noise.
+
+## What did not work
+
+- Ten wallets that all pay each other (1,000 batch clients, simulated) reach 9,000 to 13,000/s, but one group in seven
+  aborts: its reservations are revoked while it waits for its home key. The longest latency is 0.2 to 0.65 s against a
+  mean of 0.09 s. Raising the reservation TTL from 32 ms to 100 or 200 ms did not help clearly, and once lengthened the
+  start of the cashback test from 60 ms to 288 ms. Shrinking groups only after four aborts, not after the first, did not
+  remove the tail either. With half of the clients interactive, the rate falls to about 300/s, because batches queue
+  behind them for their other hot key.
+- The first test of stale failures used a deposed leader, and passed with the validation removed. The present test lets
+  a batch share a read from before its arrival, and fails without the validation.
+
+## A slow read beside a hot key
+
+With one hot wallet at a simulated 3.5 ms, the read p99 was 48 ms, against 20 ms under the uniform skew. A scan with a
+limit of 11 examined at most 75 locks, and a group locks about 90 new ledger keys in front of the visible ones. The page
+ended among them, and the next request met the next group's locks. Adjacent locks of one transaction now count once: the
+p99 fell to 36 ms. The likely remainder is the wait for one group's commit.

@@ -2,9 +2,13 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +21,12 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	storeCount, rangesPerStore = 1000, 150
+	// leaderVariable names the environment variable that holds the cluster id and the leader's address.
+	leaderVariable = "PERKV_BENCHMARK_LEADER"
 )
 
 // loopbackGroup is three meta members on TCP and the real disk, in the benchmark's process.
@@ -77,7 +87,7 @@ func (g *loopbackGroup) connect(address string) *transport.Peer {
 // startStores sends heartbeats for 1,000 stores with 150 ranges each. Each store has its own connection,
 // reports a tenth of its ranges in every heartbeat, and looks up 20 keys a second.
 func (g *loopbackGroup) startStores() {
-	const storeCount, rangesPerStore, reportsPerHeartbeat = 1000, 150, 15
+	const reportsPerHeartbeat = 15
 	var stores sync.WaitGroup
 	g.Cleanup(stores.Wait)
 	for index := range storeCount {
@@ -119,9 +129,30 @@ func (g *loopbackGroup) startStores() {
 			}
 		})
 	}
+}
+
+// BenchmarkStoreProcess is the child process of BenchmarkOracle. It runs until its standard input closes.
+func BenchmarkStoreProcess(b *testing.B) {
+	g := &loopbackGroup{B: b}
+	if _, err := fmt.Sscan(os.Getenv(leaderVariable), &g.cluster.ClusterId, &g.cluster.LeaderAddress); err != nil {
+		b.Skip("only BenchmarkOracle starts this process")
+	}
+	g.startStores()
+	_, _ = io.Copy(io.Discard, os.Stdin)
+}
+
+// startStoreProcess runs the stores in another process, so that they share no scheduler or heap with the members.
+func (g *loopbackGroup) startStoreProcess() {
+	command := exec.CommandContext(g.Context(), os.Args[0], "-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x")
+	command.Env = append(os.Environ(), fmt.Sprintf("%s=%d %s", leaderVariable, g.cluster.ClusterId, g.cluster.LeaderAddress))
+	_, err := command.StdinPipe()
+	g.requireSuccess(errors.Join(err, command.Start()))
+	g.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.
 	peer, status := g.connect(g.cluster.LeaderAddress), &pb.GetStatusResponse{}
-	for status.RangeCount < storeCount*rangesPerStore {
-		time.Sleep(500 * time.Millisecond)
+	for deadline := time.Now().Add(2 * time.Minute); status.RangeCount < storeCount*rangesPerStore; {
+		if time.Sleep(500 * time.Millisecond); time.Now().After(deadline) {
+			g.Fatalf("range_count=%d: expected %d", status.RangeCount, storeCount*rangesPerStore)
+		}
 		g.requireSuccess(peer.Call(g.Context(), transport.MethodGetStatus, &pb.Empty{}, status, 0))
 	}
 }
@@ -163,7 +194,7 @@ func BenchmarkOracle(b *testing.B) {
 	g := startLoopbackGroup(b)
 	for _, rangeCount := range []int{0, 150_000} {
 		if rangeCount > 0 {
-			g.startStores()
+			g.startStoreProcess()
 		}
 		for _, load := range [][2]int{{1, 1}, {100, 1}, {100, 8}} {
 			b.Run(fmt.Sprintf("ranges=%d/connections=%d/depth=%d", rangeCount, load[0], load[1]), func(b *testing.B) {

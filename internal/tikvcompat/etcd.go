@@ -25,7 +25,9 @@ func (s *etcdService) newHeader() *etcdserverpb.ResponseHeader {
 	return &etcdserverpb.ResponseHeader{ClusterId: s.driver.getClusterID(), MemberId: memberID}
 }
 
-func (s *etcdService) Range(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+func (s *etcdService) Range(
+	ctx context.Context, request *etcdserverpb.RangeRequest,
+) (*etcdserverpb.RangeResponse, error) {
 	if string(request.Key) != safePointKey {
 		return &etcdserverpb.RangeResponse{Header: s.newHeader()}, nil
 	}
@@ -42,7 +44,9 @@ func (s *etcdService) Put(_ context.Context, request *etcdserverpb.PutRequest) (
 	return &etcdserverpb.PutResponse{Header: s.newHeader()}, nil
 }
 
-func (s *etcdService) MemberList(ctx context.Context, _ *etcdserverpb.MemberListRequest) (*etcdserverpb.MemberListResponse, error) {
+func (s *etcdService) MemberList(
+	ctx context.Context, _ *etcdserverpb.MemberListRequest,
+) (*etcdserverpb.MemberListResponse, error) {
 	urls := s.driver.listURLs(ctx)
 	member := &etcdserverpb.Member{ID: memberID, Name: memberName, ClientURLs: urls, PeerURLs: urls}
 	return &etcdserverpb.MemberListResponse{Header: s.newHeader(), Members: []*etcdserverpb.Member{member}}, nil

@@ -71,7 +71,9 @@ func getDialedAddress(ctx context.Context) string {
 }
 
 func newStore(ctx context.Context) *metapb.Store {
-	return &metapb.Store{Id: storeID, Address: getDialedAddress(ctx), Version: tikvVersion, NodeState: metapb.NodeState_Serving}
+	return &metapb.Store{
+		Id: storeID, Address: getDialedAddress(ctx), Version: tikvVersion, NodeState: metapb.NodeState_Serving,
+	}
 }
 
 func (d *placementDriver) listURLs(ctx context.Context) []string {
@@ -94,15 +96,21 @@ func (d *placementDriver) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequ
 	}, nil
 }
 
-func (d *placementDriver) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
-	return &pdpb.GetClusterInfoResponse{Header: d.newHeader(), ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_PD_SVC_MODE}}, nil
+func (d *placementDriver) GetClusterInfo(
+	context.Context, *pdpb.GetClusterInfoRequest,
+) (*pdpb.GetClusterInfoResponse, error) {
+	return &pdpb.GetClusterInfoResponse{
+		Header: d.newHeader(), ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_PD_SVC_MODE},
+	}, nil
 }
 
 func (d *placementDriver) GetStore(ctx context.Context, _ *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
 	return &pdpb.GetStoreResponse{Header: d.newHeader(), Store: newStore(ctx)}, nil
 }
 
-func (d *placementDriver) GetAllStores(ctx context.Context, _ *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+func (d *placementDriver) GetAllStores(
+	ctx context.Context, _ *pdpb.GetAllStoresRequest,
+) (*pdpb.GetAllStoresResponse, error) {
 	return &pdpb.GetAllStoresResponse{Header: d.newHeader(), Stores: []*metapb.Store{newStore(ctx)}}, nil
 }
 
@@ -115,7 +123,9 @@ func (d *placementDriver) GetPrevRegion(context.Context, *pdpb.GetRegionRequest)
 	return &pdpb.GetRegionResponse{Header: d.newHeader()}, nil
 }
 
-func (d *placementDriver) GetRegionByID(ctx context.Context, _ *pdpb.GetRegionByIDRequest) (*pdpb.GetRegionResponse, error) {
+func (d *placementDriver) GetRegionByID(
+	ctx context.Context, _ *pdpb.GetRegionByIDRequest,
+) (*pdpb.GetRegionResponse, error) {
 	return d.GetRegion(ctx, nil)
 }
 
@@ -126,16 +136,18 @@ func (d *placementDriver) ScanRegions(context.Context, *pdpb.ScanRegionsRequest)
 	}, nil
 }
 
-func (d *placementDriver) BatchScanRegions(context.Context, *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+func (d *placementDriver) BatchScanRegions(
+	context.Context, *pdpb.BatchScanRegionsRequest,
+) (*pdpb.BatchScanRegionsResponse, error) {
 	return &pdpb.BatchScanRegionsResponse{Header: d.newHeader(), Regions: listRegions()}, nil
 }
 
 func (d *placementDriver) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
-	return answerStream(stream.Recv, stream.Send, func(request *pdpb.QueryRegionRequest) (*pdpb.QueryRegionResponse, error) {
+	return answerStream(stream.Recv, stream.Send, func(query *pdpb.QueryRegionRequest) (*pdpb.QueryRegionResponse, error) {
 		return &pdpb.QueryRegionResponse{
 			Header:       d.newHeader(),
-			KeyIdMap:     slices.Repeat([]uint64{regionID}, len(request.Keys)),
-			PrevKeyIdMap: make([]uint64, len(request.PrevKeys)),
+			KeyIdMap:     slices.Repeat([]uint64{regionID}, len(query.Keys)),
+			PrevKeyIdMap: make([]uint64, len(query.PrevKeys)),
 			RegionsById:  map[uint64]*pdpb.RegionResponse{regionID: {Region: newRegion(), Leader: newPeer()}},
 		}, nil
 	})
@@ -177,7 +189,9 @@ func (d *placementDriver) Tso(stream pdpb.PD_TsoServer) error {
 		if err != nil {
 			return nil, newTransportError(err)
 		}
-		timestamp := &pdpb.Timestamp{Physical: int64(lastTS >> kv.LogicalBits), Logical: int64(lastTS % (1 << kv.LogicalBits))}
+		timestamp := &pdpb.Timestamp{
+			Physical: int64(lastTS >> kv.LogicalBits), Logical: int64(lastTS % (1 << kv.LogicalBits)),
+		}
 		return &pdpb.TsoResponse{Header: d.newHeader(), Count: request.Count, Timestamp: timestamp}, nil
 	})
 }
@@ -210,12 +224,14 @@ func (d *placementDriver) getSafePoint(ctx context.Context) (kv.Timestamp, error
 	return response.ReadSafePoint, nil
 }
 
-func (d *placementDriver) GetGCSafePoint(ctx context.Context, _ *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
+func (d *placementDriver) GetGCSafePoint(
+	ctx context.Context, _ *pdpb.GetGCSafePointRequest,
+) (*pdpb.GetGCSafePointResponse, error) {
 	safePoint, err := d.getSafePoint(ctx)
 	return &pdpb.GetGCSafePointResponse{Header: d.newHeader(), SafePoint: safePoint}, err
 }
 
-// UpdateGCSafePoint ignores the proposal and returns the cluster's safe point, which follows its own retention and holds.
+// UpdateGCSafePoint ignores the proposal and returns the cluster's safe point, which follows its retention and holds.
 func (d *placementDriver) UpdateGCSafePoint(
 	ctx context.Context, _ *pdpb.UpdateGCSafePointRequest,
 ) (*pdpb.UpdateGCSafePointResponse, error) {

@@ -16,7 +16,9 @@ const deleteKeyCount = 1024 // Keys that one transaction of a DeleteRange delete
 
 // deleteRange deletes with ordinary transactions, so older snapshots keep their rows. As in TiKV, the whole deletion
 // is not atomic.
-func (s *storeService) deleteRange(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) *kvrpcpb.DeleteRangeResponse {
+func (s *storeService) deleteRange(
+	ctx context.Context, request *kvrpcpb.DeleteRangeRequest,
+) *kvrpcpb.DeleteRangeResponse {
 	err := s.admitWrite(ctx, 0)
 	if err == nil && !request.NotifyOnly {
 		err = s.deleteSpan(ctx, request.StartKey, request.EndKey)
@@ -50,7 +52,9 @@ func (s *storeService) deleteFirstKeys(ctx context.Context, startKey, endKey []b
 	if transaction.StartTS, err = s.Cluster.Meta.GetTimestamp(ctx); err != nil {
 		return nil, err
 	}
-	scan := coordinator.Scan{ReadTS: transaction.StartTS, StartKey: startKey, EndKey: endKey, Limit: deleteKeyCount, IsKeyOnly: true}
+	scan := coordinator.Scan{
+		ReadTS: transaction.StartTS, StartKey: startKey, EndKey: endKey, Limit: deleteKeyCount, IsKeyOnly: true,
+	}
 	for page, err := range s.Cluster.Coordinator.ScanPages(ctx, scan) {
 		if err != nil {
 			return nil, err
@@ -58,7 +62,8 @@ func (s *storeService) deleteFirstKeys(ctx context.Context, startKey, endKey []b
 		keys = append(keys, page.Keys...)
 	}
 	for _, key := range keys {
-		transaction.Mutations = append(transaction.Mutations, &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_DELETE, Key: key})
+		mutation := &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_DELETE, Key: key}
+		transaction.Mutations = append(transaction.Mutations, mutation)
 	}
 	if len(keys) > 0 {
 		_, err = s.Cluster.Coordinator.Commit(ctx, transaction)
@@ -67,7 +72,9 @@ func (s *storeService) deleteFirstKeys(ctx context.Context, startKey, endKey []b
 }
 
 // SplitRegion splits the cluster's ranges. The region that clients see stays whole.
-func (s *storeService) SplitRegion(ctx context.Context, request *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
+func (s *storeService) SplitRegion(
+	ctx context.Context, request *kvrpcpb.SplitRegionRequest,
+) (*kvrpcpb.SplitRegionResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
 	defer cancel()
 	err := s.admitWrite(ctx, 0)

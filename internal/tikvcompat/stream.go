@@ -140,10 +140,13 @@ func (c *commandStream) sendResponses() error {
 			return context.Cause(c.ctx)
 		}
 		count := min(1+len(c.finished), maxResponseCount)
-		message := &tikvpb.BatchCommandsResponse{Responses: make([]*commandResponse, 0, count), RequestIds: make([]uint64, 0, count)}
+		message := &tikvpb.BatchCommandsResponse{
+			Responses: make([]*commandResponse, 0, count), RequestIds: make([]uint64, 0, count),
+		}
 		responseSize, releasedSize := 0, int64(0)
 		for ; ; command = <-c.finished {
-			message.Responses, message.RequestIds = append(message.Responses, command.response), append(message.RequestIds, command.id)
+			message.Responses = append(message.Responses, command.response)
+			message.RequestIds = append(message.RequestIds, command.id)
 			responseSize, releasedSize = responseSize+command.response.Size(), releasedSize+command.size
 			if len(message.Responses) == count || responseSize > maxResponseSize {
 				break

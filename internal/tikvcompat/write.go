@@ -67,7 +67,8 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 }
 
 func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) {
-	if request.ForUpdateTs != 0 || slices.Contains(request.PessimisticActions, kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK) {
+	if request.ForUpdateTs != 0 ||
+		slices.Contains(request.PessimisticActions, kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK) {
 		return nil, newUnsupportedError("pessimistic transactions")
 	}
 	if len(request.TxnFileChunks) > 0 {
@@ -101,7 +102,9 @@ func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) 
 
 // commitKeys returns an error unless the outcome is known (invariant 2). A key error also makes the client forget that
 // an earlier attempt had an unknown outcome, so "this attempt had no effect" is not enough for one.
-func (s *storeService) commitKeys(ctx context.Context, request *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
+func (s *storeService) commitKeys(
+	ctx context.Context, request *kvrpcpb.CommitRequest,
+) (*kvrpcpb.CommitResponse, error) {
 	response := &kvrpcpb.CommitResponse{}
 	err := s.admitWrite(ctx, request.CommitVersion)
 	if kv.HasCode(err, pb.Code_CODE_PERMISSION_DENIED) && s.getCallerRole(ctx) < security.RoleClient {
@@ -116,7 +119,8 @@ func (s *storeService) commitKeys(ctx context.Context, request *kvrpcpb.CommitRe
 	}
 	if expired, isExpired := errors.AsType[*coordinator.CommitTSExpiredError](err); isExpired {
 		return &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
-			StartTs: expired.StartTS, AttemptedCommitTs: expired.CommitTS, Key: expired.PrimaryKey, MinCommitTs: expired.MinCommitTS,
+			StartTs: expired.StartTS, AttemptedCommitTs: expired.CommitTS,
+			Key: expired.PrimaryKey, MinCommitTs: expired.MinCommitTS,
 		}}}, nil
 	}
 	switch kv.ConvertError(err).Code {
@@ -129,7 +133,9 @@ func (s *storeService) commitKeys(ctx context.Context, request *kvrpcpb.CommitRe
 	return nil, newTransportError(fmt.Errorf("the outcome of start_ts=%d is unknown: %w", request.StartVersion, err))
 }
 
-func (s *storeService) rollBackKeys(ctx context.Context, request *kvrpcpb.BatchRollbackRequest) *kvrpcpb.BatchRollbackResponse {
+func (s *storeService) rollBackKeys(
+	ctx context.Context, request *kvrpcpb.BatchRollbackRequest,
+) *kvrpcpb.BatchRollbackResponse {
 	err := s.admitWrite(ctx, request.StartVersion)
 	if err == nil {
 		err = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, request.Keys)
@@ -143,7 +149,9 @@ func newTransactionNotFoundError(startTS kv.Timestamp, primaryKey []byte) *kvrpc
 	return &kvrpcpb.KeyError{TxnNotFound: &kvrpcpb.TxnNotFound{StartTs: startTS, PrimaryKey: primaryKey}}
 }
 
-func (s *storeService) keepLockAlive(ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest) *kvrpcpb.TxnHeartBeatResponse {
+func (s *storeService) keepLockAlive(
+	ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest,
+) *kvrpcpb.TxnHeartBeatResponse {
 	err := s.admitWrite(ctx, request.StartVersion)
 	if err == nil {
 		err = s.Cluster.Router.CallKey(ctx, request.PrimaryLock, transport.MethodKeepAlive, &pb.KeepAliveRequest{
@@ -160,7 +168,9 @@ func (s *storeService) keepLockAlive(ctx context.Context, request *kvrpcpb.TxnHe
 }
 
 // checkStatus lets an application learn an unknown outcome. The store's clock decides expiry, not request.CurrentTs.
-func (s *storeService) checkStatus(ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.CheckTxnStatusResponse {
+func (s *storeService) checkStatus(
+	ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest,
+) *kvrpcpb.CheckTxnStatusResponse {
 	query := &pb.CheckStatusRequest{
 		PrimaryKey: request.PrimaryKey, StartTs: request.LockTs,
 		RollbackIfAbsent: request.RollbackIfNotExist, ForceRollback: request.CurrentTs == latestTimestamp,

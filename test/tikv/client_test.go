@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/config"
 	tikverr "github.com/tikv/client-go/v2/error"
 	tikvkv "github.com/tikv/client-go/v2/kv"
@@ -17,9 +19,6 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/security"
@@ -42,7 +41,8 @@ func TestBothClientsShareDataAndCommitTimestamps(t *testing.T) {
 		f.requireRows(getCommitTS(transaction), fmt.Sprintf("a=%s z=%[1]s", mode))
 
 		transaction = f.beginTransaction("")
-		f.requireSuccess(errors.Join(transaction.Delete([]byte("a")), transaction.Delete([]byte("z")), transaction.Commit(f.ctx)))
+		f.requireSuccess(errors.Join(transaction.Delete([]byte("a")), transaction.Delete([]byte("z"))))
+		f.requireSuccess(transaction.Commit(f.ctx))
 	}
 	commitTS, err := f.native.RunTransaction(f.ctx, func(transaction *client.Transaction) error {
 		return transaction.SetValue([]byte("n"), []byte("native"))
@@ -190,8 +190,9 @@ func TestCertificateRolesAreEnforced(t *testing.T) {
 	f.requireSuccess(err)
 	store := f.connectStore(grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)))
 	startTS, commitTS, keys := f.getTimestamp(), f.getTimestamp(), convertKeys("a")
+	commit := &kvrpcpb.CommitRequest{StartVersion: startTS, CommitVersion: commitTS, Keys: keys}
 	for _, err := range []error{
-		getKeyError(store.KvCommit(f.ctx, &kvrpcpb.CommitRequest{StartVersion: startTS, CommitVersion: commitTS, Keys: keys})),
+		getKeyError(store.KvCommit(f.ctx, commit)),
 		getKeyError(store.KvBatchRollback(f.ctx, &kvrpcpb.BatchRollbackRequest{StartVersion: startTS, Keys: keys})),
 		getKeyError(store.KvCheckTxnStatus(f.ctx, &kvrpcpb.CheckTxnStatusRequest{LockTs: startTS, PrimaryKey: keys[0]})),
 		getKeyError(store.KvTxnHeartBeat(f.ctx, &kvrpcpb.TxnHeartBeatRequest{StartVersion: startTS, PrimaryLock: keys[0]})),
@@ -202,7 +203,8 @@ func TestCertificateRolesAreEnforced(t *testing.T) {
 	foreignTLS, err := security.LoadClientConfig(foreignDirectory, security.RoleClient)
 	f.requireSuccess(err)
 	withForeignCertificate, withoutCertificate := clientTLS.Clone(), clientTLS.Clone()
-	withForeignCertificate.GetClientCertificate, withoutCertificate.GetClientCertificate = foreignTLS.GetClientCertificate, nil
+	withForeignCertificate.GetClientCertificate = foreignTLS.GetClientCertificate
+	withoutCertificate.GetClientCertificate = nil
 	for name, store := range map[string]tikvpb.TikvClient{
 		"a foreign certificate": f.connectStore(grpc.WithTransportCredentials(credentials.NewTLS(withForeignCertificate))),
 		"no certificate":        f.connectStore(grpc.WithTransportCredentials(credentials.NewTLS(withoutCertificate))),

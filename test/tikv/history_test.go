@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	keyCount         = 60
-	walletCount      = 30 // Only transfers write the first keys, so their balances add up to 0.
+	randomKeyCount   = 60
+	walletCount      = 30 // Only transfers write the wallets, so their balances add up to 0.
 	commitsPerFault  = 40 // Transfers of each kind of client between two faults.
 	shortTimeoutRate = 0.05
 )
@@ -46,7 +46,9 @@ func scanRows(snapshot *txnkv.KVSnapshot, startKey, endKey string, isReverse boo
 }
 
 // resolveOutcome returns the commit timestamp of a transaction, or 0 once it is rolled back.
-func resolveOutcome(ctx context.Context, tikv *txnkv.Client, startTS uint64, primaryKey []byte) (commitTS uint64, err error) {
+func resolveOutcome(
+	ctx context.Context, tikv *txnkv.Client, startTS uint64, primaryKey []byte,
+) (commitTS uint64, err error) {
 	err = testcluster.WaitUntil(ctx, func() error {
 		status, err := tikv.GetLockResolver().GetTxnStatus(startTS, 0, primaryKey)
 		if commitTS = status.CommitTS(); err == nil && status.TTL() != 0 {
@@ -74,7 +76,8 @@ func drawWallets() [][]byte {
 // recordTransfer records the start and the read of a transfer, buffers its writes through setValue, records them and
 // returns the outcome to complete.
 func (w *transferWorkload) recordTransfer(
-	beginTime int64, startTS uint64, keys [][]byte, getValue func(key []byte) []byte, setValue func(key, value []byte) error,
+	beginTime int64, startTS uint64, keys [][]byte,
+	getValue func(key []byte) []byte, setValue func(key, value []byte) error,
 ) history.Record {
 	w.recorder.Append(history.Record{Kind: history.KindTimestamp, InvokeTime: beginTime, Timestamp: startTS})
 	read := history.Record{Kind: history.KindRead, InvokeTime: beginTime, Timestamp: startTS}
@@ -96,7 +99,9 @@ func (w *transferWorkload) recordTransfer(
 	}
 	w.recorder.Append(read)
 	id := w.recorder.AppendWrite(history.KindTransaction, startTS, operations)
-	return history.Record{Kind: history.KindOutcome, ID: id, InvokeTime: w.recorder.GetTime(), Status: history.StatusAborted}
+	return history.Record{
+		Kind: history.KindOutcome, ID: id, InvokeTime: w.recorder.GetTime(), Status: history.StatusAborted,
+	}
 }
 
 // runTiKVTransfer sometimes cancels the commit at a random time, which leaves locks and unknown outcomes.
@@ -162,7 +167,9 @@ func (w *transferWorkload) auditWallets(isFinal bool) error {
 	if err != nil {
 		return err
 	}
-	scan := &history.Scan{StartKey: history.Key(getKey(0)), EndKey: history.Key(getKey(walletCount)), IsReverse: rand.IntN(2) == 0}
+	scan := &history.Scan{
+		StartKey: history.Key(getKey(0)), EndKey: history.Key(getKey(walletCount)), IsReverse: rand.IntN(2) == 0,
+	}
 	rows, err := scanRows(w.tikv.GetSnapshot(readTS), string(scan.StartKey), string(scan.EndKey), scan.IsReverse)
 	if err != nil {
 		return err
@@ -229,14 +236,15 @@ func TestTransfersKeepEveryPromiseUnderFaults(t *testing.T) {
 	w := &transferWorkload{fixture: newFixture(t, testcluster.Config{}), recorder: history.NewRecorder(&output, "test")}
 	// The random workload shares the last range with some of the wallets.
 	random := driver.NewDriver(w.native, w.recorder, driver.Config{
-		KeyPrefix: "other/", KeyCount: keyCount, WorkerCount: 2, MeanThinkTime: 5 * time.Millisecond, BatchRate: 0.3,
+		KeyPrefix: "other/", KeyCount: randomKeyCount, WorkerCount: 2, MeanThinkTime: 5 * time.Millisecond, BatchRate: 0.3,
 	})
 	ctx, stopWorkers := context.WithCancel(w.ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stopWorkers()
 	auditWallets := func() { _ = w.auditWallets(false) } // A fault may fail a read.
-	for _, run := range slices.Repeat([]func(){w.runTiKVTransfer, w.runTiKVTransfer, w.runNativeTransfer, auditWallets}, 3) {
+	operations := []func(){w.runTiKVTransfer, w.runTiKVTransfer, w.runNativeTransfer, auditWallets}
+	for _, run := range slices.Repeat(operations, 3) {
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				run()
@@ -249,8 +257,8 @@ func TestTransfersKeepEveryPromiseUnderFaults(t *testing.T) {
 	w.injectFaults()
 	stopWorkers()
 	workers.Wait()
-	w.requireSuccess(errors.Join(
-		randomErr, random.ResolveOutcomes(w.ctx), random.ReadFinalState(w.ctx), w.auditWallets(true), w.cluster.CheckAllRanges(w.ctx)))
+	w.requireSuccess(errors.Join(randomErr, random.ResolveOutcomes(w.ctx), random.ReadFinalState(w.ctx)))
+	w.requireSuccess(errors.Join(w.auditWallets(true), w.cluster.CheckAllRanges(w.ctx)))
 
 	records, err := history.ReadRecords(&output)
 	w.requireSuccess(err)

@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/meta_storagepb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -24,12 +27,16 @@ import (
 
 const longLockTTLMS = 100_000
 
-func (f *fixture) connectStore(options ...grpc.DialOption) tikvpb.TikvClient {
+func (f *fixture) connectFrontEnd(options ...grpc.DialOption) *grpc.ClientConn {
 	options = append([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}, options...)
 	connection, err := grpc.NewClient(f.address, options...)
 	f.requireSuccess(err)
 	f.Cleanup(func() { connection.Close() })
-	return tikvpb.NewTikvClient(connection)
+	return connection
+}
+
+func (f *fixture) connectStore(options ...grpc.DialOption) tikvpb.TikvClient {
+	return tikvpb.NewTikvClient(f.connectFrontEnd(options...))
 }
 
 func getKeyError(response interface{ GetError() *kvrpcpb.KeyError }, err error) error {
@@ -121,7 +128,9 @@ func TestOrphanedLocksStallNoReaderAndExpire(t *testing.T) {
 	if err := f.beginTransaction("writer", "z").Commit(f.ctx); !tikverr.IsErrWriteConflict(err) {
 		t.Fatalf("a write of a locked key gave %v: expected ErrWriteConflict", err)
 	}
-	heartbeat := &kvrpcpb.TxnHeartBeatRequest{StartVersion: live.startTS, PrimaryLock: live.primaryKey, AdviseLockTtl: 1000}
+	heartbeat := &kvrpcpb.TxnHeartBeatRequest{
+		StartVersion: live.startTS, PrimaryLock: live.primaryKey, AdviseLockTtl: 1000,
+	}
 	f.requireSuccess(getKeyError(live.store.KvTxnHeartBeat(f.ctx, heartbeat)))
 	if state, err := f.tikv.GetLockResolver().GetTxnStatus(live.startTS, f.getTimestamp(), live.primaryKey); err != nil ||
 		state.TTL() == 0 {
@@ -198,4 +207,35 @@ func TestCommitWithoutMajorityIsUndetermined(t *testing.T) {
 	commitTS, err := resolveOutcome(f.ctx, f.tikv, transaction.StartTS(), []byte("a"))
 	f.requireSuccess(err)
 	f.requireRows(f.getTimestamp(), map[bool]string{true: "a=1"}[commitTS != 0])
+}
+
+// The pinned client makes these calls rarely, or never. Newer ones need them to start.
+func TestDiscoveryCallsDescribeOneRegionAtTheDialedAddress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	const dialedAddress = "localhost:2379" // Only a header: the connection goes to f.address.
+	connection := f.connectFrontEnd(grpc.WithAuthority(dialedAddress))
+	members, err := etcdserverpb.NewClusterClient(connection).MemberList(f.ctx, &etcdserverpb.MemberListRequest{})
+	if err != nil || members.Members[0].ClientURLs[0] != "http://"+dialedAddress {
+		t.Fatalf("MemberList gave %v, error %v: expected %s", members, err, dialedAddress)
+	}
+	_, err = meta_storagepb.NewMetaStorageClient(connection).Get(f.ctx, &meta_storagepb.GetRequest{Key: []byte("k")})
+	f.requireSuccess(err)
+	_, err = etcdserverpb.NewKVClient(connection).Put(f.ctx, &etcdserverpb.PutRequest{Key: []byte("k")})
+	f.requireError(err, "does not support etcd writes")
+
+	driver := pdpb.NewPDClient(connection)
+	queries, err := driver.QueryRegion(f.ctx)
+	f.requireSuccess(err)
+	f.requireSuccess(queries.Send(&pdpb.QueryRegionRequest{Keys: convertKeys("a", "z")}))
+	answer, err := queries.Recv()
+	if err != nil || len(answer.KeyIdMap) != 2 || answer.RegionsById[answer.KeyIdMap[1]].GetLeader() == nil {
+		t.Fatalf("QueryRegion gave %v, error %v: expected a region with a leader for each key", answer, err)
+	}
+	timestamps, err := driver.Tso(f.ctx)
+	f.requireSuccess(err)
+	header := &pdpb.RequestHeader{ClusterId: answer.Header.ClusterId + 1}
+	f.requireSuccess(timestamps.Send(&pdpb.TsoRequest{Header: header, Count: 1}))
+	_, err = timestamps.Recv()
+	f.requireError(err, "this front end serves cluster_id")
 }

@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	clusterDirectory = flag.String("cluster-directory", "", "directory of 'perkv cluster start --tikv': enables TestMeasureRate")
+	clusterDirectory = flag.String("cluster-directory", "", "of 'cluster start --tikv': enables TestMeasureRate")
 	workerCount      = flag.Int("worker-count", 256, "concurrent transactions of TestMeasureRate")
 	transferKeyCount = flag.Int("transfer-key-count", 2, "keys that each transaction of TestMeasureRate reads and writes")
 	runDuration      = flag.Duration("run-duration", 5*time.Second, "duration of each run of TestMeasureRate")
@@ -51,7 +51,9 @@ func decodeBalance(value []byte) int64 {
 }
 
 // writeTransfer moves 1 from each of keys to the first.
-func writeTransfer(keys [][]byte, getValue func(key []byte) []byte, setValue func(key, value []byte) error) (err error) {
+func writeTransfer(
+	keys [][]byte, getValue func(key []byte) []byte, setValue func(key, value []byte) error,
+) (err error) {
 	for amount := int64(len(keys) - 1); len(keys) > 0 && err == nil; keys, amount = keys[1:], -1 {
 		err = setValue(keys[0], binary.AppendVarint(nil, decodeBalance(getValue(keys[0]))+amount))
 	}
@@ -126,7 +128,7 @@ func (f *fixture) measureRate(cluster *localcluster.Cluster, name string, transf
 		name, float64(commitCount.Load())/time.Since(startTime).Seconds(), getCost(0), getCost(1), getCost(2))
 }
 
-// TestMeasureRate alternates the same closed loop of transfers between both clients, then checks the sum of the wallets.
+// TestMeasureRate runs one closed loop of transfers with each client in turn, then checks the sum of the wallets.
 func TestMeasureRate(t *testing.T) {
 	if *clusterDirectory == "" {
 		t.Skip("set -cluster-directory to measure a running cluster")

@@ -21,8 +21,8 @@ The lock already names it, so `CommitRequest` and `RollbackRequest` got `is_exte
 - A rollback that finds a secondary lock, under the latch, has the primary decided first.
 - `ResolveLock` does nothing. Obeying it would trust the caller's outcome, and stores resolve locks anyway.
 
-**Only a final outcome answers a commit.** The first plan mapped "refused, no effect" (overload, a full disk) to a key
-error. Reading client-go showed why that is wrong: any commit response clears its memory of an earlier transport error,
+**Only a final outcome answers a commit.** It is tempting to map "refused, no effect" (a full disk, say) to a key
+error. The source of client-go shows why that is wrong: any commit response clears its memory of an earlier transport error,
 so it would report failure for a commit whose first attempt had applied. Everything but success, expiry, rollback and
 invalid input now fails the stream. Dropping the response would spare the stream's other commands a retry, but costs the
 caller its 30 s timeout.
@@ -58,5 +58,8 @@ The servers' binary links kvproto, etcd's API and gRPC, and is 57 MB unstripped.
 
 ## Checks
 The history test (splits, leader transfers, killed stores, a killed meta leader, a restarted front end and cancelled
-commits) found no violation. client-go v2.0.7 ran a commit, reads, a conflict, `DeleteRange` and GC by hand. The master
+commits) found no violation. Three deliberate defects (an unguarded rollback, a replaced commit timestamp, a key error
+for an unknown outcome) each failed their protocol test.
+
+client-go v2.0.7 ran a commit, reads, a conflict, `DeleteRange` and GC by hand. The master
 branch and the Rust client were not run; the extra discovery calls and the unary forms are tested directly.

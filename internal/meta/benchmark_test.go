@@ -143,8 +143,10 @@ func BenchmarkStoreProcess(b *testing.B) {
 
 // startStoreProcess runs the stores in another process, so that they share no scheduler or heap with the members.
 func (g *loopbackGroup) startStoreProcess() {
-	command := exec.CommandContext(g.Context(), os.Args[0], "-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x")
-	command.Env = append(os.Environ(), fmt.Sprintf("%s=%d %s", leaderVariable, g.cluster.ClusterId, g.cluster.LeaderAddress))
+	command := exec.CommandContext(g.Context(), os.Args[0],
+		"-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x")
+	command.Env = append(os.Environ(),
+		fmt.Sprintf("%s=%d %s", leaderVariable, g.cluster.ClusterId, g.cluster.LeaderAddress))
 	_, err := command.StdinPipe()
 	g.requireSuccess(errors.Join(err, command.Start()))
 	g.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.

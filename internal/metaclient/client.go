@@ -4,8 +4,8 @@
 //  1. A caller joins only a timestamp request that has not been sent, so its timestamp is issued after it asked.
 //  2. Timestamps travel on LaneRequest and every other leader call on LaneBulk, so directory load cannot delay them.
 //  3. The presumed leader changes only after a request to it failed.
-//  4. A timestamp that the leader has not confirmed is discarded unless a quorum of the leader's voters, asked after the
-//     batch left the queue, attests that it knows no later term.
+//  4. A timestamp that the leader has not confirmed is discarded unless a quorum of the leader's voters, asked after
+//     the batch left the queue, attests that it knows no later term.
 package metaclient
 
 import (

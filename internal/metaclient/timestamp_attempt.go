@@ -129,7 +129,8 @@ func (c *Client) checkAttestationsAndUnlock(batch *timestampBatch) {
 	switch attempt := &batch.attempt; {
 	case attempt.isConfirmed():
 		c.finishAttemptAndUnlock(batch, attempt.unconfirmedTS)
-	case attempt.needsAttestations && !attempt.voters.quorum.IsReached(attempt.voters.leaderMask|attempt.asked&^attempt.refused):
+	case attempt.needsAttestations &&
+		!attempt.voters.quorum.IsReached(attempt.voters.leaderMask|attempt.asked&^attempt.refused):
 		c.fallBackAndUnlock(batch)
 	default:
 		c.batcher.mutex.Unlock()

@@ -129,7 +129,8 @@ func BenchmarkConfirmation(b *testing.B) {
 					caller.SetConfirmation(confirmation.value)
 				}
 				before := readCounters()
-				latencies := measureCalls(b, callers[:load.callerCount], load.depth, load.interval, time.Duration(b.N)*duration)
+				latencies := measureCalls(b, callers[:load.callerCount], load.depth, load.interval,
+					time.Duration(b.N)*duration)
 				after := readCounters()
 				requestCount := after[0] - before[0]
 				b.ReportMetric(requestCount/duration.Seconds()/float64(b.N), "requests/s")

@@ -34,7 +34,7 @@ func TestAdaptiveConfirmationMatchesTheFasterDesign(t *testing.T) {
 					medians[confirmation.value] = median
 				}
 				if medians[metaclient.ConfirmAdaptively] > medians[metaclient.ConfirmAtLeader]*9/10 {
-					t.Errorf("median latencies=%v: expected the default to be faster than the leader's confirmation", medians)
+					t.Errorf("median latencies=%v: expected the default to be below the leader's", medians)
 				}
 			}
 		})

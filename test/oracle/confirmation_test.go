@@ -177,7 +177,8 @@ func TestCallerAsksOnlyTheFollowersThatAQuorumNeeds(t *testing.T) {
 		callers := startCallers(t, c, 1, 40, time.Millisecond)
 		time.Sleep(time.Second)
 		counts := countRequests(c, func() { callers.measureLatencies(t, time.Second) })
-		requestCount, attestationCount := counts.getTotal(transport.MethodGetTimestamps), counts.getTotal(transport.MethodAttestTerm)
+		requestCount := counts.getTotal(transport.MethodGetTimestamps)
+		attestationCount := counts.getTotal(transport.MethodAttestTerm)
 		expectedCount := requestCount * (len(c.ListMetaMembers()) / 2)
 		if attestationCount < expectedCount*9/10 || attestationCount > expectedCount*11/10 {
 			t.Errorf("%d attestations for %d requests: expected about %d", attestationCount, requestCount, expectedCount)

@@ -36,7 +36,8 @@ func TestLightLoadRoundTrips(t *testing.T) {
 			}},
 			{"batch", 6, func() error {
 				_, err := database.ExecuteBatch(ctx,
-					client.AddInt64WithMinimum(keys[0], -1, -100), client.AddInt64(keys[1], 1), client.SetValue(keys[2], nil))
+					client.AddInt64WithMinimum(keys[0], -1, -100), client.AddInt64(keys[1], 1),
+					client.SetValue(keys[2], nil))
 				return err
 			}},
 			{"read", 3, func() error {

@@ -14,7 +14,8 @@ import (
 	"github.com/perkv/perkv/internal/transport"
 )
 
-// fixture is a simulated cluster with ranges that start at "h" and "p". Faults apply to client; observer has none.
+// fixture is a simulated cluster with ranges that start at "h" and "p", and one leader on each store.
+// Faults apply to client; observer has none.
 type fixture struct {
 	*testing.T
 	ctx              context.Context
@@ -32,6 +33,8 @@ func runWithCluster(t *testing.T, config testcluster.Config, test func(*fixture)
 		f.observer, err = cluster.NewClient(ctx, "observer")
 		f.requireSuccess(err)
 		f.requireSuccess(f.client.SplitRanges(ctx, [][]byte{[]byte("p"), []byte("h")}))
+		// SplitRanges does not scatter the range below "h", so balancing would move a leader during the test.
+		f.requireSuccess(cluster.Admin.Coordinator.ScatterRanges(ctx, nil, []byte("p")))
 		test(f)
 	})
 }

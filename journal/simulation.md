@@ -43,3 +43,7 @@ The push was missed because the native client never fetches a commit timestamp: 
 latch. The simulation gained a coordinator that fetches its own, as TiKV clients do. The last two rows are blind spots
 at this number of seeds. Peers also ignore frames from a rolled-back disk, which probably hides the first. The second
 needs a condition that fails on a deposed leader's stale read.
+
+## Result
+After the fixes in [bugs.md](bugs.md), seeds 1201 to 3137 passed: 1,937 seeds with 26,056 faults, 1.5 million commits and
+17.2 million checked key reads. Unresolved batches left 18,791 key reads unchecked.

@@ -35,6 +35,7 @@ type injector struct {
 	// lostDiskRoles limits a round to one lost disk for each role, so that no group loses a majority.
 	lostDiskRoles map[string]bool
 	hadOldDisk    map[*node]bool
+	beginOutage   func(isOracle bool) (endOutage func()) // Optional: a second recorder of outages.
 
 	splitCount, moveCount, transferCount atomic.Int64
 }
@@ -163,7 +164,12 @@ func (i *injector) killNodes(nodes []*node, outageKind history.Kind) func() {
 	}
 	group.Wait()
 	outage := history.Record{Kind: outageKind, InvokeTime: i.recorder.GetTime(), Scan: &history.Scan{}}
+	endOutage := func() {}
+	if i.beginOutage != nil {
+		endOutage = i.beginOutage(outageKind == history.KindOracleOutage)
+	}
 	return func() {
+		endOutage()
 		i.recorder.Append(outage)
 		for _, n := range nodes {
 			n.startProcess()

@@ -1,0 +1,266 @@
+package audit
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/pingcap/log"
+	"github.com/tikv/client-go/v2/txnkv"
+	"go.uber.org/zap"
+
+	"github.com/perkv/perkv/client"
+	gatewaypb "github.com/perkv/perkv/proto/gateway"
+)
+
+const (
+	holdInterval        = 500 * time.Millisecond
+	holdTTL             = 2 * resolveTimeout
+	holdMargin          = 2 * ticksPerSecond // A batch id may be fetched before its call.
+	longSnapshotTime    = 20 * time.Second
+	maxPrintedViolation = 10
+)
+
+// Config describes one run. Several runs may share a cluster: each has its own keys.
+type Config struct {
+	Endpoints       []string
+	Executable      string // The perkv binary, for the gateway, the TiKV front end, backup and restore.
+	OutputDirectory string // For backups, and for the history of a round with a violation.
+	Seed            uint64
+	Rate            float64 // Calls per second. 0 runs a closed loop.
+	WorkerCount     int
+	HasBackups      bool // Each round restores a backup of the whole cluster on this machine.
+}
+
+// Audit runs rounds of calls on the same keys. Each round starts from the checked final state of the one before.
+type Audit struct {
+	recorder
+	keySpace
+	config       Config
+	endpointList string
+	frontEnds    map[string]frontEnd
+	database     *client.Client
+	workers      []*worker
+	latestTS     atomic.Uint64 // A recently issued timestamp.
+	heldTS       atomic.Uint64
+	roundStartTS uint64
+	tasks        sync.WaitGroup
+	closers      []func()
+}
+
+// Open connects to the cluster, and starts a gateway and a TiKV front end as child processes.
+func Open(config Config) (_ *Audit, err error) {
+	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevel()})
+	ctx, cancel := context.WithCancel(context.Background())
+	a := &Audit{
+		recorder: recorder{startTime: time.Now(), counts: map[string]int{}},
+		keySpace: keySpace(fmt.Sprintf("audit/%08x/", rand.Uint32())), config: config,
+		endpointList: strings.Join(config.Endpoints, ","),
+	}
+	a.history.Initial, a.closers = make([]value, keyCount), []func(){a.tasks.Wait, cancel}
+	defer func() {
+		if err != nil {
+			a.Close()
+		}
+	}()
+	var databases [2]*client.Client
+	for index := range databases {
+		if err := retryCall(func(ctx context.Context) (err error) {
+			databases[index], err = client.NewClient(ctx, client.Config{Endpoints: config.Endpoints})
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		a.closers = append(a.closers, func() { databases[index].Close() })
+	}
+	gatewayAddress, gatewayErr := a.startService(ctx, "gateway", rand.New(rand.NewPCG(config.Seed, 1<<32)))
+	tikvAddress, tikvErr := a.startService(ctx, "tikv", rand.New(rand.NewPCG(config.Seed, 2<<32)))
+	if err := errors.Join(gatewayErr, tikvErr); err != nil {
+		return nil, err
+	}
+	var tikv *txnkv.Client
+	if err := retryCall(func(context.Context) (err error) {
+		tikv, err = txnkv.NewClient([]string{tikvAddress})
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	gateway := gatewaypb.NewGatewayClient(&http.Client{Transport: transport}, "http://"+gatewayAddress, connect.WithGRPC())
+	a.database, a.closers = databases[0], append(a.closers, func() { tikv.Close() }, transport.CloseIdleConnections)
+	a.frontEnds = map[string]frontEnd{
+		"native":  nativeFrontEnd{a.keySpace, databases[0], databases[1]},
+		"native2": nativeFrontEnd{a.keySpace, databases[1], databases[0]},
+		"gateway": gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load},
+		"tikv":    tikvFrontEnd{a.keySpace, tikv},
+	}
+	for index := range config.WorkerCount {
+		a.workers = append(a.workers, &worker{Audit: a, random: rand.New(rand.NewPCG(config.Seed, uint64(index)))})
+	}
+	_, err = a.readAllKeys()
+	return a, err
+}
+
+// Close ends the child processes and the connections.
+func (a *Audit) Close() {
+	for _, closeResource := range slices.Backward(a.closers) {
+		closeResource()
+	}
+}
+
+// DrawKey returns a key of the run, for splits and moves.
+func (a *Audit) DrawKey(random *rand.Rand) []byte { return a.encodeKey(random.IntN(keyCount)) }
+
+// BeginOutage notes that the oracle, or every range, has lost its majority. Call endOutage before any node returns.
+func (a *Audit) BeginOutage(isOracle bool) (endOutage func()) {
+	startTime := a.getTime()
+	return func() {
+		appendRecord(&a.recorder, &a.history.Outages, outageRecord{interval{startTime, a.getTime()}, isOracle}, "outages")
+	}
+}
+
+// RunRound makes calls until injectFaults returns, then settles every write, reads every key and checks the round.
+func (a *Audit) RunRound(injectFaults func()) error {
+	a.roundStartTS = a.latestTS.Load()
+	a.updateHold(a.roundStartTS)
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers, others sync.WaitGroup
+	var activeCount atomic.Int64
+	var meanInterval time.Duration
+	if a.config.Rate > 0 {
+		meanInterval = time.Duration(float64(len(a.workers)) / a.config.Rate * float64(time.Second))
+	}
+	for _, w := range a.workers {
+		w.floorTS.Store(a.roundStartTS)
+		activeCount.Add(1)
+		workers.Go(func() { w.runCalls(ctx, meanInterval); activeCount.Add(-1) })
+	}
+	workers.Go(func() {
+		for ; activeCount.Load() > 0; time.Sleep(holdInterval) {
+			minTS := a.latestTS.Load()
+			for _, w := range a.workers {
+				minTS = min(minTS, w.floorTS.Load())
+			}
+			a.updateHold(minTS)
+		}
+	})
+	others.Go(func() { a.readLongSnapshot(ctx) })
+	if a.config.HasBackups {
+		others.Go(func() {
+			time.Sleep(time.Second + rand.N(3*time.Second))
+			if err := a.auditBackup(ctx); err != nil {
+				a.recordFailure(fmt.Sprintf("restore a backup: %v", err))
+			}
+		})
+	}
+	injectFaults()
+	cancel()
+	workers.Wait()
+	others.Wait()
+	final, err := a.readAllKeys()
+	if err != nil {
+		return fmt.Errorf("read the final state: %w", err)
+	}
+	return a.checkRound(final)
+}
+
+// updateHold keeps the records that undecided writes need, and lets GC collect everything older.
+func (a *Audit) updateHold(minTS uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	name := "audit-" + strings.Split(string(a.keySpace), "/")[1]
+	a.heldTS.Store(max(a.heldTS.Load(), minTS))
+	if a.database.CreateHold(ctx, name, client.Timestamp(minTS-holdMargin), holdTTL) != nil {
+		a.incrementCount("hold_errors")
+	}
+}
+
+// readLongSnapshot scans one snapshot repeatedly while it ages, so that only the client's own hold protects it.
+func (a *Audit) readLongSnapshot(roundContext context.Context) {
+	ctx, cancel := context.WithTimeout(roundContext, longSnapshotTime)
+	defer cancel()
+	native := a.frontEnds["native2"].(nativeFrontEnd)
+	snapshot, err := native.database.OpenSnapshot(ctx)
+	if err != nil {
+		return
+	}
+	defer snapshot.Close()
+	for ; ctx.Err() == nil; time.Sleep(holdInterval) {
+		read := &readRecord{Interface: "long_snapshot", EndKey: keyCount, Timestamp: uint64(snapshot.GetTimestamp())}
+		if err := a.recordRead(read, func() error { return native.readFrom(ctx, snapshot, read) }); errors.Is(
+			err, client.ErrSnapshotTooOld) {
+			a.incrementCount("long_snapshot.lost_holds") // Documented for a client that cannot reach meta.
+			return
+		}
+	}
+}
+
+func (a *Audit) readAllKeys() (read *readRecord, err error) {
+	err = retryCall(func(ctx context.Context) error {
+		read = &readRecord{Interface: "native", EndKey: keyCount}
+		return a.recordRead(read, func() error { return a.frontEnds["native"].readRows(ctx, read) })
+	})
+	return read, err
+}
+
+func (a *Audit) checkRound(final *readRecord) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	checked := checkHistory(&a.history)
+	a.counts["skipped_comparisons"] += checked.skippedCount
+	if violations := slices.Concat(a.failures, checked.violations); len(violations) > 0 {
+		file, err := os.CreateTemp(a.config.OutputDirectory, "history-*.gob")
+		if err == nil {
+			err = errors.Join(gob.NewEncoder(file).Encode(&a.history), file.Close())
+		}
+		return errors.Join(err, fmt.Errorf("%d violations under %q, with the history in %q:\n%s", len(violations),
+			a.keySpace, a.config.OutputDirectory, strings.Join(violations[:min(len(violations), maxPrintedViolation)], "\n")))
+	}
+	a.history = history{Initial: make([]value, keyCount)}
+	a.history.Timestamps = []timestampRecord{{final.interval, final.Interface, final.Timestamp}}
+	for _, finalRow := range final.Rows {
+		a.history.Initial[finalRow.Key] = finalRow.Value
+	}
+	return nil
+}
+
+// CheckCoverage returns an error if an interface has had no successful call, so that the run proves nothing about it.
+func (a *Audit) CheckCoverage() (err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, name := range []string{
+		"native.batch.commits", "native.transaction.commits", "native.reads", "gateway.batch.commits",
+		"gateway.transaction.commits", "gateway.reads", "tikv.transaction.commits", "tikv.reads",
+	} {
+		if a.counts[name] == 0 {
+			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))
+		}
+	}
+	return err
+}
+
+// FormatCounts returns the counters of all rounds so far.
+func (a *Audit) FormatCounts() (text string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	merged := map[string]int{}
+	for name, count := range a.counts {
+		merged[strings.Replace(name, "native2", "native", 1)] += count
+	}
+	for _, name := range slices.Sorted(maps.Keys(merged)) {
+		text += fmt.Sprintf(" %s=%d", name, merged[name])
+	}
+	return fmt.Sprintf("elapsed=%s%s", a.getTime().Round(time.Second), text)
+}

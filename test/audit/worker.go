@@ -1,0 +1,306 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+)
+
+const (
+	keyCount = 8192
+	// Every counterStride-th key is a counter, which holds an int64. The others are registers, with unique values.
+	counterStride    = 4
+	hotKeyCount      = 6 // Of each of the two types.
+	callTimeout      = 3 * time.Second
+	shortTimeoutRate = 0.02
+	resolveTimeout   = 3 * time.Minute
+	ticksPerSecond   = 1000 << 18
+)
+
+// keySpace is the prefix of the keys of one run.
+type keySpace string
+
+func (k keySpace) encodeKey(key int) []byte { return fmt.Appendf(nil, "%skey/%05d", k, key) }
+
+func (k keySpace) encodeKeys(keys []int) (encoded [][]byte) {
+	for _, key := range keys {
+		encoded = append(encoded, k.encodeKey(key))
+	}
+	return encoded
+}
+
+// decodeKey returns -1 for a foreign key, which the checker reports.
+func (k keySpace) decodeKey(encoded []byte) int {
+	key, err := strconv.Atoi(string(bytes.TrimPrefix(encoded, []byte(k+"key/"))))
+	if err != nil {
+		return -1
+	}
+	return key
+}
+
+// worker makes one call at a time, and settles each write before its next call.
+type worker struct {
+	*Audit
+	random *rand.Rand
+	// floorTS was issued before the current call. The hold stays below it, so every outcome remains resolvable.
+	floorTS atomic.Uint64
+}
+
+func (w *worker) runCalls(ctx context.Context, meanInterval time.Duration) {
+	for nextTime := time.Now(); ctx.Err() == nil; {
+		w.floorTS.Store(w.latestTS.Load())
+		nextTime = nextTime.Add(time.Duration(w.random.Float64() * 2 * float64(meanInterval)))
+		if time.Since(nextTime) > time.Second {
+			nextTime = time.Now()
+		}
+		time.Sleep(time.Until(nextTime))
+		name := []string{"native", "native", "native2", "native2", "gateway", "tikv"}[w.random.IntN(6)]
+		executor, hasBatches := w.frontEnds[name].(batchExecutor)
+		switch choice := w.random.IntN(100); {
+		case choice < 40 && hasBatches:
+			w.runBatch(name, executor)
+		case choice < 48 && name == "native":
+			w.runQueuedTransaction()
+		case choice < 65:
+			w.runTransaction(name)
+		default:
+			w.runRead(name)
+		}
+		w.incrementCount("calls")
+	}
+}
+
+// newCallContext sometimes returns a context that ends in the middle of the call.
+func (w *worker) newCallContext() (context.Context, context.CancelFunc) {
+	timeout := callTimeout
+	if w.random.Float64() < shortTimeoutRate {
+		timeout = time.Duration(w.random.Int64N(int64(20 * time.Millisecond)))
+	}
+	return context.WithTimeout(context.Background(), timeout)
+}
+
+// drawKeys returns distinct keys in ascending order.
+func (w *worker) drawKeys(count int, hotRate float64) (keys []int) {
+	for range count {
+		key := w.random.IntN(keyCount)
+		if w.random.Float64() < hotRate {
+			key = w.random.IntN(hotKeyCount)*(keyCount/hotKeyCount&^(counterStride-1)) + w.random.IntN(4)/3
+		}
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// newWrite returns a write of a unique value: inline, beyond the version cache's limit, or in the data column.
+func (w *worker) newWrite(kind operationKind, key int) operation {
+	content := binary.BigEndian.AppendUint64(nil, w.random.Uint64())
+	if w.random.IntN(4) == 0 {
+		content = bytes.Repeat(content, 2+w.random.IntN(1<<w.random.IntN(9)))
+	}
+	return operation{kind, key, newValue(content, true), content}
+}
+
+func newNumberOperation(kind operationKind, key int, number int64) operation {
+	return operation{kind, key, value{true, number}, binary.BigEndian.AppendUint64(nil, uint64(number))}
+}
+
+func (w *worker) runRead(name string) {
+	read := &readRecord{Interface: name}
+	if w.random.IntN(4) > 0 {
+		read.Keys = w.drawKeys(1+w.random.IntN(2)*w.random.IntN(12), 0.4)
+	} else {
+		width := 1 + w.random.IntN(1<<w.random.IntN(10))
+		read.StartKey = max(w.drawKeys(1, 0.5)[0]-w.random.IntN(width), 0)
+		read.EndKey, read.IsReverse = min(read.StartKey+width, keyCount), w.random.IntN(2) == 0
+		read.Limit = w.random.IntN(2) * w.random.IntN(width)
+	}
+	if w.random.IntN(5) == 0 { // From just now to well below the safe point.
+		age := w.random.Uint64N(uint64(32*ticksPerSecond) >> w.random.IntN(14))
+		read.Timestamp = max(w.latestTS.Load()-age, w.roundStartTS)
+	}
+	ctx, cancel := w.newCallContext()
+	defer cancel()
+	_ = w.recordRead(read, func() error { return w.frontEnds[name].readRows(ctx, read) })
+}
+
+// recordRead records read, which call fills, unless call fails.
+func (a *Audit) recordRead(read *readRecord, call func() error) error {
+	isCurrent := read.Timestamp == 0
+	read.Invoke = a.getTime()
+	if err := call(); err != nil {
+		a.incrementCount(read.Interface + ".read_errors")
+		return err
+	}
+	read.Return = a.getTime()
+	if isCurrent {
+		a.recordTimestamp(read.Interface, read.Invoke, read.Timestamp)
+		a.latestTS.Store(read.Timestamp)
+	}
+	appendRecord(&a.recorder, &a.history.Reads, read, read.Interface+".reads")
+	return nil
+}
+
+// drawMutations returns one mutation for each key that a transaction has read.
+func (w *worker) drawMutations(read *readRecord) (operations []operation) {
+	for _, key := range read.Keys {
+		var current value
+		if index := slices.IndexFunc(read.Rows, func(r row) bool { return r.Key == key }); index >= 0 {
+			current = read.Rows[index].Value
+		}
+		switch choice := w.random.IntN(10); {
+		case choice == 0:
+			operations = append(operations, operation{Kind: operationLock, Key: key})
+		case key%counterStride == 0:
+			operations = append(operations, newNumberOperation(operationSet, key, current.Number+w.random.Int64N(999)-499))
+		case choice < 4 && current.IsPresent:
+			operations = append(operations, operation{Kind: operationDelete, Key: key})
+		case choice < 5 || choice < 8 && !current.IsPresent:
+			operations = append(operations, w.newWrite(operationInsert, key))
+		default:
+			operations = append(operations, w.newWrite(operationSet, key))
+		}
+	}
+	return operations
+}
+
+func (w *worker) runTransaction(name string) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	read := &readRecord{Interface: name, Keys: w.drawKeys(1+w.random.IntN(5), 0.05)}
+	var commit commitFunc
+	if w.recordRead(read, func() (err error) {
+		commit, err = w.frontEnds[name].beginTransaction(ctx, read)
+		return err
+	}) != nil {
+		return
+	}
+	write := &writeRecord{Interface: name + ".transaction", StartTS: read.Timestamp, Operations: w.drawMutations(read)}
+	w.recordWrite(write, commit)
+}
+
+// runQueuedTransaction uses RunTransaction, which reserves contended keys and runs its function again.
+func (w *worker) runQueuedTransaction() {
+	native, keys := w.frontEnds["native"].(nativeFrontEnd), w.drawKeys(2, 0.3)
+	w.recordWrite(&writeRecord{Interface: "native.queued"}, func(ctx context.Context, write *writeRecord) error {
+		commitTS, err := native.database.RunTransaction(ctx, func(transaction *client.Transaction) error {
+			read := &readRecord{Interface: "native", Keys: keys, Timestamp: uint64(transaction.GetTimestamp())}
+			w.recordTimestamp("native", write.Invoke, read.Timestamp)
+			if err := w.recordRead(read, func() error { return native.readFrom(ctx, transaction, read) }); err != nil {
+				return err
+			}
+			write.StartTS, write.Operations, write.Invoke = read.Timestamp, w.drawMutations(read), w.getTime()
+			return native.bufferOperations(transaction, write.Operations)
+		})
+		write.CommitTS = uint64(commitTS)
+		return native.convertError(err)
+	})
+}
+
+func (w *worker) runBatch(name string, executor batchExecutor) {
+	write := &writeRecord{Interface: name + ".batch"}
+	for _, key := range w.drawKeys(1+w.random.IntN(5), 0.35) {
+		write.Operations = append(write.Operations, w.drawBatchOperations(key)...)
+	}
+	if w.random.IntN(2) == 0 {
+		slices.Reverse(write.Operations)
+	}
+	markerKey := fmt.Appendf(nil, "%smarker/%016x", w.keySpace, w.random.Uint64())
+	w.recordWrite(write, func(ctx context.Context, write *writeRecord) error {
+		return executor.executeBatch(ctx, markerKey, write)
+	})
+}
+
+func (w *worker) drawBatchOperations(key int) []operation {
+	choice := w.random.IntN(16)
+	switch {
+	case key%counterStride == 0 && choice < 8:
+		return []operation{newNumberOperation(operationAdd, key, w.random.Int64N(900))}
+	case key%counterStride == 0:
+		return []operation{newNumberOperation(operationDebit, key, -w.random.Int64N(1000))}
+	case choice == 0:
+		return []operation{{Kind: operationRequire, Key: key}}
+	case choice == 1:
+		return []operation{{Kind: operationCompare, Key: key}}
+	case choice == 2:
+		return []operation{w.newWrite(operationInsert, key)}
+	case choice == 3:
+		set := w.newWrite(operationSet, key)
+		return []operation{set, {operationCompare, key, set.Operand, set.content}}
+	case choice == 4:
+		return []operation{{Kind: operationDelete, Key: key}, w.newWrite(operationInsert, key)}
+	case choice < 9:
+		return []operation{{Kind: operationDelete, Key: key}}
+	}
+	return []operation{w.newWrite(operationSet, key)}
+}
+
+// recordWrite sends write, resolves an unknown outcome, and records it unless it was aborted.
+func (w *worker) recordWrite(write *writeRecord, send commitFunc) {
+	ctx, cancel := w.newCallContext()
+	defer cancel()
+	write.Invoke = w.getTime()
+	err := send(ctx, write)
+	if unknown, isUnknown := errors.AsType[*unknownOutcome](err); isUnknown {
+		err = w.resolveWrite(write, unknown)
+	}
+	write.Return = w.getTime()
+	for index := range write.Operations {
+		write.Operations[index].content = nil
+	}
+	switch {
+	case write.StartTS == 0 && errors.Is(err, client.ErrConflict) && write.Interface != "native.queued":
+		w.recordFailure(fmt.Sprintf("a batch failed with a conflict: %v", err))
+	case err != nil:
+		w.incrementCount(write.Interface + ".aborts")
+	case write.Failure == nil:
+		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".commits")
+	case write.Failure.Index < 0:
+		w.recordFailure(fmt.Sprintf("a batch found its own marker key, so it was applied before: %+v", *write))
+	default:
+		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".failed_conditions")
+	}
+}
+
+// resolveWrite asks for the outcome twice, and returns an error if the write was aborted.
+func (w *worker) resolveWrite(write *writeRecord, unknown *unknownOutcome) error {
+	w.incrementCount(write.Interface + ".unknown_outcomes")
+	var outcomes [2]uint64
+	for index := range outcomes {
+		if err := retryCall(func(ctx context.Context) (err error) {
+			outcomes[index], err = unknown.resolveOutcome(ctx)
+			return err
+		}); err != nil {
+			w.recordFailure(fmt.Sprintf("the outcome of %+v stayed unknown: %v", *write, err))
+			return err
+		}
+	}
+	if write.CommitTS = outcomes[0]; outcomes[0] != outcomes[1] {
+		w.recordFailure(fmt.Sprintf("one write resolved to the commit timestamps %d: %+v", outcomes, *write))
+	}
+	if write.CommitTS == 0 {
+		return errors.New("the write was rolled back")
+	}
+	return nil
+}
+
+// retryCall repeats call until it succeeds or resolveTimeout ends.
+func retryCall(call func(ctx context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+	defer cancel()
+	return admin.WaitUntil(ctx, func() error {
+		attemptContext, cancel := context.WithTimeout(ctx, 5*callTimeout)
+		defer cancel()
+		return call(attemptContext)
+	})
+}

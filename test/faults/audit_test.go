@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/perkv/perkv/internal/history"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+	"github.com/perkv/perkv/test/audit"
+)
+
+var (
+	auditRate        = flag.Float64("audit-rate", 500, "calls per second of the audit, or 0 for a closed loop")
+	auditWorkerCount = flag.Int("audit-worker-count", 64, "concurrent calls of the audit")
+	hasAuditFaults   = flag.Bool("audit-faults", true, "set it to false to measure the capacity")
+)
+
+// TestAuditFindsNoViolation runs test/audit while nodes fail, ranges change and GC runs.
+func TestAuditFindsNoViolation(t *testing.T) {
+	seed := cmp.Or(*seedFlag, rand.Uint64N(1<<32))
+	t.Logf("-seed %d", seed)
+	c := startCluster(t, clusterConfig{
+		storeCount: *storeCount, memoryLimit: 256 << 20, maxProcs: 2, hasProxies: true,
+		settings: &pb.ClusterSettings{RangeSizeBytes: *rangeSize, GcRetentionMs: 6000, StoreRepairDelayMs: 3000},
+	})
+	run, err := audit.Open(audit.Config{
+		Endpoints: c.endpoints, Executable: *executablePath, OutputDirectory: c.directory, Seed: seed, Rate: *auditRate,
+		WorkerCount: *auditWorkerCount, HasBackups: true,
+	})
+	requireNoError(t, "open the audit", err)
+	defer run.Close()
+	faults := &injector{
+		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, hadOldDisk: map[*node]bool{},
+		recorder: history.NewRecorder(io.Discard, "test"), beginOutage: run.BeginOutage,
+	}
+	changeRandom := rand.New(rand.NewPCG(seed, 1))
+	for remaining := *faultDuration; remaining > 0 && !t.Failed(); remaining -= *roundDuration {
+		err := run.RunRound(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), min(remaining, *roundDuration))
+			var group sync.WaitGroup
+			defer cancel()
+			defer group.Wait()
+			group.Go(func() { faults.changeRanges(ctx, changeRandom, run.DrawKey) })
+			if *hasAuditFaults {
+				faults.injectFaults(ctx)
+			}
+		})
+		t.Logf("%s; %s", run.FormatCounts(), faults.formatCounts())
+		requireNoError(t, "check the round", err)
+		c.waitUntilHealthy()
+		c.checkReplicas()
+	}
+	requireNoError(t, "check the coverage", run.CheckCoverage())
+	c.waitUntil("every lock is settled", func(ctx context.Context) error {
+		status, err := c.session.GetStatus(ctx)
+		if err == nil && status.LockCount > 0 {
+			err = fmt.Errorf("lock_count is %d", status.LockCount)
+		}
+		return err
+	})
+}

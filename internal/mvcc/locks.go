@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,17 +68,34 @@ func (l *Lock) notifyWatchers() {
 	}
 }
 
-// lockEntry repeats the key, so that a search dereferences no Lock and needs none as its pivot.
+// lockEntry repeats the key, so that a search needs no Lock as its pivot. It holds the first 16 bytes of the key
+// inline, so that most comparisons read no other cache line.
 type lockEntry struct {
-	key  []byte
-	lock *Lock
+	high, low uint64
+	key       []byte
+	lock      *Lock
+}
+
+func newLockEntry(key []byte, lock *Lock) lockEntry {
+	var prefix [16]byte
+	copy(prefix[:], key)
+	return lockEntry{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), key, lock}
+}
+
+func isEntryLess(a, b lockEntry) bool {
+	switch {
+	case a.high != b.high:
+		return a.high < b.high
+	case a.low != b.low:
+		return a.low < b.low
+	}
+	return bytes.Compare(a.key, b.key) < 0
 }
 
 type lockTree = btree.BTreeG[lockEntry]
 
 func newLockTree() *lockTree {
-	return btree.NewBTreeGOptions(func(a, b lockEntry) bool { return bytes.Compare(a.key, b.key) < 0 },
-		btree.Options{Degree: 16, NoLocks: true})
+	return btree.NewBTreeGOptions(isEntryLess, btree.Options{Degree: 16, NoLocks: true})
 }
 
 // lockFilter counts a node's locks by key hash, so that a lookup of an unlocked key takes no mutex.
@@ -109,20 +127,20 @@ func (t *lockTable) getLock(key []byte, keyHash uint64) *Lock {
 		return nil
 	}
 	t.mutex.Lock()
-	entry, _ := t.tree.Get(lockEntry{key: key})
+	entry, _ := t.tree.Get(newLockEntry(key, nil))
 	t.mutex.Unlock()
 	return entry.lock
 }
 
 func (t *lockTable) getLockAsWriter(key []byte) *Lock {
-	entry, _ := t.tree.Get(lockEntry{key: key})
+	entry, _ := t.tree.Get(newLockEntry(key, nil))
 	return entry.lock
 }
 
 // setLock inserts lock, or replaces the lock on its key. The caller calls reportSize afterwards.
 func (t *lockTable) setLock(lock *Lock) {
 	t.mutex.Lock()
-	if previous, isReplaced := t.tree.Set(lockEntry{lock.Key, lock}); isReplaced {
+	if previous, isReplaced := t.tree.Set(newLockEntry(lock.Key, lock)); isReplaced {
 		previous.lock.notifyWatchers()
 	} else {
 		t.filter.getCounter(lock.keyHash).Add(1)
@@ -135,7 +153,7 @@ func (t *lockTable) setLock(lock *Lock) {
 // removeLock removes lock, which is in the table. The caller calls reportSize afterwards.
 func (t *lockTable) removeLock(lock *Lock) {
 	t.mutex.Lock()
-	t.tree.Delete(lockEntry{key: lock.Key})
+	t.tree.Delete(newLockEntry(lock.Key, nil))
 	removed := lock.removed
 	lock.removed = nil
 	t.filter.getCounter(lock.keyHash).Add(-1)
@@ -157,7 +175,7 @@ func (t *lockTable) reportSize() {
 // removeLocksFrom removes the locks at and above startKey, and returns them in key order.
 func (t *lockTable) removeLocksFrom(startKey []byte) []*Lock {
 	var locks []*Lock
-	t.tree.Ascend(lockEntry{key: startKey}, func(entry lockEntry) bool {
+	t.tree.Ascend(newLockEntry(startKey, nil), func(entry lockEntry) bool {
 		locks = append(locks, entry.lock)
 		return true
 	})
@@ -204,7 +222,7 @@ func (r *Range) ListLocks(limit int, isSelected func(*Lock) bool) []*Lock {
 func (r *Range) WatchLock(lock *Lock) <-chan struct{} {
 	r.locks.mutex.Lock()
 	defer r.locks.mutex.Unlock()
-	if entry, _ := r.locks.tree.Get(lockEntry{key: lock.Key}); entry.lock != lock {
+	if entry, _ := r.locks.tree.Get(newLockEntry(lock.Key, nil)); entry.lock != lock {
 		closed := make(chan struct{})
 		close(closed)
 		return closed

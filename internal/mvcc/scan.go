@@ -83,11 +83,11 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 	r.locks.mutex.Lock()
 	switch {
 	case !request.IsReverse:
-		r.locks.tree.Ascend(lockEntry{key: request.StartKey}, visit)
+		r.locks.tree.Ascend(newLockEntry(request.StartKey, nil), visit)
 	case len(request.EndKey) == 0:
 		r.locks.tree.Reverse(visit)
 	default:
-		r.locks.tree.Descend(lockEntry{key: request.EndKey}, visit)
+		r.locks.tree.Descend(newLockEntry(request.EndKey, nil), visit)
 	}
 	r.locks.mutex.Unlock()
 	if len(locks) > 0 {

@@ -14,6 +14,7 @@ const (
 	// hotEventCount is the number of contention events, in the current and the previous interval, that makes a key hot.
 	hotEventCount      = 3
 	maxKeyCountInShard = 64
+	shardCount         = 256
 )
 
 // IsPreferredHome reports whether a batch that has both keys belongs at key rather than at otherKey. The order is

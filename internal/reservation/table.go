@@ -13,7 +13,6 @@ package reservation
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -33,8 +32,8 @@ const (
 	// wastes an attempt, and most holders finish within that time.
 	revocationDivisor = 4
 	// maxWaiterCount is below the transport's handler limit, so that waiters cannot exclude the holders' prewrites.
-	maxWaiterCount = 4096
-	shardCount     = 256
+	maxWaiterCount  = 4096
+	tableShardCount = 8192
 )
 
 // KeyHash identifies a key. Keys that collide share a queue, which costs only time.
@@ -65,6 +64,8 @@ type waiter struct {
 
 // keyQueue exists while a key has a holder.
 type keyQueue struct {
+	hash      KeyHash
+	next      *keyQueue // In the shard.
 	holder    Ticket
 	grantTime time.Time
 	waiters   []*waiter     // In the order of compareTickets, except that IsHome comes first.
@@ -93,20 +94,30 @@ func (q *keyQueue) removeWaiters(owner uint64, isGranted bool) {
 	})
 }
 
+// tableShard lists its queues. Shards are so many that a list is short, and a look-up of a free key reads one cache
+// line, where a map would read four.
 type tableShard struct {
-	mutex  sync.Mutex
-	queues map[KeyHash]*keyQueue
-	_      [48]byte // Fills the cache line.
+	mutex sync.Mutex
+	first *keyQueue
+}
+
+// findLink returns the pointer to the queue of hash, or the nil pointer that ends the list.
+func (s *tableShard) findLink(hash KeyHash) **keyQueue {
+	link := &s.first
+	for *link != nil && (*link).hash != hash {
+		link = &(*link).next
+	}
+	return link
 }
 
 // Table holds the reservations of one store. Its zero value is empty. It is safe for concurrent use.
 type Table struct {
-	shards      [shardCount]tableShard
+	shards      [tableShardCount]tableShard
 	waiterCount atomic.Int32
 }
 
 func (t *Table) lockShard(hash KeyHash) *tableShard {
-	shard := &t.shards[hash%shardCount]
+	shard := &t.shards[hash%tableShardCount]
 	shard.mutex.Lock()
 	return shard
 }
@@ -119,13 +130,10 @@ func (t *Table) TryAcquire(hash KeyHash, ticket Ticket) bool {
 }
 
 func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
-	queue := s.queues[hash]
+	queue := *s.findLink(hash)
 	switch {
 	case queue == nil:
-		if s.queues == nil {
-			s.queues = make(map[KeyHash]*keyQueue)
-		}
-		s.queues[hash] = &keyQueue{holder: ticket, grantTime: time.Now()}
+		s.first = &keyQueue{hash: hash, next: s.first, holder: ticket, grantTime: time.Now()}
 	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:
 		queue.holder, queue.grantTime = ticket, time.Now()
 	default:
@@ -147,7 +155,7 @@ func (t *Table) Acquire(ctx context.Context, hash KeyHash, ticket Ticket, deadli
 		shard.mutex.Unlock()
 		return true, nil
 	}
-	queue, entry := shard.queues[hash], &waiter{Ticket: ticket, done: make(chan struct{})}
+	queue, entry := *shard.findLink(hash), &waiter{Ticket: ticket, done: make(chan struct{})}
 	index := sort.Search(len(queue.waiters), func(i int) bool {
 		return ticket.IsHome || !queue.waiters[i].IsHome && compareTickets(queue.waiters[i].Ticket, ticket) > 0
 	})
@@ -172,7 +180,7 @@ func (t *Table) Acquire(ctx context.Context, hash KeyHash, ticket Ticket, deadli
 
 // updateQueue passes the key on if the holder's time is over, and schedules the next such check.
 func (s *tableShard) updateQueue(hash KeyHash) {
-	queue := s.queues[hash]
+	queue := *s.findLink(hash)
 	if queue == nil {
 		return
 	}
@@ -202,7 +210,7 @@ func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
 		queue.released = nil
 	}
 	if len(queue.waiters) == 0 {
-		delete(s.queues, hash)
+		*s.findLink(hash) = queue.next
 		return
 	}
 	queue.holder, queue.grantTime = queue.waiters[0].Ticket, time.Now()
@@ -213,7 +221,7 @@ func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
 func (t *Table) Release(hash KeyHash, owner uint64) {
 	shard := t.lockShard(hash)
 	defer shard.mutex.Unlock()
-	queue := shard.queues[hash]
+	queue := *shard.findLink(hash)
 	if queue == nil {
 		return
 	}
@@ -232,7 +240,7 @@ func (t *Table) Release(hash KeyHash, owner uint64) {
 func (t *Table) CheckWrite(hash KeyHash, owner uint64) (isReserved bool, released <-chan struct{}) {
 	shard := t.lockShard(hash)
 	defer shard.mutex.Unlock()
-	queue := shard.queues[hash]
+	queue := *shard.findLink(hash)
 	switch {
 	case queue == nil || queue.holder.Owner == owner:
 		return false, nil
@@ -251,9 +259,13 @@ func (t *Table) RemoveExpired() {
 	for index := range t.shards {
 		shard := &t.shards[index]
 		shard.mutex.Lock()
-		maps.DeleteFunc(shard.queues, func(_ KeyHash, queue *keyQueue) bool {
-			return len(queue.waiters) == 0 && queue.getRemainingTime() <= 0
-		})
+		for link := &shard.first; *link != nil; {
+			if queue := *link; len(queue.waiters) == 0 && queue.getRemainingTime() <= 0 {
+				*link = queue.next
+			} else {
+				link = &queue.next
+			}
+		}
 		shard.mutex.Unlock()
 	}
 }

@@ -102,8 +102,8 @@ func TestAbandonedWaitIsNeverGranted(t *testing.T) {
 			}
 		}
 		table.Release(testKey, 1)
-		if queueCount := len(table.shards[testKey].queues); queueCount != 0 {
-			t.Fatalf("%d queues remain: expected none", queueCount)
+		if queue := table.shards[testKey].first; queue != nil {
+			t.Fatalf("queue %+v remains: expected none", queue)
 		}
 	})
 }
@@ -126,7 +126,7 @@ func TestUnreservedWriteWaitsOnlyForASoleHolder(t *testing.T) {
 		if isReserved, _ := table.CheckWrite(testKey, 0); isReserved {
 			t.Fatal("an expired reservation refuses a write")
 		}
-		if table.RemoveExpired(); len(table.shards[testKey].queues) != 0 {
+		if table.RemoveExpired(); table.shards[testKey].first != nil {
 			t.Fatal("an expired reservation remains in memory")
 		}
 	})

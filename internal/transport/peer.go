@@ -127,7 +127,8 @@ func (p *Peer) checkCapacityLocked() error {
 	return nil
 }
 
-// callLocal runs serve with a context that also ends at the timeout, and when the pool or server closes.
+// callLocal runs serve with a context that also ends at the timeout, and when the pool or server closes. If ctx
+// ends within the timeout, serve gets ctx itself, and Server.Close may wait that long.
 func (p *Peer) callLocal(
 	ctx context.Context, server *Server, method Method, timeout time.Duration, serve func(context.Context) error,
 ) error {
@@ -135,6 +136,9 @@ func (p *Peer) callLocal(
 		return p.newError(pb.Code_CODE_NOT_SENT, "server is closed")
 	}
 	defer server.goroutines.Done()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= timeout {
+		return convertLocalError(ctx, ctx, serve(ctx)) // A derived context would cost more than most handlers.
+	}
 	handlerCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(server.ctx, func() { cancel(nil) })()
@@ -151,8 +155,11 @@ func (p *Peer) callLocal(
 		return err
 	}
 	defer p.removeCall(call.id)
+	return convertLocalError(ctx, handlerCtx, serve(handlerCtx))
+}
 
-	switch err = serve(handlerCtx); {
+func convertLocalError(ctx, handlerCtx context.Context, err error) error {
+	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:

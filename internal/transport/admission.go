@@ -65,8 +65,9 @@ func (a *admissionControl) initialize(maxPendingCount int, address string) {
 		"store %s is overloaded and refuses some new work: retry with backoff, or add stores", address)
 }
 
-// isQueuedWork reports whether the time that requests of method spend in the server is a sign of overload.
-func isQueuedWork(method Method) bool { return method != MethodReserveKeys }
+// isQueuedWork reports whether requests of method count towards the queueing delay. Reservations wait by design.
+// Keep-alives multiply under overload, so they would inflate the completion rate and hide the delay.
+func isQueuedWork(method Method) bool { return method != MethodReserveKeys && method != MethodKeepAlive }
 
 func (a *admissionControl) getPendingCount() int64 {
 	replyCount := a.replyCount.Load()

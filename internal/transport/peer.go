@@ -19,6 +19,10 @@ type Peer struct {
 	pool    *Pool
 	address string
 
+	// callerMutex precedes mutex for callers, of which thousands may wait. The reader needs mutex for every reply, and
+	// would otherwise get one turn in a thousand just when the replies are overdue.
+	callerMutex sync.Mutex
+
 	mutex        sync.Mutex
 	connection   *clientConnection
 	downError    *pb.Error
@@ -56,7 +60,10 @@ func (p *Peer) Call(ctx context.Context, method Method, request, response Messag
 	case result := <-waiter:
 		return result.decodeInto(response)
 	case <-canceled:
-		if _, isFound := p.removeCall(call.id); isFound {
+		p.callerMutex.Lock()
+		_, isFound := p.removeCall(call.id)
+		p.callerMutex.Unlock()
+		if isFound {
 			return ctx.Err()
 		}
 		return (<-waiter).decodeInto(response) // Another goroutine is completing the call.
@@ -86,6 +93,8 @@ func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) erro
 	if err != nil {
 		return err
 	}
+	p.callerMutex.Lock()
+	defer p.callerMutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.checkCapacityLocked(); err != nil {

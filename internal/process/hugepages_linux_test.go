@@ -2,26 +2,24 @@ package process
 
 import (
 	"runtime"
+	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
-func getPeakResidentSize(t *testing.T) int64 {
-	var usage unix.Rusage
-	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
-		t.Fatal(err)
+func TestHugePageAdviceTouchesNoMemoryAfterTheHeapWasUsed(t *testing.T) {
+	getPeakSize := func() int64 {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			t.Fatal(err)
+		}
+		return usage.Maxrss << 10
 	}
-	return usage.Maxrss << 10
-}
-
-func TestAdviseHugePagesDoesNotTouchTheHeap(t *testing.T) {
-	const heapSize = 2 << 30
-	runtime.KeepAlive(make([]byte, 16<<20)) // The next large allocation starts in these used pages.
-	runtime.GC()
-	initialSize := getPeakResidentSize(t)
-	AdviseHugePages(heapSize)
-	if growth := getPeakResidentSize(t) - initialSize; growth > heapSize/4 {
-		t.Fatalf("the peak resident size grew by %d bytes: expected at most %d", growth, heapSize/4)
+	used := make([]byte, 8<<20)
+	runtime.KeepAlive(used)
+	runtime.GC() // Leaves used pages at the end of the heap.
+	previousSize := getPeakSize()
+	AdviseHugePages(2 << 30)
+	if growth := getPeakSize() - previousSize; growth > 512<<20 {
+		t.Fatalf("resident size grew by %d MiB: expected under 512 MiB", growth>>20)
 	}
 }

@@ -190,21 +190,24 @@ func TestHotPayerIsNeverOverdrawnOrWronglyRefused(t *testing.T) {
 	})
 }
 
+// A starved transfer completes as soon as the load ends, so only the cases with maxLatency below duration detect it.
 func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
 	for _, test := range []struct {
-		name       string
-		batchCount int // Of the 1000 workers.
-		minRate    float64
-		maxLatency time.Duration
+		name                    string
+		workerCount, batchCount int // batchCount of the workers send batches.
+		minRate                 float64
+		duration, maxLatency    time.Duration
 	}{
-		{"batch", 1000, 5000, 2 * time.Second},
-		{"interactive", 0, 100, 10 * time.Second},
-		{"both", 500, 150, 10 * time.Second},
+		{"batch", 1000, 1000, 5000, 1500 * time.Millisecond, time.Second},
+		{"interactive", 1000, 0, 100, time.Second, 10 * time.Second},
+		{"both", 1000, 500, 150, time.Second, 10 * time.Second},
+		{"sustained interactive", 50, 0, 100, 3 * time.Second, 1500 * time.Millisecond},
+		{"sustained both", 50, 25, 150, 3 * time.Second, 1500 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runWithDefaults(t, func(f *fixture) {
 				var balances [10]atomic.Int64
-				load := f.runLoad(1000, time.Second, func(index int) error {
+				load := f.runLoad(test.workerCount, test.duration, func(index int) error {
 					payer, transfer := rand.N(10), f.transferInteractively
 					payee := (payer + 1 + rand.N(9)) % 10
 					if index < test.batchCount {
@@ -249,18 +252,29 @@ func TestInteractiveThroughputOnOneKeyHoldsWithManyClients(t *testing.T) {
 			return f.transferInteractively(f.client, fmt.Append(nil, "a", index), []byte("hot"))
 		}
 		incrementCold := func(int) error { return f.incrementInteractively("i") }
-		single := f.runLoad(1, 500*time.Millisecond, increment)
+		single, few := f.runLoad(1, 500*time.Millisecond, increment), f.runLoad(4, 500*time.Millisecond, increment)
 		coldLatency := f.runLoad(1, 100*time.Millisecond, incrementCold).maxLatency
 		var cold *loadResult
 		var background sync.WaitGroup
 		background.Go(func() { cold = f.runLoad(1, time.Second, incrementCold) })
 		many := f.runLoad(1000, time.Second, increment)
 		background.Wait()
-		f.requireInt64("hot", single.getTotal()+many.getTotal())
+		f.requireInt64("hot", single.getTotal()+few.getTotal()+many.getTotal())
 		turnTime := time.Duration(1000 / many.getRate() * float64(time.Second))
-		if many.getRate() < 0.8*single.getRate() || many.maxLatency > turnTime*3/2 || cold.maxLatency > 2*coldLatency {
-			f.Fatalf("expected 80%% of the rate of 1 client, one turn in %v for each client, and no effect on key \"i\"",
-				turnTime)
+		peakRate := max(single.getRate(), few.getRate())
+		if many.getRate() < 0.8*peakRate || many.maxLatency > turnTime*3/2 || cold.maxLatency > 2*coldLatency {
+			f.Fatalf("expected 80%% of %.0f/s, one turn in %v for each client, and no effect on key \"i\"",
+				peakRate, turnTime)
+		}
+	})
+}
+
+func TestInteractiveClientsOnOneKeyTakeTurns(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		const workerCount = 30
+		load := f.runLoad(workerCount, 2*time.Second, func(int) error { return f.incrementInteractively("hot") })
+		if turnTime := time.Duration(workerCount / load.getRate() * float64(time.Second)); load.maxLatency > 2*turnTime {
+			f.Fatalf("max_latency=%v: expected at most two turns of %v", load.maxLatency, turnTime)
 		}
 	})
 }

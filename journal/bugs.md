@@ -52,3 +52,22 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Found:** seed 10 stopped virtual time after a bit flip.
 - **Cause:** the collector of table statistics rereads a corrupt table without a backoff.
 - **Fix:** a repeated corruption report sleeps. Only the simulation covers it.
+
+## Found by repeating the test suite
+
+### A starting node sometimes touched its whole memory limit
+- **Found:** a store in a command line test reached 47 GB resident in a minute, and the test still passed. A watchdog
+  that sent SIGQUIT above 1.5 GB caught it in 2 of 24 runs.
+- **Cause:** `AdviseHugePages` allocated the memory limit as one slice, and assumed that nothing touches it. The runtime
+  zeroes all of an allocation that starts in pages that it has used before. The first guess, a loop in recovery after
+  the test's SIGKILL, was wrong.
+- **Fix:** it allocates 32 MiB chunks, so only the first can be zeroed. With a limit of 63 GiB, the peak resident size
+  of 40 starts was 118 to 151 MiB.
+- **Test:** `TestAdviseHugePagesDoesNotTouchTheHeap`.
+
+### The starvation tests could not detect starvation
+- **Found:** by reviewing a latency bound that had been raised from 500 ms to 2 s. The first bound was wrong: 3 of 180
+  runs exceed it, the longest with 540 ms. But the load lasted 1 s, and a starved transfer completes when the load ends.
+- **Fix:** the load now lasts longer than the bound. With a planted reservation queue that serves the newest
+  waiter first, the old latency bounds held for batches (1.06 s of 2 s) and for transactions on one key (9.2 s of
+  12.5 s). The new ones fail: 1.59 s of 1 s, and 2.2 s of 0.6 s.

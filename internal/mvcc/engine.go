@@ -61,6 +61,7 @@ type Config struct {
 type Engine struct {
 	config  Config
 	options *pebble.Options
+	tableFS *bufferedFS
 	db      *pebble.DB
 	health  *healthMonitor
 
@@ -107,7 +108,8 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.readerPool.New = func() any { return new(pointReader) }
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.health = newHealthMonitor(e.lifetime, config)
-	e.options = newPebbleOptions(config, e.health)
+	e.tableFS = newBufferedFS(config.FS)
+	e.options = newPebbleOptions(config.MemoryLimit, e.tableFS, e.health)
 	scheduler := newCompactionScheduler()
 	e.options.Experimental.CompactionScheduler = scheduler
 

@@ -190,8 +190,10 @@ func (h *healthMonitor) runUnlessFailed(operation func() error) {
 	}
 }
 
+func isTableFile(name string) bool { return strings.HasSuffix(name, ".sst") }
+
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
-	if strings.HasSuffix(name, ".sst") {
+	if isTableFile(name) {
 		if err := g.health.delayRetry(); err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -17,20 +18,20 @@ const (
 	stallSublevelCount   = 400
 )
 
-func newPebbleOptions(config Config, health *healthMonitor) *pebble.Options {
-	memTableSize := min(max(config.MemoryLimit/24, 512<<10), 64<<20)
+func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebble.Options {
+	memTableSize := min(max(memoryLimit/24, 512<<10), 256<<20)
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
 	options := &pebble.Options{
-		FS:                          &guardedFS{config.FS, health},
+		FS:                          &guardedFS{fs, health},
 		Logger:                      health,
 		EventListener:               health.newEventListener(),
 		Comparer:                    newComparer(),
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		DisableWAL:                  true,
-		CacheSize:                   config.MemoryLimit / 20 * 11, // Pebble charges the memtables to it.
+		CacheSize:                   memoryLimit / 20 * 11, // Pebble charges the memtables to it.
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: maxMemTableCount,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8, // Compaction starts at half as many sublevels.
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               4 * memTableSize,
 		MaxOpenFiles:                16384,
@@ -48,10 +49,10 @@ func newPebbleOptions(config Config, health *healthMonitor) *pebble.Options {
 		// A table has one filter block, so larger tables would make a miss in the block cache expensive.
 		options.TargetFileSizes[level] = min(max(memTableSize/8, 2<<20)<<level, 32<<20)
 	}
-	options.Experimental.L0CompactionConcurrency = 4
+	options.Experimental.L0CompactionConcurrency = 6
 	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableSize)
 	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
-	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(config.MemoryLimit/minMemoryLimit))
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(memoryLimit/minMemoryLimit))
 	// Old versions are short, so moving their values to separate blocks would save nothing and cost a block read.
 	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil

@@ -57,9 +57,8 @@ type walletTree struct {
 }
 
 func newWalletTree(b *testing.B, adjustOptions optionsVariant) *walletTree {
-	config := Config{FS: vfs.Default, MemoryLimit: treeMemoryLimit}
-	options := newPebbleOptions(config, nil)
-	options.FS, options.Logger, options.EventListener = vfs.Default, pebble.DefaultLogger, nil
+	options := newPebbleOptions(treeMemoryLimit, nil, nil)
+	options.FS, options.Logger, options.EventListener = newBufferedFS(vfs.Default), pebble.DefaultLogger, nil
 	adjustOptions(options)
 	options.CacheSize /= treeScale
 	options.MemTableSize /= treeScale
@@ -160,11 +159,13 @@ func BenchmarkSteadyState(b *testing.B) {
 		{"M64S2B256X10", setTreeShape(64, 2, 256, 10)},
 		{"M64S6B512X10", setTreeShape(64, 6, 512, 10)},
 		{"M256S2B1024X10", setTreeShape(256, 2, 1024, 10)},
-		{"M256S4B1024X10", setTreeShape(256, 4, 1024, 10)},
 		{"M256S4B2048X5", setTreeShape(256, 4, 2048, 5)},
 		{"M256S8B2048X10", setTreeShape(256, 8, 2048, 10)},
 		{"M128S4B512X5", setTreeShape(128, 4, 512, 5)},
-		{"Row4KSnappy", setBlockFormat(4<<10, sstable.SnappyCompression, false)},
+		{"Row8KSnappy", setBlockFormat(8<<10, sstable.SnappyCompression, false)},
+		{"UncompressedLevel0", func(options *pebble.Options) {
+			options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		}},
 		{"Row4KUncompressed", setBlockFormat(4<<10, sstable.NoCompression, false)},
 		{"Row8KUncompressed", setBlockFormat(8<<10, sstable.NoCompression, false)},
 		{"Row16KUncompressed", setBlockFormat(16<<10, sstable.NoCompression, false)},

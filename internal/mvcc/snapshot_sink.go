@@ -144,7 +144,7 @@ func (s *SnapshotSink) beginNextColumn() error {
 func (s *SnapshotSink) beginTable(lower []byte) error {
 	e := s.engine
 	path := e.config.FS.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%d-%d.sst", s.number, len(s.paths)))
-	file, err := e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := e.tableFS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -15,10 +15,12 @@ import (
 const (
 	// A pass reads the whole write column, so it waits until 1/garbageRatio as many records were written below the
 	// safe point, or the range is small or idle, or the oldest garbage is maxGarbageAge below the safe point.
-	garbageRatio  = 8
+	garbageRatio  = 4
 	maxGarbageAge = kv.Timestamp(time.Hour/time.Millisecond) << kv.LogicalBits
 
-	maxDueTimestampCount = 16
+	// The writes to a range are counted in intervals of 1/intervalRatio of its versions.
+	intervalRatio    = 4 * garbageRatio
+	maxIntervalCount = 48
 	// Pebble publishes batches in order, so every Apply may wait for one of these: about half a millisecond.
 	garbageBatchSize = 16 << 10
 	// minCompactionSize is the size of deleted records from which a manual compaction may follow.
@@ -30,30 +32,56 @@ var errPassInterrupted = errors.New("garbage collection was interrupted")
 
 // garbageSchedule decides when a pass is worth its cost. The range's mutex guards it.
 type garbageSchedule struct {
-	writtenCount  int64          // Records written since the last element of dueTimestamps.
-	dueTimestamps []kv.Timestamp // Safe points at which a pass is due.
+	intervals    []writeInterval // The writes that no pass has covered, oldest first.
+	writtenCount int64           // Records written since the last interval.
 
 	isRunning bool
 	// As in applier, for the writes since the running pass captured the range.
 	oldestVersionTS, oldestGarbageTS kv.Timestamp
 }
 
+// writeInterval counts records that were written at or below endTS.
+type writeInterval struct {
+	endTS       kv.Timestamp
+	recordCount int64
+}
+
 func (g *garbageSchedule) recordWrites(a *applier, versionCount int64) {
 	g.oldestVersionTS = min(g.oldestVersionTS, a.oldestVersionTS)
 	g.oldestGarbageTS = min(g.oldestGarbageTS, a.oldestGarbageTS)
-	if g.writtenCount += a.recordCount; g.writtenCount >= max(versionCount, smallVersionCount)/garbageRatio {
-		g.writtenCount = 0
-		if len(g.dueTimestamps) == maxDueTimestampCount {
-			g.dueTimestamps = g.dueTimestamps[:maxDueTimestampCount-1]
-		}
-		g.dueTimestamps = append(g.dueTimestamps, max(a.maxCommitTS, a.maxRollbackTS))
+	if g.writtenCount += a.recordCount; g.writtenCount < max(versionCount, smallVersionCount)/intervalRatio {
+		return
+	}
+	if len(g.intervals) == maxIntervalCount {
+		g.intervals[1].recordCount += g.intervals[0].recordCount
+		g.intervals = slices.Delete(g.intervals, 0, 1)
+	}
+	g.intervals = append(g.intervals, writeInterval{max(a.maxCommitTS, a.maxRollbackTS), g.writtenCount})
+	g.writtenCount = 0
+}
+
+// divideWrites scales the counts to one of the partCount parts of a split.
+func (g *garbageSchedule) divideWrites(partCount int64) {
+	g.writtenCount /= partCount
+	for index := range g.intervals {
+		g.intervals[index].recordCount /= partCount
 	}
 }
 
+// isDue compares the writes below safePoint with the range's present size, which is what a pass reads. A range that
+// grows quickly is much larger by then than it was at the time of those writes.
 func (g *garbageSchedule) isDue(s *rangeStatistics, safePoint kv.Timestamp) bool {
-	return !g.isRunning && s.oldestGarbageTS <= safePoint &&
-		(s.versions.count <= smallVersionCount || s.maxCommitTS <= safePoint ||
-			safePoint-s.oldestGarbageTS >= maxGarbageAge || len(g.dueTimestamps) > 0 && g.dueTimestamps[0] <= safePoint)
+	if g.isRunning || s.oldestGarbageTS > safePoint {
+		return false
+	}
+	var writtenCount int64
+	for _, interval := range g.intervals {
+		if interval.endTS <= safePoint {
+			writtenCount += interval.recordCount
+		}
+	}
+	return s.versions.count <= smallVersionCount || s.maxCommitTS <= safePoint ||
+		safePoint-s.oldestGarbageTS >= maxGarbageAge || writtenCount >= s.versions.count/garbageRatio
 }
 
 // isRecordObsolete reports whether no request at or above safePoint needs a lock record or a rollback record.
@@ -118,8 +146,8 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 	r.garbage.isRunning = false
 	if isComplete {
 		r.statistics.oldestGarbageTS = min(pass.oldestGarbageTS, r.garbage.oldestGarbageTS)
-		r.garbage.dueTimestamps = slices.DeleteFunc(r.garbage.dueTimestamps,
-			func(dueTS kv.Timestamp) bool { return dueTS <= pass.safePoint })
+		r.garbage.intervals = slices.DeleteFunc(r.garbage.intervals,
+			func(interval writeInterval) bool { return interval.endTS <= pass.safePoint })
 	}
 }
 

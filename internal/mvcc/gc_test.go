@@ -137,13 +137,13 @@ func TestPassWaitsUntilLargeRangeHasEnoughGarbage(t *testing.T) {
 		t.Fatal("a range without garbage was read again")
 	}
 	f.write(20, mutations[0])
-	f.write(30, mutations[:2*smallVersionCount]...)
+	f.write(30, mutations[:3*smallVersionCount]...)
 	f.write(40, mutations[0])
 	f.write(50, mutations[0])
 	expectCollected(29, 0)
-	expectCollected(30, 1+2*smallVersionCount)
-	expectCollected(49, 1+2*smallVersionCount)
-	expectCollected(50, 3+2*smallVersionCount) // The range is idle.
+	expectCollected(30, 1+3*smallVersionCount)
+	expectCollected(49, 1+3*smallVersionCount)
+	expectCollected(50, 3+3*smallVersionCount) // The range is idle.
 }
 
 // countVisitedRecords returns the number of records that iterator has moved over, tombstones included.
@@ -175,6 +175,28 @@ func (f *fixture) expectBoundedWork(key string, timestamp uint64) {
 	}
 	if max(visitedCounts[0], visitedCounts[1], visitedCounts[2]) > 200 || visitedCounts[1] == 0 {
 		f.t.Fatalf("point operations, forward and reverse scan visited %v records at %d", visitedCounts, timestamp)
+	}
+}
+
+func TestPassesOfGrowingRangeReadFewRecordsForEachWrite(t *testing.T) {
+	const stepCount, retainedStepCount, keysPerStep = 200, 100, 256
+	f := newFixture(t)
+	var readCount, passCount int64
+	for step := range uint64(stepCount) {
+		mutations := []*pb.Mutation{newPut("balance", "1")}
+		for index := range keysPerStep - 1 {
+			mutations = append(mutations, newPut(fmt.Sprint(step, "/", index), "1"))
+		}
+		if f.write(10*step+10, mutations...); step <= retainedStepCount {
+			continue
+		}
+		safePoint := 10 * (step - retainedStepCount)
+		if requireNoError(t, f.CollectGarbage(t.Context(), safePoint)); f.engine.GetSafePoint() == safePoint {
+			readCount, passCount = readCount+f.getStatistics().versions.count, passCount+1
+		}
+	}
+	if limit := int64(garbageRatio * (stepCount - retainedStepCount) * keysPerStep); passCount == 0 || readCount > limit {
+		t.Fatalf("%d passes read %d records: expected 1 to %d records", passCount, readCount, limit)
 	}
 }
 

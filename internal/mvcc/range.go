@@ -108,13 +108,14 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 	partCount := int64(len(right) + 1)
 	r.statistics.versions = versionTotals{r.statistics.versions.size / partCount, r.statistics.versions.count / partCount}
 	r.statistics.isEstimate = true
+	r.garbage.divideWrites(partCount)
 
 	batch := r.engine.db.NewBatch()
 	ranges := make([]*Range, len(right))
 	for index, state := range slices.Backward(right) {
 		part := r.engine.newRange(state, r.statistics)
 		part.generation, part.commitFloor, part.rollbackFloor = r.generation, r.commitFloor, r.rollbackFloor
-		part.garbage.dueTimestamps = slices.Clone(r.garbage.dueTimestamps)
+		part.garbage.intervals = slices.Clone(r.garbage.intervals)
 		for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
 			part.locks.setLock(lock)
 		}

@@ -183,28 +183,42 @@ func TestTX5HotKeySurvivesTheLossOfItsLeader(t *testing.T) {
 	})
 }
 
+// The blind write to the unreachable key either arrives alone, while the hot key is idle, or among the other batches.
 func TestUnreachableRangeDoesNotStallAHotKey(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
-		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
-			isWrite := frame.Method == transport.MethodPrewrite || frame.Method == transport.MethodReserveKeys
-			return simnet.Action{Drop: isWrite && !frame.IsReply() && containsText(frame.Payload, "unreachable")}
+	for name, othersDelay := range map[string]time.Duration{"alone": 10 * time.Millisecond, "together": 0} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) { f.checkUnreachableRange(othersDelay) })
 		})
-		key := f.findForeignKey("hot", "unreachable")
-		ctx := f.newDeadline(900 * time.Millisecond)
-		load := f.runLoad(20, 900*time.Millisecond, func(index int) error {
-			operations := []client.Operation{client.AddInt64([]byte("hot"), 1)}
-			if index >= 2 {
-				_, err := f.client.ExecuteBatch(f.ctx, operations...)
-				return err
-			}
-			operations = append(operations, []client.Operation{client.SetValue(key, nil), client.AddInt64(key, 1)}[index])
-			if _, err := f.client.ExecuteBatch(ctx, operations...); err == nil {
-				return errors.New("a batch on an unreachable key has committed")
-			}
-			return errDeclined
-		})
-		if total := load.getTotal(); total < 500 {
-			f.Fatalf("%d batches committed: expected at least 500", total)
-		}
+	}
+}
+
+func (f *fixture) checkUnreachableRange(othersDelay time.Duration) {
+	increment := client.AddInt64([]byte("hot"), 1)
+	incrementHotKey := func(int) error {
+		_, err := f.client.ExecuteBatch(f.ctx, increment)
+		return err
+	}
+	f.runLoad(20, 20*time.Millisecond, incrementHotKey)
+	f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+		isWrite := frame.Method == transport.MethodPrewrite || frame.Method == transport.MethodReserveKeys
+		return simnet.Action{Drop: isWrite && !frame.IsReply() && containsText(frame.Payload, "unreachable")}
 	})
+	key := f.findForeignKey("hot", "unreachable")
+	unreachable := []client.Operation{client.SetValue(key, nil), client.AddInt64(key, 1)}
+	ctx, othersTime := f.newDeadline(900*time.Millisecond), time.Now().Add(othersDelay)
+	load := f.runLoad(20, 900*time.Millisecond, func(index int) error {
+		if index > 0 {
+			time.Sleep(time.Until(othersTime))
+		}
+		if index >= len(unreachable) {
+			return incrementHotKey(index)
+		}
+		if _, err := f.client.ExecuteBatch(ctx, increment, unreachable[index]); err == nil {
+			return errors.New("a batch on an unreachable key has committed")
+		}
+		return errDeclined
+	})
+	if total := load.getTotal(); total < 500 {
+		f.Fatalf("%d batches committed: expected at least 500", total)
+	}
 }

@@ -71,3 +71,10 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Fix:** the load now lasts longer than the bound. With a planted reservation queue that serves the newest
   waiter first, the old latency bounds held for batches (1.06 s of 2 s) and for transactions on one key (9.2 s of
   12.5 s). The new ones fail: 1.59 s of 1 s, and 2.2 s of 0.6 s.
+
+### An unreachable range stalled a hot key that was idle for a moment
+- **Found:** `TestUnreachableRangeDoesNotStallAHotKey` failed in 2 of 5 runs on two threads, with a stall of 1.5 s.
+- **Cause:** to save a timer, a group had a prewrite timeout only if other batches already waited at its home. The
+  result depended on which batch arrived first.
+- **Fix:** a group at a key with a rank always has the timeout. A key that is not yet hot can still wait up to 2 s.
+- **Test:** the same, which now sends the unreachable batch both alone and among the others.

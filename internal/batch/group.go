@@ -68,7 +68,7 @@ func (h *home) collectGroup() *group {
 	g.members = g.inlineMembers[:0]
 	h.shard.mutex.Lock()
 	defer h.shard.mutex.Unlock()
-	g.isContended = len(h.members) > 1
+	g.isContended = len(h.members) > 1 || h.Ranks.GetRank(h.hash) > 0 // A hot key can be idle for a moment.
 	limit, size, keyCount := maxGroupBatchCount, 0, 1
 	for _, m := range h.members {
 		if !m.isReady() {

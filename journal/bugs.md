@@ -78,3 +78,10 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
   result depended on which batch arrived first.
 - **Fix:** a group at a key with a rank always has the timeout. A key that is not yet hot can still wait up to 2 s.
 - **Test:** the same, which now sends the unreachable batch both alone and among the others.
+
+### A killed loopback node kept sending, and could not listen again
+- **Found:** the TiKV fault test timed out in 2 of 6 runs on two threads. The killed store's log was one write behind
+  its peers' record, so it rejoined under a new id, and then received no replica.
+- **Cause:** two bugs in `testcluster`, none in the node. A kill closed the connections in the background, so the dead
+  process reported a sync that the copy of its disk lacked. And a second `Listen` returned the closed listener.
+- **Test:** `TestLoopbackStoreListensAgainWhenItRejoins` covers the second.

@@ -158,7 +158,7 @@ func (c *Cluster) createNode(role Role) (*Node, error) {
 		if n.port, err = reservePort(); err != nil {
 			return nil, err
 		}
-		n.Address = n.port.listener.Addr().String()
+		n.Address = n.port.socket.Addr().String()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

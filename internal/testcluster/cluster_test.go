@@ -62,6 +62,22 @@ func TestLoopbackClusterKeepsDataAcrossRestarts(t *testing.T) {
 	checkRestarts(t, StartLoopback(t, Config{MetaCount: 1}))
 }
 
+func TestLoopbackStoreListensAgainWhenItRejoins(t *testing.T) {
+	c := StartLoopback(t, Config{MetaCount: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	store := c.ListStores()[0]
+	image := store.CopyDisk()
+	requireNoError(t, errors.Join(store.Stop(), store.Start(), c.WaitUntilHealthy(ctx))) // Raises the incarnation.
+	formerID, err := c.GetNodeID(ctx, store)
+	requireNoError(t, errors.Join(err, c.SplitRange(ctx, []byte("key")), c.CheckAllRanges(ctx), store.Stop()))
+	store.RestoreDisk(image)
+	requireNoError(t, errors.Join(store.Start(), c.WaitUntilHealthy(ctx)))
+	if nodeID, err := c.GetNodeID(ctx, store); err != nil || nodeID == formerID {
+		t.Fatalf("node_id=%d error=%v: expected a new id after a start on an old disk", nodeID, err)
+	}
+}
+
 func TestMountInjectsDiskFaults(t *testing.T) {
 	m := newMount(vfs.NewCrashableMem(), &diskFaults{})
 	file, err := m.Create("/file", vfs.WriteCategoryUnspecified)

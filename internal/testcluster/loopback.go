@@ -4,107 +4,134 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/perkv/perkv/internal/transport"
 )
 
 // reservedPort keeps a loopback port bound while its node is down, so that no other program can take it.
 type reservedPort struct {
-	listener net.Listener
+	socket   net.Listener
 	group    sync.WaitGroup
-
-	mutex   sync.Mutex
-	process *loopbackProcess // Nil before the first start.
+	listener atomic.Pointer[loopbackListener] // The latest one of any process, or nil.
 }
 
 func reservePort() (*reservedPort, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	port := &reservedPort{listener: listener}
+	port := &reservedPort{socket: socket}
 	port.group.Go(port.forwardConnections)
 	return port, nil
 }
 
 func (p *reservedPort) forwardConnections() {
 	for {
-		connection, err := p.listener.Accept()
+		connection, err := p.socket.Accept()
 		if err != nil {
 			return
 		}
-		p.mutex.Lock()
-		process := p.process
-		p.mutex.Unlock()
-		if process == nil || !process.deliverConnection(connection) {
+		if listener := p.listener.Load(); listener == nil || !listener.deliverConnection(connection) {
 			connection.Close()
 		}
 	}
 }
 
-func (p *reservedPort) attachProcess() *loopbackProcess {
-	process := &loopbackProcess{address: p.listener.Addr(), accepted: make(chan net.Conn)}
-	process.alive, process.kill = context.WithCancel(context.Background())
-	process.listening, process.stopListening = context.WithCancel(process.alive)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.process = process
-	return process
-}
-
 func (p *reservedPort) close() {
-	p.listener.Close()
+	p.socket.Close()
 	p.group.Wait()
 }
 
-// loopbackProcess is the transport.Network and the net.Listener of one process. kill closes all of its connections.
+// loopbackProcess is the transport.Network of one process.
 type loopbackProcess struct {
-	address             net.Addr
-	accepted            chan net.Conn
-	alive, listening    context.Context
-	kill, stopListening context.CancelFunc
+	port *reservedPort
+
+	mutex    sync.Mutex
+	isKilled bool
+	closers  []func() error // Of every listener and connection that the process has opened.
 }
 
-func (p *loopbackProcess) deliverConnection(connection net.Conn) bool {
-	select {
-	case p.accepted <- connection:
-		context.AfterFunc(p.alive, func() { connection.Close() })
-		return true
-	case <-p.listening.Done():
-		return false
+// addCloser makes killProcess call closer. If the process is already killed, it calls closer and returns an error.
+func (p *loopbackProcess) addCloser(closer func() error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isKilled {
+		_ = closer()
+		return net.ErrClosed
 	}
+	p.closers = append(p.closers, closer)
+	return nil
+}
+
+// killProcess closes every connection before it returns, so no peer learns of a write that follows the crash.
+func (p *loopbackProcess) killProcess() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, closer := range p.closers {
+		_ = closer() // The process may have closed it already.
+	}
+	p.isKilled, p.closers = true, nil
 }
 
 // Dial implements transport.Network.
 func (p *loopbackProcess) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if p.alive.Err() != nil {
-		return nil, net.ErrClosed
-	}
 	connection, err := transport.TCPNetwork{}.Dial(ctx, address)
-	if err == nil {
-		context.AfterFunc(p.alive, func() { connection.Close() })
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	if err := p.addCloser(connection.Close); err != nil {
+		return nil, err
+	}
+	return connection, nil
 }
 
-// Listen implements transport.Network.
-func (p *loopbackProcess) Listen(string) (net.Listener, error) { return p, nil }
+// Listen implements transport.Network. A node that rejoins under a new id calls it again.
+func (p *loopbackProcess) Listen(string) (net.Listener, error) {
+	listener := &loopbackListener{process: p, accepted: make(chan net.Conn)}
+	listener.ctx, listener.cancel = context.WithCancel(context.Background())
+	if err := p.addCloser(listener.Close); err != nil {
+		return nil, err
+	}
+	p.port.listener.Store(listener)
+	return listener, nil
+}
+
+// loopbackListener receives the connections of a reservedPort until it is closed.
+type loopbackListener struct {
+	process  *loopbackProcess
+	accepted chan net.Conn
+	ctx      context.Context
+	cancel   context.CancelFunc
+}
+
+func (l *loopbackListener) deliverConnection(connection net.Conn) bool {
+	if l.process.addCloser(connection.Close) != nil {
+		return false
+	}
+	select {
+	case l.accepted <- connection:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
 
 // Accept implements net.Listener.
-func (p *loopbackProcess) Accept() (net.Conn, error) {
+func (l *loopbackListener) Accept() (net.Conn, error) {
 	select {
-	case connection := <-p.accepted:
+	case connection := <-l.accepted:
 		return connection, nil
-	case <-p.listening.Done():
+	case <-l.ctx.Done():
 		return nil, net.ErrClosed
 	}
 }
 
 // Close implements net.Listener.
-func (p *loopbackProcess) Close() error {
-	p.stopListening()
+func (l *loopbackListener) Close() error {
+	l.cancel()
 	return nil
 }
 
 // Addr implements net.Listener.
-func (p *loopbackProcess) Addr() net.Addr { return p.address }
+func (l *loopbackListener) Addr() net.Addr { return l.process.port.socket.Addr() }

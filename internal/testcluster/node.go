@@ -120,8 +120,8 @@ func (n *Node) attachProcess(p *process) (config node.Config, isAttached bool) {
 			With("host", n.Name),
 	}
 	if n.port != nil {
-		network := n.port.attachProcess()
-		config.Network, p.cutNetwork = network, func(simnet.CrashMode) { network.kill() }
+		network := &loopbackProcess{port: n.port}
+		config.Network, p.cutNetwork = network, func(simnet.CrashMode) { network.killProcess() }
 	} else {
 		config.Network = c.Network.GetHost(n.Name)
 		p.cutNetwork = func(mode simnet.CrashMode) { c.Network.CrashHost(n.Name, mode) }

@@ -215,18 +215,18 @@ func (w *transferWorkload) injectFaults() {
 		w.requireSuccess(w.cluster.TransferLeader(w.ctx, key, nodeID))
 		w.waitForProgress()
 
-		victim := successor
+		target := successor
 		switch round {
 		case 1:
-			victim, err = w.cluster.FindMetaLeader(w.ctx)
+			target, err = w.cluster.FindMetaLeader(w.ctx)
 			w.requireSuccess(err)
 		case 2:
 			w.stopFrontEnd()
 			w.startFrontEnd(tikvcompat.Config{})
 		}
-		victim.Kill()
+		target.Kill()
 		w.waitForProgress()
-		w.requireSuccess(victim.Start())
+		w.requireSuccess(target.Start())
 		w.requireSuccess(w.cluster.WaitUntilHealthy(w.ctx))
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -136,9 +137,7 @@ func (d *demoRun) killAndRestartStore(ctx context.Context, downtime time.Duratio
 	if err != nil {
 		return err
 	}
-	select {
-	case <-time.After(downtime):
-	case <-ctx.Done():
+	if retry.Sleep(ctx, downtime) != nil {
 		return context.Cause(ctx)
 	}
 	d.progress.printEvent("Restarting the store.")

@@ -13,12 +13,12 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
-	pollInterval = 50 * time.Millisecond
 	// listenTimeout is how long InitCluster waits for the first endpoint to accept a connection.
 	listenTimeout = 2 * time.Second
 )
@@ -49,25 +49,6 @@ func (s *Session) Close() {
 	s.Connection.Close()
 }
 
-// WaitUntil calls check until it returns nil. When ctx ends it returns the last failure that ctx did not cause.
-func WaitUntil(ctx context.Context, check func() error) error {
-	var lastErr error
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
-		case <-time.After(pollInterval):
-		}
-	}
-}
-
 // InitCluster creates a cluster from the meta members that the first reachable endpoint lists, and returns its id. It
 // waits, until ctx ends, for members that are still starting. CODE_KEY_EXISTS means that the cluster already exists.
 func InitCluster(
@@ -78,7 +59,7 @@ func InitCluster(
 	response := &pb.GetClusterResponse{}
 	startTime := time.Now()
 	var finalErr error
-	err := WaitUntil(ctx, func() error {
+	err := retry.WaitUntil(ctx, func() error {
 		var unreachableErrs []error
 		for _, endpoint := range endpoints {
 			peer := pool.GetPeer(endpoint, transport.LaneRequest)
@@ -125,7 +106,7 @@ func (s *Session) RemoveNode(ctx context.Context, nodeID kv.NodeID) error {
 
 // WaitForRemoval returns once the status no longer lists nodeID.
 func (s *Session) WaitForRemoval(ctx context.Context, nodeID kv.NodeID) error {
-	return WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		status, err := s.GetStatus(ctx)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -79,7 +80,7 @@ func (s *Session) changeRange(
 	if err := s.Router.CallKey(ctx, key, method, request, &pb.Empty{}); err != nil {
 		return err
 	}
-	return WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		response := &pb.LocateRangesResponse{}
 		err := s.Meta.Call(ctx, transport.MethodLocateRanges, &pb.LocateRangesRequest{Key: key, Limit: 1}, response)
 		if err == nil && !slices.ContainsFunc(response.Routes, isApplied) {

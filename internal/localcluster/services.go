@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/retry"
 )
 
 // The values of Node.Role for services, which are also the names of the commands. A service is a stateless client of
@@ -114,7 +114,7 @@ func (s *starter) waitForService(ctx context.Context, service *Node) error {
 		defer cancel()
 	}
 	var fatalErr error
-	err := admin.WaitUntil(ctx, func() error {
+	err := retry.WaitUntil(ctx, func() error {
 		if fatalErr = s.ensureRunning(service); fatalErr != nil {
 			return nil
 		}

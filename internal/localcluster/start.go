@@ -21,6 +21,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -155,7 +156,7 @@ func (s *starter) initCluster(ctx context.Context, settings *pb.ClusterSettings)
 // It looks for down nodes in every round, because a process that was just killed keeps its lock for a moment.
 func (s *starter) waitForNodes(ctx context.Context, nodes []*Node, probe func() error) error {
 	var fatalErr error
-	err := admin.WaitUntil(ctx, func() error {
+	err := retry.WaitUntil(ctx, func() error {
 		if fatalErr = s.ensureAllRunning(nodes); fatalErr != nil {
 			return nil
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const (
@@ -170,7 +172,7 @@ func (c *confirmer) startRound(p *peer, work *confirmWork) {
 	q.pending = make([]confirmQuestion, 0, len(q.pending))
 	if !c.isTimerActive {
 		c.isTimerActive = true
-		notify(c.wakeup)
+		syncutil.SendSignal(c.wakeup)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const (
@@ -72,14 +73,7 @@ func (l *loop) post(modify func(*inbox)) {
 	l.inboxMutex.Lock()
 	modify(&l.inbox)
 	l.inboxMutex.Unlock()
-	notify(l.wakeup)
-}
-
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	syncutil.SendSignal(l.wakeup)
 }
 
 func (l *loop) postTask(task func()) {
@@ -153,9 +147,9 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.stopGroups()
 	defer l.recoverFailure()
-	l.noticeTimer = time.AfterFunc(maxNoticeDelay, func() { notify(l.wakeup) })
+	l.noticeTimer = time.AfterFunc(maxNoticeDelay, func() { syncutil.SendSignal(l.wakeup) })
 	defer l.noticeTimer.Stop()
-	defer context.AfterFunc(l.host.ctx, func() { notify(l.wakeup) })()
+	defer context.AfterFunc(l.host.ctx, func() { syncutil.SendSignal(l.wakeup) })()
 	var in inbox
 	var groups []*Group
 	for l.host.ctx.Err() == nil {

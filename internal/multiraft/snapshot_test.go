@@ -11,6 +11,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -57,7 +58,7 @@ func TestRF4ReplicaRemovedDuringASnapshotInstallsNothing(t *testing.T) {
 		isReceiving := make(chan struct{}, 1)
 		c.getProcess(3).setStepHook(func(step string) {
 			if step == "finish" {
-				notify(isReceiving)
+				syncutil.SendSignal(isReceiving)
 				time.Sleep(2 * time.Second)
 			}
 		})

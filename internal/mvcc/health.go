@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const (
@@ -88,8 +90,8 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 		FlushEnd:        h.handleFlushEnd,
-		CompactionEnd:   func(pebble.CompactionInfo) { sendSignal(h.metricsChanged) },
-		TableIngested:   func(pebble.TableIngestInfo) { sendSignal(h.metricsChanged) },
+		CompactionEnd:   func(pebble.CompactionInfo) { syncutil.SendSignal(h.metricsChanged) },
+		TableIngested:   func(pebble.TableIngestInfo) { syncutil.SendSignal(h.metricsChanged) },
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { h.isStalled.Store(true) },
 		WriteStallEnd:   func() { h.isStalled.Store(false) },
 	}
@@ -108,7 +110,7 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 }
 
 func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
-	sendSignal(h.metricsChanged)
+	syncutil.SendSignal(h.metricsChanged)
 	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
 		h.flushMutex.Lock()
@@ -163,10 +165,7 @@ func (h *healthMonitor) runSampler(db *pebble.DB) {
 // delayRetry sleeps if the previous background write failed, and returns the engine's failure.
 func (h *healthMonitor) delayRetry() error {
 	if h.lastDiskFull.Load() != nil || h.getFailure() != nil {
-		select {
-		case <-time.After(retryDelay):
-		case <-h.lifetime.Done():
-		}
+		_ = retry.Sleep(h.lifetime, retryDelay)
 	}
 	return h.getFailure()
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 // compactionScheduler limits concurrent compactions as Pebble's default scheduler does, but starts none outside run.
@@ -70,20 +72,12 @@ func (s *compactionScheduler) Done() {
 	s.mutex.Lock()
 	s.runningCount--
 	s.mutex.Unlock()
-	sendSignal(s.changed)
+	syncutil.SendSignal(s.changed)
 }
 
 func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction)         { s.db = db }
-func (s *compactionScheduler) UpdateGetAllowedWithoutPermission()                { sendSignal(s.changed) }
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission()                { syncutil.SendSignal(s.changed) }
 func (s *compactionScheduler) Unregister()                                       {}
 func (s *compactionScheduler) Started()                                          {}
 func (s *compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (s *compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
-
-// sendSignal wakes the receiver of a channel with capacity 1, unless a signal is already pending.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -1,4 +1,4 @@
-// Package retry provides jittered exponential backoff and the error of an operation whose context ended.
+// Package retry provides jittered exponential backoff, polling, and the error of an operation whose context ended.
 package retry
 
 import (
@@ -11,6 +11,8 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+const pollInterval = 50 * time.Millisecond
 
 // Backoff yields delays that double from Initial to Maximum. Each is drawn from the upper half of its interval.
 type Backoff struct {
@@ -26,6 +28,9 @@ func (b *Backoff) Wait(ctx context.Context) error {
 
 // Sleep waits for duration. It returns ctx.Err() if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {
@@ -33,6 +38,23 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// WaitUntil calls check until it returns nil. When ctx ends it returns the last failure that ctx did not cause.
+func WaitUntil(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if Sleep(ctx, pollInterval) != nil {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		}
+	}
 }
 
 // Error reports that a context ended before an operation succeeded. Its chain holds the context's error and a

@@ -141,10 +141,7 @@ func (r *Router) lookUpRoute(ctx context.Context, key []byte, isReverse bool) (*
 
 // delayLookup bounds the rate of failing look-ups, whatever the number of callers.
 func delayLookup(ctx context.Context) {
-	select {
-	case <-time.After(lookupFailureDelay + rand.N(lookupFailureDelay)):
-	case <-ctx.Done():
-	}
+	_ = retry.Sleep(ctx, lookupFailureDelay+rand.N(lookupFailureDelay))
 }
 
 // loadRoutes makes one attempt to cache the directory's routes from key onward.

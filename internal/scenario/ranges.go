@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -21,7 +22,7 @@ func (s *Scenario) SplitRanges(keys ...string) {
 // FindLeader returns the store that serves key now.
 func (s *Scenario) FindLeader(key string) (leader *testcluster.Node) {
 	s.T.Helper()
-	s.Require(testcluster.WaitUntil(s.Context, func() (err error) {
+	s.Require(retry.WaitUntil(s.Context, func() (err error) {
 		if leader, err = s.FindRangeLeader(s.Context, []byte(key)); err != nil {
 			return err
 		}
@@ -73,7 +74,7 @@ func (s *Scenario) RestartNodes(nodes ...*testcluster.Node) {
 // WaitForStatus returns the first status for which isExpected is true.
 func (s *Scenario) WaitForStatus(isExpected func(*pb.GetStatusResponse) bool) (status *pb.GetStatusResponse) {
 	s.T.Helper()
-	s.Require(testcluster.WaitUntil(s.Context, func() (err error) {
+	s.Require(retry.WaitUntil(s.Context, func() (err error) {
 		if status, err = s.GetStatus(s.Context); err == nil && !isExpected(status) {
 			err = fmt.Errorf("status is {%v}", status)
 		}

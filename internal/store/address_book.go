@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -43,10 +44,7 @@ func (b *addressBook) getAddress(nodeID kv.NodeID) string {
 	defer b.mutex.Unlock()
 	if _, isRequested := b.addresses[nodeID]; !isRequested {
 		b.addresses[nodeID] = ""
-		select {
-		case b.wake <- struct{}{}:
-		default:
-		}
+		syncutil.SendSignal(b.wake)
 	}
 	return b.addresses[nodeID]
 }

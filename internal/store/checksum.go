@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -70,7 +71,7 @@ func (s *store) serveGetChecksum(ctx context.Context, request *pb.GetChecksumReq
 	response.NodeId = s.nodeID
 	result := s.checksums.findResult(request.CheckId)
 	for deadline := time.Now().Add(checksumStartTimeout); result == nil; result = s.checksums.findResult(request.CheckId) {
-		if time.Now().After(deadline) || !sleepFor(ctx, 10*time.Millisecond) {
+		if time.Now().After(deadline) || retry.Sleep(ctx, 10*time.Millisecond) != nil {
 			return kv.NewError(pb.Code_CODE_NOT_FOUND, "replica of range_id=%d has not applied the check", request.RangeId)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -42,10 +44,7 @@ type reporter struct {
 }
 
 func (r *reporter) requestHeartbeat() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
+	syncutil.SendSignal(r.wake)
 }
 
 func (r *reporter) getMetaSilence() time.Duration {
@@ -111,7 +110,7 @@ func (s *store) sendHeartbeats() {
 		if err := s.sendHeartbeat(); err != nil {
 			s.stop(err)
 		}
-		if !sleepFor(s.ctx, minHeartbeatInterval) {
+		if retry.Sleep(s.ctx, minHeartbeatInterval) != nil {
 			return
 		}
 		select {

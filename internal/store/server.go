@@ -26,6 +26,7 @@ import (
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -170,7 +171,7 @@ func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*meta
 		if attemptCount%100 == 0 {
 			s.config.Logger.Info("waiting for meta", "cause", err)
 		}
-		if !sleepFor(ctx, joinRetryInterval) {
+		if retry.Sleep(ctx, joinRetryInterval) != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -203,14 +204,4 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 		return response, nil
 	}
 	return response, s.directory.SetNodeID(meta.GetCluster().ClusterId, response.NodeId)
-}
-
-// sleepFor waits for duration and reports whether ctx is still live.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

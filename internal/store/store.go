@@ -18,6 +18,7 @@ import (
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -171,7 +172,7 @@ func (s *store) resignLeadership() {
 	ctx, cancel := context.WithTimeout(s.ctx, resignTimeout)
 	defer cancel()
 	s.host.ResignLeadership(ctx)
-	sleepFor(ctx, redirectPeriod)
+	_ = retry.Sleep(ctx, redirectPeriod)
 }
 
 // closeComponents releases whatever startComponents has opened.
@@ -202,7 +203,7 @@ func (s *store) Flush() error { return s.engine.Flush() }
 // runPeriodically calls task with pauses of interval until the store stops.
 func (s *store) runPeriodically(interval time.Duration, task func()) {
 	s.tasks.Go(func() {
-		for sleepFor(s.ctx, interval) {
+		for retry.Sleep(s.ctx, interval) == nil {
 			task()
 		}
 	})
@@ -211,7 +212,7 @@ func (s *store) runPeriodically(interval time.Duration, task func()) {
 // runReplicaScans is runPeriodically for a task that visits every replica. Its pauses are at least getScanInterval.
 func (s *store) runReplicaScans(interval time.Duration, task func()) {
 	s.tasks.Go(func() {
-		for sleepFor(s.ctx, max(interval, s.getScanInterval())) {
+		for retry.Sleep(s.ctx, max(interval, s.getScanInterval())) == nil {
 			task()
 		}
 	})

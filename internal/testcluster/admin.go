@@ -5,33 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
-
-const pollInterval = 50 * time.Millisecond
-
-// WaitUntil calls check until it returns nil. When ctx ends, it returns the last error that check gave before that.
-func WaitUntil(ctx context.Context, check func() error) error {
-	var lastErr error
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
-		case <-time.After(pollInterval):
-		}
-	}
-}
 
 // GetStatus returns the meta leader's view of the cluster.
 func (c *Cluster) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
@@ -41,7 +20,7 @@ func (c *Cluster) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) 
 
 // WaitUntilHealthy waits until every running node serves, and every range is reported, led and fully replicated.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
-	return WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		for _, n := range c.ListNodes() {
 			if err := n.CheckHealth(); err != nil && !errors.Is(err, ErrNotRunning) {
 				return fmt.Errorf("%s: %w", n.Name, err)
@@ -77,7 +56,7 @@ func (c *Cluster) ListRanges(ctx context.Context) ([]*pb.RangeRoute, error) {
 // LocateKey returns the directory's route for key, which may be briefly out of date.
 func (c *Cluster) LocateKey(ctx context.Context, key []byte) (*pb.RangeRoute, error) {
 	request, response := &pb.LocateRangesRequest{Key: key, Limit: 1}, &pb.LocateRangesResponse{}
-	err := WaitUntil(ctx, func() error { return c.Admin.Meta.Call(ctx, transport.MethodLocateRanges, request, response) })
+	err := retry.WaitUntil(ctx, func() error { return c.Admin.Meta.Call(ctx, transport.MethodLocateRanges, request, response) })
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +65,7 @@ func (c *Cluster) LocateKey(ctx context.Context, key []byte) (*pb.RangeRoute, er
 
 // FindRangeLeader returns the store that the directory lists as the leader for key.
 func (c *Cluster) FindRangeLeader(ctx context.Context, key []byte) (leader *Node, err error) {
-	err = WaitUntil(ctx, func() error {
+	err = retry.WaitUntil(ctx, func() error {
 		route, err := c.LocateKey(ctx, key)
 		if err != nil {
 			return err
@@ -112,7 +91,7 @@ func (c *Cluster) FindMetaLeader(ctx context.Context) (*Node, error) {
 
 // GetNodeID returns the current id of n. It changes when n rejoins with an empty, old or corrupt disk.
 func (c *Cluster) GetNodeID(ctx context.Context, n *Node) (nodeID kv.NodeID, err error) {
-	err = WaitUntil(ctx, func() error {
+	err = retry.WaitUntil(ctx, func() error {
 		status, err := c.GetStatus(ctx)
 		for _, nodeStatus := range slices.Concat(status.MetaMembers, status.Stores) {
 			if nodeStatus.Address == n.Address {
@@ -156,7 +135,7 @@ func (c *Cluster) CheckAllRanges(ctx context.Context) error {
 	for key := []byte(nil); ; {
 		var response *pb.CheckRangeResponse
 		var mismatchErr error
-		err := WaitUntil(ctx, func() error {
+		err := retry.WaitUntil(ctx, func() error {
 			response = &pb.CheckRangeResponse{}
 			err := c.Admin.Router.CallKey(ctx, key, transport.MethodCheckRange, &pb.CheckRangeRequest{Key: key}, response)
 			if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -140,7 +141,7 @@ func (c *Cluster) startNodes() error {
 func (c *Cluster) initializeCluster(ctx context.Context) error {
 	pool := transport.NewPool(transport.PoolConfig{Network: c.GetHostNetwork(AdminHost)})
 	defer pool.Close()
-	return WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		request, peer := &pb.InitRequest{Settings: c.config.Settings}, pool.GetPeer(c.Endpoints[0], transport.LaneRequest)
 		err := peer.Call(ctx, transport.MethodInit, request, &pb.GetClusterResponse{}, 0)
 		if err == nil || kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const acceptRetryInterval = 50 * time.Millisecond
@@ -103,9 +105,7 @@ func (s *Server) acceptConnections() {
 			return
 		case err != nil: // For example, the process is out of file descriptors.
 			s.logWarning("accept failed", "error", err)
-			select {
-			case <-time.After(acceptRetryInterval):
-			case <-s.ctx.Done():
+			if retry.Sleep(s.ctx, acceptRetryInterval) != nil {
 				return
 			}
 		case s.connectionCount.Load() >= maxConnections:

@@ -3,6 +3,8 @@ package wal
 import (
 	"fmt"
 	"slices"
+
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 // This file assigns records to frames and segments, ahead of the writer. Every function requires Log.mutex.
@@ -60,7 +62,7 @@ func (l *Log) reserveSpace(size int) *frame {
 	if offset > blockSize && offset+frameHeaderSize+int64(size) > l.config.SegmentSize-blockSize {
 		l.addSegment(l.getLastSegment().number + 1)
 		l.addFrame()
-		sendSignal(l.wakeWriter)
+		syncutil.SendSignal(l.wakeWriter)
 	} else if len(l.frames) == 0 {
 		l.addFrame()
 	}
@@ -119,5 +121,5 @@ func (l *Log) releaseSegments() {
 	target := l.reserveSpace(maxReleaseRecordSize)
 	target.firstLiveSegment = l.segments[0].number
 	l.commitRecord(target, appendVarints(target.buffer, recordRelease, uint64(target.firstLiveSegment)))
-	sendSignal(l.wakeWriter)
+	syncutil.SendSignal(l.wakeWriter)
 }

@@ -29,6 +29,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const (
@@ -183,7 +185,7 @@ func (l *Log) Sync(done func()) {
 	l.callbacks = append(l.callbacks, done)
 	l.mutex.Unlock()
 	if isFirst {
-		sendSignal(l.wakeWriter)
+		syncutil.SendSignal(l.wakeWriter)
 	}
 }
 
@@ -270,12 +272,4 @@ func (l *Log) ListPinningGroups(retainedSize int64) map[uint64]uint64 {
 		}
 	}
 	return indexes
-}
-
-// sendSignal wakes the receiver of a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

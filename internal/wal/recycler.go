@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const (
@@ -97,7 +98,7 @@ func (r *recycler) waitForSignal(timeout <-chan time.Time) {
 func (r *recycler) takeSpare() (segmentFile, error) {
 	select {
 	case spare := <-r.spares:
-		sendSignal(r.wake)
+		syncutil.SendSignal(r.wake)
 		return spare, nil
 	case <-r.stop:
 		return segmentFile{}, errClosed

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const (
@@ -136,7 +138,7 @@ func (l *Log) switchSegment() error {
 func (l *Log) completeFrame(synced *frame, isLastOfBatch bool) error {
 	if synced.firstLiveSegment != 0 {
 		l.recycler.firstLiveSegment.Store(synced.firstLiveSegment)
-		sendSignal(l.recycler.wake)
+		syncutil.SendSignal(l.recycler.wake)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

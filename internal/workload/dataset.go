@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
@@ -55,7 +57,7 @@ func retryBulkStep(ctx context.Context, timeout time.Duration, step func(context
 		err := step(ctx)
 		isTemporary := errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) ||
 			errors.Is(err, client.ErrCommitUnknown) || errors.Is(err, client.ErrConflict)
-		if !isTemporary || !waitFor(ctx, bulkRetryDelay) {
+		if !isTemporary || retry.Sleep(ctx, bulkRetryDelay) != nil {
 			return err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 type operationKind int
@@ -168,7 +170,7 @@ func (r *recorder) sampleTimeline(ctx context.Context, onSample func(Sample)) (t
 		if sampleTime == 0 {
 			continue
 		}
-		if sampleTime > r.measureEnd || !waitFor(ctx, sampleTime-r.getElapsed()) {
+		if sampleTime > r.measureEnd || retry.Sleep(ctx, sampleTime-r.getElapsed()) != nil {
 			return timeline
 		}
 		total.reset()

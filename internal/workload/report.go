@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
@@ -21,7 +23,7 @@ func (r *runner) runReports(ctx context.Context) {
 		err := r.runReport(ctx)
 		if err != nil {
 			r.failures.addMessage("report at %.3f s: %v", r.recorder.getElapsed().Seconds(), err)
-			waitFor(ctx, bulkRetryDelay)
+			_ = retry.Sleep(ctx, bulkRetryDelay)
 		}
 		if r.recorder.getElapsed() >= r.recorder.measureEnd {
 			return

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 // runner is the state of one run.
@@ -56,7 +58,7 @@ func runOnDatabase(ctx context.Context, database database, config Config) (*Resu
 	if err != nil {
 		return nil, fmt.Errorf("load wallets: %w", err)
 	}
-	if !waitFor(ctx, time.Until(config.StartTime)) {
+	if retry.Sleep(ctx, time.Until(config.StartTime)) != nil {
 		return nil, ctx.Err()
 	}
 	r := &runner{
@@ -142,7 +144,7 @@ func (r *runner) measureCPU(ctx context.Context, m *measurement) {
 	var clientTimes [2]time.Duration
 	var serverTimes [2]map[string]time.Duration
 	for index, offset := range []time.Duration{r.recorder.measureStart, r.recorder.measureEnd} {
-		if !waitFor(ctx, offset-r.recorder.getElapsed()) {
+		if retry.Sleep(ctx, offset-r.recorder.getElapsed()) != nil {
 			return
 		}
 		if r.config.ReadClientCPU != nil {
@@ -161,17 +163,6 @@ func (r *runner) measureCPU(ctx context.Context, m *measurement) {
 		}
 		m.serverCPU += endTime - startTime
 	}
-}
-
-// waitFor sleeps for duration, and reports whether ctx is still live.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 const maxMessageCount = 20

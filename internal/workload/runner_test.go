@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 func requireNear(t *testing.T, name string, actual, expected, relativeTolerance float64) {
@@ -62,7 +64,7 @@ func TestMixHasItsDefinedProportions(t *testing.T) {
 func newStallingDatabase() *memoryDatabase {
 	startTime := time.Now()
 	return &memoryDatabase{latency: time.Millisecond, beforeTransaction: func(ctx context.Context) error {
-		if elapsed := time.Since(startTime); elapsed > time.Second && !waitFor(ctx, 4*time.Second-elapsed) {
+		if elapsed := time.Since(startTime); elapsed > time.Second && retry.Sleep(ctx, 4*time.Second-elapsed) != nil {
 			return ctx.Err()
 		}
 		return nil

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
@@ -90,7 +92,7 @@ func (r *runner) runClosedLoopClient(ctx context.Context, index int) {
 			err = w.runTransfer(arrival)
 		}
 		if err != nil {
-			waitFor(ctx, failureDelay)
+			_ = retry.Sleep(ctx, failureDelay)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
@@ -298,7 +298,7 @@ func (w *worker) resolveWrite(write *writeRecord, unknown *unknownOutcome) error
 func retryCall(call func(ctx context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
-	return admin.WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		attemptContext, cancel := context.WithTimeout(ctx, 5*callTimeout)
 		defer cancel()
 		return call(attemptContext)

@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/nodehttp"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -121,7 +122,7 @@ func (c *cluster) waitUntil(description string, check func(context.Context) erro
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), recoveryTimeout)
 	defer cancel()
-	requireNoError(c.t, "wait until "+description, admin.WaitUntil(ctx, func() error { return check(ctx) }))
+	requireNoError(c.t, "wait until "+description, retry.WaitUntil(ctx, func() error { return check(ctx) }))
 }
 
 // waitUntilHealthy waits until every node serves under one id, and every range is led and fully replicated.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -34,7 +35,7 @@ func (c *cluster) measureLongestGap(ctx context.Context, database *client.Client
 	for index, probed := range ranges {
 		key := []byte(cmp.Or(probed.StartKey, "probe"))
 		group.Go(func() {
-			for commitTime := time.Now(); sleepFor(ctx, probeInterval); {
+			for commitTime := time.Now(); retry.Sleep(ctx, probeInterval) == nil; {
 				_, err := database.RunTransaction(ctx, func(transaction *client.Transaction) error {
 					if _, _, err := transaction.GetValue(ctx, key); err != nil {
 						return err

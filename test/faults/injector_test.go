@@ -14,6 +14,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
@@ -68,18 +69,10 @@ func (i *injector) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(i.random.Int64N(int64(limit)))
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 // injectFaults returns after ctx ends, with every node started and the network healed.
 func (i *injector) injectFaults(ctx context.Context) {
 	i.lostDiskRoles = map[string]bool{}
-	for sleepFor(ctx, i.drawDuration(maxFaultInterval)) && !i.t.Failed() {
+	for retry.Sleep(ctx, i.drawDuration(maxFaultInterval)) == nil && !i.t.Failed() {
 		if len(i.pending) == 0 {
 			for _, index := range i.random.Perm(len(faultKinds)) {
 				i.pending = append(i.pending, faultKinds[index])
@@ -87,14 +80,14 @@ func (i *injector) injectFaults(ctx context.Context) {
 		}
 		endFault := i.beginFault(i.pending[0], i.drawTarget(ctx))
 		i.pending = i.pending[1:]
-		sleepFor(ctx, i.drawDuration(maxFaultDuration))
+		_ = retry.Sleep(ctx, i.drawDuration(maxFaultDuration))
 		other := i.nodes[i.random.IntN(len(i.nodes))]
 		if kind := overlappingKinds[i.random.IntN(2)]; i.random.IntN(3) == 0 && other.process.Load() != nil {
 			endOther := i.beginFault(kind, other)
-			sleepFor(ctx, i.drawDuration(maxFaultDuration/2))
+			_ = retry.Sleep(ctx, i.drawDuration(maxFaultDuration/2))
 			endFault()
 			endFault = endOther
-			sleepFor(ctx, i.drawDuration(maxFaultDuration/2))
+			_ = retry.Sleep(ctx, i.drawDuration(maxFaultDuration/2))
 		}
 		endFault()
 	}
@@ -236,7 +229,7 @@ func (i *injector) blockRandomLinks(*node) func() {
 
 // changeRanges splits ranges, moves replicas and transfers leadership until ctx ends. Faults make many attempts fail.
 func (i *injector) changeRanges(ctx context.Context, random *rand.Rand, drawKey func(*rand.Rand) []byte) {
-	for sleepFor(ctx, time.Duration(random.Int64N(int64(maxChangeDelay)))) {
+	for retry.Sleep(ctx, time.Duration(random.Int64N(int64(maxChangeDelay)))) == nil {
 		changeContext, cancel := context.WithTimeout(ctx, adminTimeout)
 		if counter, err := i.changeRange(changeContext, random, drawKey(random)); err == nil {
 			counter.Add(1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -62,7 +63,7 @@ func TestTS1CallersDiscardTimestampsOfADeposedLeader(t *testing.T) {
 			time.Sleep(250 * time.Millisecond)
 		}
 		isCut.Store(true)
-		requireSuccess(t, testcluster.WaitUntil(t.Context(), func() error {
+		requireSuccess(t, retry.WaitUntil(t.Context(), func() error {
 			if !hasSuccessor.Load() {
 				return fmt.Errorf("%s has no successor", leader.Name)
 			}

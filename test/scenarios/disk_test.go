@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -18,7 +19,7 @@ import (
 
 // waitForExit returns the error with which n ends by itself.
 func waitForExit(s *scenario.Scenario, n *testcluster.Node) error {
-	s.Require(testcluster.WaitUntil(s.Context, func() error {
+	s.Require(retry.WaitUntil(s.Context, func() error {
 		if n.GetExitError() == nil {
 			return errors.New(n.Name + " has not failed")
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 )
@@ -374,7 +375,7 @@ func (s *simulation) damageDisk(random *rand.Rand) {
 	s.restartNodes(random, n)
 	ctx, cancel = context.WithTimeout(context.Background(), 15*time.Second)
 	defer cancel()
-	_ = testcluster.WaitUntil(ctx, n.CheckHealth)
+	_ = retry.WaitUntil(ctx, n.CheckHealth)
 }
 
 // isolateMajority cuts off all nodes of a role but one, and records that nothing may be served meanwhile.

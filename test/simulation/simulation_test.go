@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -216,7 +217,7 @@ func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
 	// Nothing reads the orphaned locks now, so the stores must find them.
 	s.runCheck("wait until no lock is left", func(ctx context.Context) error {
 		time.Sleep(time.Second) // The status must reflect the last writes.
-		return testcluster.WaitUntil(ctx, func() error {
+		return retry.WaitUntil(ctx, func() error {
 			status, err := s.cluster.GetStatus(ctx)
 			if rangeCount = status.RangeCount; err == nil && status.LockCount > 0 {
 				err = fmt.Errorf("lock_count=%d", status.LockCount)
@@ -258,7 +259,7 @@ func (s *simulation) waitForSafePoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return testcluster.WaitUntil(ctx, func() error {
+	return retry.WaitUntil(ctx, func() error {
 		status, err := s.cluster.GetStatus(ctx)
 		if err == nil && status.GcSafePoint <= initial.GcSafePoint {
 			err = fmt.Errorf("gc_safe_point=%d read_safe_point=%d holds=%v", status.GcSafePoint, status.ReadSafePoint,

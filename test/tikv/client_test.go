@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/security"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/tikvcompat"
@@ -151,7 +152,7 @@ func TestClientCannotMoveOrReadBelowSafePoint(t *testing.T) {
 
 	f = newFixture(t, testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 1000}})
 	readTS := f.getTimestamp()
-	f.requireSuccess(testcluster.WaitUntil(f.ctx, func() error {
+	f.requireSuccess(retry.WaitUntil(f.ctx, func() error {
 		safePoint, err := f.tikv.GetPDClient().UpdateGCSafePoint(f.ctx, 0)
 		_, readErr := f.tikv.GetSnapshot(readTS).Get(f.ctx, []byte("a"))
 		if err == nil && (safePoint <= readTS || readErr == nil || !strings.Contains(readErr.Error(), "safe point")) {

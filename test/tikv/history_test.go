@@ -19,6 +19,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
@@ -49,7 +50,7 @@ func scanRows(snapshot *txnkv.KVSnapshot, startKey, endKey string, isReverse boo
 func resolveOutcome(
 	ctx context.Context, tikv *txnkv.Client, startTS uint64, primaryKey []byte,
 ) (commitTS uint64, err error) {
-	err = testcluster.WaitUntil(ctx, func() error {
+	err = retry.WaitUntil(ctx, func() error {
 		status, err := tikv.GetLockResolver().GetTxnStatus(startTS, 0, primaryKey)
 		if commitTS = status.CommitTS(); err == nil && status.TTL() != 0 {
 			return fmt.Errorf("start_ts=%d is undecided", startTS)
@@ -192,7 +193,7 @@ func (w *transferWorkload) auditWallets(isFinal bool) error {
 func (w *transferWorkload) waitForProgress() {
 	w.Helper()
 	tikvStart, nativeStart := w.tikvCommitCount.Load(), w.nativeCommitCount.Load()
-	w.requireSuccess(testcluster.WaitUntil(w.ctx, func() error {
+	w.requireSuccess(retry.WaitUntil(w.ctx, func() error {
 		tikvCount, nativeCount := w.tikvCommitCount.Load()-tikvStart, w.nativeCommitCount.Load()-nativeStart
 		if min(tikvCount, nativeCount) < commitsPerFault {
 			return fmt.Errorf("%d TiKV and %d native commits: expected %d of each", tikvCount, nativeCount, commitsPerFault)

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
@@ -140,7 +141,7 @@ func TestOrphanedLocksStallNoReaderAndExpire(t *testing.T) {
 	f.requireError(getKeyError(live.store.KvTxnHeartBeat(f.ctx, heartbeat)), "txn_not_found")
 
 	orphan := f.prewriteKeys(1, "orphan", "a", "z")
-	f.requireSuccess(testcluster.WaitUntil(f.ctx, func() error { return f.beginTransaction("writer", "z").Commit(f.ctx) }))
+	f.requireSuccess(retry.WaitUntil(f.ctx, func() error { return f.beginTransaction("writer", "z").Commit(f.ctx) }))
 	f.requireError(orphan.commitKeys(f.getTimestamp(), "a", "z"), "TxnLockNotFound")
 	f.requireRows(f.getTimestamp(), "a=live z=writer")
 }

@@ -62,7 +62,8 @@ func IsTransient(err error) bool {
 // AcquireOverloadRetry takes one retry from the budget for new work that a store refused with CODE_OVERLOADED.
 // A bounded number of callers wait for the refill, which slows a closed loop down instead of failing its calls.
 func (r *Router) AcquireOverloadRetry(ctx context.Context) bool {
-	return r.overloadBudget.Tokens() > -maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
+	defer r.overloadWaiterCount.Add(-1)
+	return r.overloadWaiterCount.Add(1) <= maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
 }
 
 // isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,12 +38,13 @@ const (
 
 // Router is safe for concurrent use.
 type Router struct {
-	pool           *transport.Pool
-	meta           *metaclient.Client
-	cache          *routeCache
-	lookupSlots    chan struct{}
-	refreshQueue   chan *Route
-	overloadBudget *rate.Limiter
+	pool                *transport.Pool
+	meta                *metaclient.Client
+	cache               *routeCache
+	lookupSlots         chan struct{}
+	refreshQueue        chan *Route
+	overloadBudget      *rate.Limiter
+	overloadWaiterCount atomic.Int32
 
 	lifetime   context.Context
 	cancel     context.CancelFunc

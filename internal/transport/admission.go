@@ -67,7 +67,9 @@ func (a *admissionControl) initialize(maxPendingCount int, address string) {
 
 // isQueuedWork reports whether requests of method count towards the queueing delay. Reservations wait by design.
 // Keep-alives multiply under overload, so they would inflate the completion rate and hide the delay.
-func isQueuedWork(method Method) bool { return method != MethodReserveKeys && method != MethodKeepAlive }
+func isQueuedWork(method Method) bool {
+	return method != MethodReserveKeys && method != MethodKeepAlive
+}
 
 func (a *admissionControl) getPendingCount() int64 {
 	replyCount := a.replyCount.Load()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 const (
@@ -49,7 +50,9 @@ func (h *Host) runMonitor() {
 	for {
 		change := healthChange{isLocal: m.checkLocalHealth()}
 		change.isLocal = m.checkService() || change.isLocal
-		for _, p := range h.listPeers() {
+		peers := h.listPeers()
+		h.log.SetSyncInterval(selectSyncInterval(peers))
+		for _, p := range peers {
 			if p.advanceTick() {
 				change.nodeIDs = append(change.nodeIDs, p.nodeID)
 			}
@@ -66,6 +69,24 @@ func (h *Host) runMonitor() {
 			return
 		}
 	}
+}
+
+// selectSyncInterval paces the log like the connections, if most of them are paced.
+func selectSyncInterval(peers []*peer) time.Duration {
+	pacedExcess := 0
+	for _, p := range peers {
+		switch route := p.route.Load(); {
+		case route == nil || !p.isMonitored():
+		case route.connection.IsPaced():
+			pacedExcess++
+		default:
+			pacedExcess--
+		}
+	}
+	if pacedExcess > 0 {
+		return transport.PacingInterval
+	}
+	return 0
 }
 
 // healthChange names the nodes whose status or incarnation has changed.

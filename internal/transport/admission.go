@@ -18,6 +18,8 @@ import (
 const (
 	// targetQueueDelay is a mean over all requests. A transfer takes several, and so about five times as long.
 	targetQueueDelay = 50 * time.Millisecond
+	// pacedDelayFactor raises the target on a slow network, where requests spend most of their time in round trips.
+	pacedDelayFactor = 3
 	// drainTime is the time in which the controller aims to remove the delay above the target.
 	drainTime = 300 * time.Millisecond
 	// saturatedRunQueueDelay is the mean wait of a runnable goroutine from which the CPUs count as saturated.
@@ -47,6 +49,7 @@ type admissionControl struct {
 	refusal         *pb.Error
 	warning         rate.Sometimes
 	isControlling   atomic.Bool
+	pacedExcess     atomic.Int64 // The accepted connections that were paced, less the others.
 	pendingLimit    atomic.Int64
 	refusedBelow    atomic.Uint32 // Requests of a lower priority are refused.
 	priorityEpoch   atomic.Uint64
@@ -56,6 +59,7 @@ type admissionControl struct {
 	_            [64]byte
 	replyCount   atomic.Int64
 	refusalCount atomic.Int64
+	exemptCount  atomic.Int64
 }
 
 func (a *admissionControl) initialize(maxPendingCount int, address string) {
@@ -63,6 +67,14 @@ func (a *admissionControl) initialize(maxPendingCount int, address string) {
 	a.pendingLimit.Store(a.maxPendingCount)
 	a.refusal = kv.NewError(pb.Code_CODE_OVERLOADED,
 		"store %s is overloaded and refuses some new work: retry with backoff, or add stores", address)
+}
+
+func (a *admissionControl) recordConnection(isPaced bool) {
+	if isPaced {
+		a.pacedExcess.Add(1)
+	} else {
+		a.pacedExcess.Add(-1)
+	}
 }
 
 // isQueuedWork reports whether requests of method count towards the queueing delay. Reservations wait by design.
@@ -73,8 +85,12 @@ func isQueuedWork(method Method) bool {
 
 func (a *admissionControl) getPendingCount() int64 {
 	replyCount := a.replyCount.Load()
-	return a.arrivalCount.Load() - replyCount
+	return a.arrivalCount.Load() - replyCount - a.exemptCount.Load()
 }
+
+// AddExemptRequests changes the number of pending requests whose wait is no sign of overload, such as those in the
+// queue of a hot key. The caller bounds them.
+func (s *Server) AddExemptRequests(delta int) { s.admission.exemptCount.Add(int64(delta)) }
 
 // RefuseIfOverloaded answers the request with CODE_OVERLOADED and returns true if the server should not start it.
 // An inline handler calls it for the first step of a transaction or read, whose timestamp is ts, and never for a step
@@ -126,6 +142,7 @@ type loadSample struct {
 	duration, runQueueDelay      time.Duration
 	admittedCount, finishedCount float64
 	pendingCount                 float64 // The mean.
+	isPaced                      bool
 }
 
 func (a *admissionControl) sampleLoad() (sample loadSample, refusalCount int64) {
@@ -141,6 +158,7 @@ func (a *admissionControl) sampleLoad() (sample loadSample, refusalCount int64) 
 	sample.duration, refusalCount = time.Since(startTime), a.refusalCount.Load()-refusalCount
 	sample.admittedCount = float64(a.arrivalCount.Load() - arrivalCount - refusalCount)
 	sample.finishedCount = float64(a.replyCount.Load() - replyCount - refusalCount)
+	sample.isPaced = a.pacedExcess.Load() > 0
 	return sample, refusalCount
 }
 
@@ -169,6 +187,9 @@ func (l *admissionLimits) updateLimits(sample loadSample) {
 	factor := maxShareGrowth
 	if l.pendingLimit = 0; l.saturatedIntervals > 0 {
 		targetCount := max(l.finishRate*targetQueueDelay.Seconds(), minOverloadPendingCount) // Little's law.
+		if sample.isPaced {
+			targetCount *= pacedDelayFactor
+		}
 		l.pendingLimit = burstFactor * targetCount
 		if sample.pendingCount > targetCount || l.admittedShare < 1 && sample.pendingCount > targetCount/2 {
 			drainFactor := 1 - (sample.pendingCount/targetCount-1)*targetQueueDelay.Seconds()/drainTime.Seconds()

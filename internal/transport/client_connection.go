@@ -106,6 +106,8 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 		<-isSocketClosed
 	}()
 
+	pacing := detectPacing(socket)
+	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
 	stream, err := runClientHandshake(socket, p.address, pool.config.TLS, clusterID)
 	if err != nil {
@@ -118,8 +120,12 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}
 	p.mutex.Unlock()
 
-	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream)) })
-	abort(readFrames(stream, func() { connection.hasReceived.Store(true) }, p.handleFrame))
+	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream, pacing.getWriteInterval())) })
+	recordRead := func() {
+		connection.hasReceived.Store(true)
+		pacing.recordRead()
+	}
+	abort(readFrames(stream, recordRead, p.handleFrame))
 	return context.Cause(ctx)
 }
 

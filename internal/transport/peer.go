@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -18,6 +19,7 @@ import (
 type Peer struct {
 	pool    *Pool
 	address string
+	isPaced atomic.Bool
 
 	// callerMutex precedes mutex for callers, of which thousands may wait. The reader needs mutex for every reply, and
 	// would otherwise get one turn in a thousand just when the replies are overdue.

@@ -50,13 +50,17 @@ func (q *sendQueue) close() {
 	q.hasSpace.Broadcast()
 }
 
-// runWriter writes the queued frames to connection until the queue is closed or a write fails.
-func (q *sendQueue) runWriter(connection net.Conn) error {
+// runWriter writes the queued frames to connection until the queue is closed or a write fails. Small
+// writes are at least writeInterval apart.
+func (q *sendQueue) runWriter(connection net.Conn, writeInterval time.Duration) error {
 	var batch []byte
-	var deadline time.Time
+	var deadline, nextWriteTime time.Time
 	for {
-		if batch = q.swapBuffer(batch); batch == nil {
+		if batch = q.swapBuffer(batch, nextWriteTime); batch == nil {
 			return nil
+		}
+		if writeInterval > 0 {
+			nextWriteTime = time.Now().Add(writeInterval)
 		}
 		for chunk := range slices.Chunk(batch, writeChunkBytes) {
 			if time.Until(deadline) < writeTimeout/2 {
@@ -71,7 +75,8 @@ func (q *sendQueue) runWriter(connection net.Conn) error {
 }
 
 // swapBuffer waits for frames and exchanges them for the written buffer. It returns nil once the queue is closed.
-func (q *sendQueue) swapBuffer(written []byte) []byte {
+// It holds a small batch until nextWriteTime, unless that is zero.
+func (q *sendQueue) swapBuffer(written []byte, nextWriteTime time.Time) []byte {
 	if cap(written) > maxRetainedBufferBytes {
 		written = nil
 	}
@@ -84,7 +89,11 @@ func (q *sendQueue) swapBuffer(written []byte) []byte {
 		q.hasFrames.Wait()
 	}
 	if len(q.buffer) < yieldBelowBytes {
+		isPaced := !nextWriteTime.IsZero() && !q.isClosed
 		mutex.Unlock()
+		if isPaced {
+			time.Sleep(time.Until(nextWriteTime))
+		}
 		runtime.Gosched()
 		mutex.Lock()
 	}

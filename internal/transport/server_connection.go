@@ -21,6 +21,7 @@ type serverConnection struct {
 	stream net.Conn        // The socket, or TLS over it.
 	ctx    context.Context // Ends when the connection closes.
 	role   security.Role
+	pacing *pacedSocket
 
 	// Only the reader goroutine uses these.
 	clusterID    uint64
@@ -32,8 +33,9 @@ type serverConnection struct {
 
 func (s *Server) serveConnection(socket net.Conn) {
 	ctx, abort := context.WithCancelCause(s.ctx)
-	c := &serverConnection{server: s, socket: socket, ctx: ctx}
+	c := &serverConnection{server: s, socket: socket, ctx: ctx, pacing: detectPacing(socket)}
 	c.queue = newSendQueue(&c.mutex)
+	s.admission.recordConnection(c.pacing != nil)
 	s.goroutines.Add(1)
 	context.AfterFunc(ctx, func() {
 		defer s.goroutines.Done()
@@ -46,7 +48,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	err := c.runHandshake()
 	isEstablished := err == nil
 	if isEstablished {
-		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream)) })
+		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })
 		err = readFrames(c.stream, c.acknowledgeProgress, c.handleFrame)
 	}
 	_, isNetworkError := errors.AsType[*net.OpError](err)
@@ -63,6 +65,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 // acknowledgeProgress runs after each read. It proves liveness to a caller whose ping is behind other bytes, and it
 // suspends the reader while the caller does not read its replies.
 func (c *serverConnection) acknowledgeProgress() {
+	c.pacing.recordRead()
 	isPongDue := time.Since(c.lastPongTime) >= pongInterval
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

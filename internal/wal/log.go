@@ -26,6 +26,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,6 +64,8 @@ type Position struct{ Incarnation, Nonce, Sequence uint64 }
 
 // Log is safe for concurrent use.
 type Log struct {
+	syncInterval atomic.Int64 // In nanoseconds.
+
 	config     Config
 	recycler   *recycler
 	writer     writer

@@ -222,3 +222,40 @@ func (f *fixture) checkUnreachableRange(othersDelay time.Duration) {
 		f.Fatalf("%d batches committed: expected at least 500", total)
 	}
 }
+
+func TestTX5UnknownBatchesOfAHotKeyAreResolvedTogether(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.cluster.Network.SetDefaultLink(simnet.Link{Latency: 5 * time.Millisecond})
+		leader := f.findLeader("hot")
+		time.AfterFunc(100*time.Millisecond, leader.Kill)
+		load := f.runLoad(600, 200*time.Millisecond, func(int) error {
+			_, err := f.client.ExecuteBatch(f.ctx, client.AddInt64([]byte("hot"), 1))
+			return err
+		})
+		f.requireInt64("hot", load.getTotal())
+		if load.maxLatency > 2*time.Second {
+			f.Fatalf("a batch took %v of simulated time: expected at most 2s", load.maxLatency)
+		}
+	})
+}
+
+func TestBatchOverManyRangesPrewritesInOneRound(t *testing.T) {
+	const rangeCount, roundTrip = 200, 20 * time.Millisecond
+	runWithDefaults(t, func(f *fixture) {
+		var keys [][]byte
+		var operations []client.Operation
+		for index := range rangeCount {
+			keys = append(keys, fmt.Appendf(nil, "many/%03d", index))
+			operations = append(operations, client.SetValue(keys[index], []byte("value")))
+		}
+		f.requireSuccess(f.client.SplitRanges(f.ctx, keys))
+		f.executeBatch(operations...) // Fills the coordinator's route cache.
+		time.Sleep(time.Second)
+		f.cluster.Network.SetDefaultLink(simnet.Link{Latency: roundTrip / 2})
+		startTime := time.Now()
+		f.executeBatch(operations...)
+		if elapsed := time.Since(startTime); elapsed > 10*roundTrip {
+			f.Fatalf("the batch took %v of simulated time: expected at most 10 round trips of %v", elapsed, roundTrip)
+		}
+	})
+}

@@ -11,8 +11,12 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// minReservationTTL plus a few lock times covers the wait for the running group and the prewrite of the next.
-const minReservationTTL = 32 * time.Millisecond
+const (
+	// minReservationTTL plus a few lock times covers the wait for the running group and the prewrite of the next.
+	minReservationTTL = 32 * time.Millisecond
+	// maxReservationTTL bounds the delay that the reservations of a stalled group or a failed store cause.
+	maxReservationTTL = 750 * time.Millisecond
+)
 
 var (
 	errRedirected = errors.New("a contended key outranks the home key")
@@ -71,10 +75,16 @@ type reserveExchange struct {
 	reads    [2]*pb.ReservedKey
 }
 
+// getReservationTTL follows the latency of the home's batches, which grows with the queue. A reservation that is lost
+// while its member waits can abort a whole group, which makes the next group larger.
+func (h *home) getReservationTTL() time.Duration {
+	return min(minReservationTTL+4*(h.Host.GetExpectedLockTime()+time.Duration(h.recentLatency.Load())), maxReservationTTL)
+}
+
 func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExchange {
 	exchange := &reserveExchange{request: pb.ReserveKeysRequest{
 		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash), MayRedirect: mayRedirect,
-		TtlMs: uint32((minReservationTTL + 4*h.Host.GetExpectedLockTime()).Milliseconds()),
+		TtlMs: uint32(h.getReservationTTL().Milliseconds()),
 	}}
 	exchange.request.Keys, exchange.response.Keys = exchange.keys[:0], exchange.reads[:0]
 	return exchange

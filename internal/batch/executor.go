@@ -30,7 +30,8 @@ const (
 	// maxBatchCount bounds the batches that wait for other stores, which the local admission control does not refuse.
 	maxBatchCount     = 8192
 	maxHomeBatchCount = 4096
-	// retryTimeout is the age at which a batch starts no further attempt. Its client then retries with a new id.
+	// retryTimeout is the age at which a batch starts no further attempt and joins no group. Its client then retries
+	// with a new id. It is below the client's timeout, because an id that its client has rolled back aborts a group.
 	retryTimeout   = time.Second
 	homeShardCount = 256
 )
@@ -48,6 +49,8 @@ type Host interface {
 	GetCallContext() context.Context
 	// GetExpectedLockTime returns how long a healthy transaction holds a lock.
 	GetExpectedLockTime() time.Duration
+	// AddQueuedBatches changes the number of batches that wait behind others at their home key.
+	AddQueuedBatches(delta int)
 	// RecordGroup accounts for a committed group of batchCount batches.
 	RecordGroup(homeKey []byte, batchCount int)
 }
@@ -112,7 +115,7 @@ func (e *Executor) ExecuteBatch(
 	m.signals = e.signals.Get().(chan signal)
 	defer e.signals.Put(m.signals)
 
-	for startTime := time.Now(); ; {
+	for m.deadline = time.Now().Add(retryTimeout); ; {
 		if err := e.runAttempt(m); err != nil {
 			return err
 		}
@@ -126,9 +129,8 @@ func (e *Executor) ExecuteBatch(
 		if err := e.Host.CheckLeader(ctx, m.getHomeKey()); err != nil {
 			return err
 		}
-		if time.Since(startTime) >= retryTimeout || ctx.Err() != nil {
-			response.Failure = kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d timed out after %d aborts: %v",
-				request.BatchId, m.abortCount, m.retryCause)
+		if m.isExpired(time.Now()) || ctx.Err() != nil {
+			response.Failure = m.newTimeoutError(m.retryCause)
 			return nil
 		}
 		m.retryCause, m.unvalidated = nil, nil
@@ -140,6 +142,18 @@ func (e *Executor) runAttempt(m *member) error {
 	h, unread, err := e.joinHome(m)
 	if err != nil {
 		return err
+	}
+	if m.isQueued {
+		e.Host.AddQueuedBatches(1)
+		defer e.Host.AddQueuedBatches(-1)
+	}
+	if h == nil {
+		if <-m.signals; !m.isAdmitted {
+			return nil
+		}
+		if h, unread, err = e.joinHome(m); err != nil {
+			return err
+		}
 	}
 	e.Meta.StartPrefetch() // The start timestamp arrives together with the values.
 	h.fetchClaims(unread, m.priority, m.request.MayRedirect)

@@ -31,6 +31,7 @@ type group struct {
 	*home
 	members     []*member
 	cells       []cell // The home key is first.
+	startTime   time.Time
 	isContended bool
 	transaction coordinator.Transaction
 
@@ -57,6 +58,7 @@ func (h *home) runGroup(leader *member) {
 			m.setFailure(err)
 		}
 	}
+	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()/2))
 	g.finishGroup(err)
 }
 
@@ -64,18 +66,23 @@ func (c *cell) setRead(read *pb.ReservedKey) { c.read, c.value = read, Value{rea
 
 // collectGroup takes the ready members, in order, up to the limits.
 func (h *home) collectGroup() *group {
-	g := &group{home: h}
+	g := &group{home: h, startTime: time.Now()}
 	g.members = g.inlineMembers[:0]
 	h.shard.mutex.Lock()
 	defer h.shard.mutex.Unlock()
 	g.isContended = len(h.members) > 1 || h.Ranks.GetRank(h.hash) > 0 // A hot key can be idle for a moment.
-	limit, size, keyCount := maxGroupBatchCount, 0, 1
+	limit, size, keyCount, expiredCount := maxGroupBatchCount, 0, 1, 0
 	for _, m := range h.members {
 		if !m.isReady() {
 			continue
 		}
+		if m.isExpired(g.startTime) {
+			// It only leaves with the group, so it counts against no limit.
+			m.isInGroup, g.members, keyCount, expiredCount = true, append(g.members, m), keyCount+len(m.Keys)-1, expiredCount+1
+			continue
+		}
 		limit, size = min(limit, m.getGroupLimit()), size+m.Size
-		if len(g.members) > 0 && (len(g.members) >= limit || size > MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
+		if count := len(g.members) - expiredCount; count > 0 && (count >= limit || size > MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
 			break
 		}
 		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)-1
@@ -111,6 +118,10 @@ func (g *group) evaluateMembers() {
 	g.transaction.BatchIDs = g.inlineIDs[:0]
 	values := make([]Value, 0, 8)
 	for _, m := range g.members {
+		if m.isExpired(g.startTime) {
+			m.response.Failure = m.newTimeoutError(errQueueDelay)
+			continue
+		}
 		values = values[:0]
 		for index := range m.Keys {
 			values = append(values, g.getCell(m, index).value)
@@ -217,6 +228,9 @@ func (g *group) finishGroup(err error) {
 	d := departure{members: g.members[:0]}
 	homeRank := g.Ranks.GetRank(g.hash)
 	g.shard.mutex.Lock()
+	if g.transaction.StartTS != 0 {
+		g.resizeWindow(len(g.transaction.BatchIDs), err != nil)
+	}
 	for _, m := range g.members {
 		g.detachMember(m, homeRank, &d)
 		if err != nil && g.transaction.StartTS != 0 {

@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"time"
+
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -27,10 +29,13 @@ type member struct {
 	response     *pb.ExecuteBatchResponse
 	homeKeyIndex int
 	priority     kv.Timestamp
+	deadline     time.Time
 	signals      chan signal
 
 	claims       []*claim // For each of Keys. Nil for the home key.
 	inlineClaims [4]*claim
+	isQueued     bool // The home had other members when the attempt began.
+	isAdmitted   bool // The member was deferred, and the window now has room for it.
 	isInGroup    bool
 	hasLeft      bool
 	abortCount   int
@@ -61,6 +66,13 @@ func newMember(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchRespons
 }
 
 func (m *member) getHomeKey() []byte { return m.Keys[m.homeKeyIndex].Key }
+
+func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) }
+
+func (m *member) newTimeoutError(cause error) *pb.Error {
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d timed out after %d aborts: %v",
+		m.request.BatchId, m.abortCount, cause)
+}
 
 // needsReservation reports whether m waits for the claim of m.Keys[index]. After an abort it also reserves the keys of
 // its blind writes, so that a contended or unreachable one keeps it out of groups instead of aborting them.

@@ -17,11 +17,14 @@ const (
 	maxRequestSize     = 1 << 20
 	maxRequestKeyCount = 4096
 	maxParallelSize    = 8 << 20
-	maxParallelCount   = 32
+	// A group of batches writes to hundreds of ranges and holds a hot key meanwhile, so writes go out in one round.
+	maxParallelWriteCount = 1024
+	maxParallelReadCount  = 32 // Each reply may be large.
 )
 
 // rangeOperation describes how items with keys become requests to ranges.
 type rangeOperation[Item any] struct {
+	isRead bool
 	// describeItem returns the key of item and the bytes that it adds to a request.
 	describeItem func(item Item) (key []byte, size int)
 	// newCall returns the method, request and response for items of one range.
@@ -55,6 +58,10 @@ func measureRequest[Item any](items []Item, endKey []byte, describeItem func(Ite
 func sendByRange[Item any](ctx context.Context, router *routing.Router, items []Item, operation rangeOperation[Item]) error {
 	if len(items) == 0 {
 		return nil
+	}
+	maxParallelCount := maxParallelWriteCount
+	if operation.isRead {
+		maxParallelCount = maxParallelReadCount
 	}
 	// The capacities keep the slices of a small operation on the stack.
 	pending := append(make([][]Item, 0, 4), items)

@@ -61,6 +61,7 @@ func (c *Coordinator) GetValues(
 ) error {
 	isBackground := len(keys) > foregroundKeyCount
 	return sendByRange(ctx, c.router, sortKeys(keys), rangeOperation[[]byte]{
+		isRead:       true,
 		describeItem: describeKey,
 		newCall: func(keys [][]byte) routing.Call {
 			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground}

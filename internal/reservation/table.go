@@ -50,6 +50,9 @@ type Ticket struct {
 	// IsHome marks a group of batches at its home key. It goes to the front of the queue, because it holds its other
 	// keys meanwhile and waits for nothing afterwards.
 	IsHome bool
+	// OutranksHome marks batches whose home key outranks this key. A group at this key does not revoke them: that would
+	// abort their whole group, and waits in the order of the ranks form no cycle.
+	OutranksHome bool
 }
 
 func compareTickets(a, b Ticket) int {
@@ -76,7 +79,9 @@ type keyQueue struct {
 // getRemainingTime returns the time until the holder has to give way.
 func (q *keyQueue) getRemainingTime() time.Duration {
 	ttl := q.holder.TTL
-	isOlder := func(w *waiter) bool { return compareTickets(w.Ticket, q.holder) < 0 }
+	isOlder := func(w *waiter) bool {
+		return compareTickets(w.Ticket, q.holder) < 0 && (!w.IsHome || !q.holder.OutranksHome)
+	}
 	if slices.ContainsFunc(q.waiters[:min(len(q.waiters), 2)], isOlder) { // The oldest may be behind a group.
 		ttl /= revocationDivisor
 	}

@@ -44,6 +44,9 @@ func (s *store) GetCallContext() context.Context { return s.getCallContext() }
 // GetExpectedLockTime implements batch.Host.
 func (s *store) GetExpectedLockTime() time.Duration { return s.statistics.getExpectedLockTime() }
 
+// AddQueuedBatches implements batch.Host.
+func (s *store) AddQueuedBatches(delta int) { s.listener.AddExemptRequests(delta) }
+
 // RecordGroup implements batch.Host. The group's prewrite and commit have already accounted for one batch.
 func (s *store) RecordGroup(homeKey []byte, batchCount int) {
 	if batchCount == 1 {

@@ -92,6 +92,7 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 	status pb.ReserveStatus, err error,
 ) {
 	request, key := c.request, c.request.Keys[index]
+	c.ticket.OutranksHome = request.HomeRank > 0 && request.HomeRank > c.ranks.GetRank(hash)
 	if request.HomeRank > 0 {
 		if homeHash := reservation.HashKey(request.HomeKey); homeHash != hash {
 			c.ranks.RecordPartner(hash, homeHash)

@@ -58,6 +58,7 @@ type store struct {
 	addresses     *addressBook
 	metaPositions *metaPositions
 	statuses      statusTable
+	resolutions   resolutionTable
 	reporter      reporter
 	checksums     checksumTable
 	reservations  reservation.Table

@@ -195,30 +195,3 @@ func (s *store) serveKeepAlive(ctx context.Context, request *pb.KeepAliveRequest
 	lock.KeepAlive(time.Duration(request.LockTtlMs) * time.Millisecond)
 	return nil
 }
-
-func (s *store) serveResolveBatch(ctx context.Context, request *pb.ResolveBatchRequest, response *pb.ResolveBatchResponse) error {
-	for {
-		var lock *mvcc.Lock
-		var lockView *rangeView
-		err := s.executeWrite(ctx, [][]byte{request.AnchorKey}, func(view *rangeView, effects *mvcc.Effects) (err error) {
-			response.Reset()
-			if lock, err = view.columns.EvaluateBatchResolution(effects, request, response); lock != nil {
-				lockView, err = view, errLockFound
-			}
-			return err
-		})
-		if errors.Is(err, errLockFound) {
-			// The group that lists the batch is undecided: give it time to commit, then decide it.
-			if !lockView.waitForRelease(ctx, lock, lock.GetRemainingTTL()) {
-				if _, err := s.settleLocks([]*mvcc.Lock{lock}, statusQuery{isForced: true}); err != nil {
-					return err
-				}
-			}
-			continue
-		}
-		if err == nil && response.CommitTs == 0 {
-			return s.checkSafePoint(request.BatchId)
-		}
-		return err
-	}
-}

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/placement"
@@ -129,6 +130,7 @@ func (l *leader) listStores(current state.State) []storeView {
 		activity := l.stores.getActivity(record.NodeId)
 		silenceMs, statistics := activity.getSilenceMs(uptimeMs), activity.statistics
 		store := placement.Store{NodeID: record.NodeId, Zone: record.Zone}
+		store.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
 		store.IsUp = silenceMs < downDelayMs && !state.IsRetired(record)
 		store.IsLeaving = record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE ||
 			silenceMs >= max(downDelayMs, current.GetSettings().StoreRepairDelayMs)

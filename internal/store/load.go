@@ -21,6 +21,8 @@ const (
 	// splitLoadPerCPU is the load, for each CPU of the store, above which a range splits.
 	splitLoadPerCPU = 20_000
 	maxSampledKeys  = 128
+	// smoothedIntervalCount is the length of the moving average under sustained load. Noise in it moves leaders.
+	smoothedIntervalCount = 10
 )
 
 // loadMeter estimates the load of a range, and the key that halves it, from sampled requests.
@@ -30,6 +32,7 @@ type loadMeter struct {
 	sampleCount  int      // In the current interval.
 	keys         [][]byte // A uniform sample of the current interval.
 	rate         float64  // Smoothed weight per second.
+	activeCount  int      // Consecutive intervals with a sample, up to smoothedIntervalCount.
 	reportedRate float64
 	medianKey    []byte // Of the previous interval, if its load was high.
 }
@@ -75,7 +78,10 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (is
 	defer m.mutex.Unlock()
 	rate, keys, candidate := float64(m.weight)/elapsed.Seconds(), m.keys, m.medianKey
 	m.weight, m.sampleCount, m.keys, m.medianKey = 0, 0, nil, nil
-	if m.rate = (m.rate + rate) / 2; m.rate < 1 {
+	if m.activeCount = min(m.activeCount+1, smoothedIntervalCount); rate == 0 {
+		m.activeCount = 0
+	}
+	if m.rate += (rate - m.rate) / float64(max(m.activeCount, 2)); m.rate < 1 {
 		m.rate = 0
 	}
 	if rate > splitRate && len(keys) >= maxSampledKeys/2 {

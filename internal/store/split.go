@@ -120,8 +120,9 @@ func (r *replica) requestSizeEstimate() { r.writtenBytes.Store(r.store.settings.
 // checkSize estimates the size of a led range after enough writes, and splits the range if it is too large.
 // It reports whether the estimate changed.
 func (v *rangeView) checkSize() bool {
+	const minReportedSize = 32 << 20 // A smaller range is reported as often as one of this size.
 	maxSize := v.store.settings.RangeSizeBytes
-	if v.writtenBytes.Load() < maxSize/32 {
+	if v.writtenBytes.Load() < min(maxSize, max(v.sizeBytes.Load(), minReportedSize))/32 {
 		return false
 	}
 	v.writtenBytes.Store(0)

@@ -1022,23 +1022,24 @@ func (x *RangeReport) GetLoad() float64 {
 }
 
 type StoreStatistics struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount     uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount      uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	LockCount        uint64                 `protobuf:"varint,3,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"` // In the ranges that the store leads.
-	UsedBytes        uint64                 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	AvailableBytes   uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	ReadsPerSecond   float64                `protobuf:"fixed64,6,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
-	CommitsPerSecond float64                `protobuf:"fixed64,7,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
-	ReadP99Ms        float64                `protobuf:"fixed64,8,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
-	CommitP99Ms      float64                `protobuf:"fixed64,9,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
-	HotKeys          []*HotKey              `protobuf:"bytes,10,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	IsDiskFull       bool                   `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	IsDiskSlow       bool                   `protobuf:"varint,12,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"` // The store must not receive leaders.
-	IsStopping       bool                   `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`   // The store must not receive leaders.
-	CpuCount         uint32                 `protobuf:"varint,14,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount         uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount          uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	LockCount            uint64                 `protobuf:"varint,3,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"` // In the ranges that the store leads.
+	UsedBytes            uint64                 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	AvailableBytes       uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	ReadsPerSecond       float64                `protobuf:"fixed64,6,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	CommitsPerSecond     float64                `protobuf:"fixed64,7,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	ReadP99Ms            float64                `protobuf:"fixed64,8,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
+	CommitP99Ms          float64                `protobuf:"fixed64,9,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
+	HotKeys              []*HotKey              `protobuf:"bytes,10,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	IsDiskFull           bool                   `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsDiskSlow           bool                   `protobuf:"varint,12,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"` // The store must not receive leaders.
+	IsStopping           bool                   `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`   // The store must not receive leaders.
+	CpuCount             uint32                 `protobuf:"varint,14,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	ReplicationLatencyUs uint32                 `protobuf:"varint,20,opt,name=replication_latency_us,json=replicationLatencyUs,proto3" json:"replication_latency_us,omitempty"` // Mean from a proposal to its application, or 0 without enough samples.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -1165,6 +1166,13 @@ func (x *StoreStatistics) GetIsStopping() bool {
 func (x *StoreStatistics) GetCpuCount() uint32 {
 	if x != nil {
 		return x.CpuCount
+	}
+	return 0
+}
+
+func (x *StoreStatistics) GetReplicationLatencyUs() uint32 {
+	if x != nil {
+		return x.ReplicationLatencyUs
 	}
 	return 0
 }
@@ -2197,7 +2205,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\x90\x04\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xc6\x04\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -2218,7 +2226,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"isDiskSlow\x12\x1f\n" +
 	"\vis_stopping\x18\r \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
-	"\tcpu_count\x18\x0e \x01(\rR\bcpuCount\"\xb1\x04\n" +
+	"\tcpu_count\x18\x0e \x01(\rR\bcpuCount\x124\n" +
+	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\"\xb1\x04\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +

@@ -393,6 +393,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.IsDiskSlow = m.IsDiskSlow
 	r.IsStopping = m.IsStopping
 	r.CpuCount = m.CpuCount
+	r.ReplicationLatencyUs = m.ReplicationLatencyUs
 	if rhs := m.HotKeys; rhs != nil {
 		tmpContainer := make([]*HotKey, len(rhs))
 		for k, v := range rhs {
@@ -1329,6 +1330,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		return false
 	}
 	if this.CpuCount != that.CpuCount {
+		return false
+	}
+	if this.ReplicationLatencyUs != that.ReplicationLatencyUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2869,6 +2873,13 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicationLatencyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationLatencyUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.CpuCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuCount))
 		i--
@@ -4283,6 +4294,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	}
 	if m.CpuCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuCount))
+	}
+	if m.ReplicationLatencyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicationLatencyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7007,6 +7021,25 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationLatencyUs", wireType)
+			}
+			m.ReplicationLatencyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicationLatencyUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11690,6 +11723,25 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationLatencyUs", wireType)
+			}
+			m.ReplicationLatencyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicationLatencyUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

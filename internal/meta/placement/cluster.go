@@ -30,6 +30,10 @@ type Store struct {
 	AcceptsReplicas bool
 	AcceptsLeaders  bool
 	EvictsLeaders   bool // The store must hand over the ranges that it leads.
+
+	ReplicationLatency time.Duration // Recent mean from a proposal to its application, or 0 if unknown.
+	// LeaderPenalty is added to the store's leader score, as a fraction of the mean score. Executor.RunRound sets it.
+	LeaderPenalty float64
 }
 
 // Cluster is the input of Plan, which does not modify it.
@@ -41,6 +45,9 @@ type Cluster struct {
 	Ranges       []*directory.Range // In key order.
 	InFlight     map[kv.RangeID]Action
 	Deferred     map[kv.RangeID]bool // Ranges whose last action failed a moment ago.
+	// HasGap suspends the balancing of replicas while Ranges is incomplete, as after a restart of all nodes: the stores
+	// of the missing ranges would seem to have room.
+	HasGap bool
 	// ScatterSpans suspends cluster-wide balancing. The ranges of each span are balanced among themselves instead.
 	ScatterSpans []*pb.KeySpan
 }

@@ -43,6 +43,7 @@ type ExecutorConfig struct {
 type Executor struct {
 	config     ExecutorConfig
 	goroutines sync.WaitGroup
+	penalties  penaltyController // Owned by RunRound.
 
 	mutex    sync.Mutex
 	inFlight map[kv.RangeID]runningAction
@@ -73,6 +74,7 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 		Now: time.Now(), ReplicaCount: replicaCount, Stores: stores, Layout: layout,
 		InFlight: map[kv.RangeID]Action{}, Deferred: map[kv.RangeID]bool{},
 	}
+	e.penalties.updatePenalties(stores, cluster.Now)
 	isUp := map[kv.NodeID]bool{0: true}
 	for _, store := range stores {
 		isUp[store.NodeID] = store.IsUp
@@ -98,6 +100,7 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 	}
 	// An action that is not in InFlight has been reported, because the ranges are read afterwards.
 	cluster.Ranges = e.config.Directory.ListAllRanges()
+	cluster.HasGap = hasGap(cluster.Ranges)
 	actions := Plan(cluster)
 
 	e.mutex.Lock()

@@ -25,8 +25,9 @@ const (
 	// Balancing moves no range into a group that holds groupRangeFactor times the mean, so that a store's ranges are
 	// spread over several of its groups.
 	groupRangeFactor = 2
-	// minMeanRangeSize keeps the sizes of nearly empty ranges from outweighing their number.
-	minMeanRangeSize = 16 << 20
+	// minMeanRangeSize keeps the sizes of small ranges from outweighing their number. It is well above the error of
+	// a reported size, which would otherwise move growing ranges back and forth.
+	minMeanRangeSize = 128 << 20
 	// Scores that differ by less than these fractions of the mean are balanced.
 	replicaTolerance = 0.02
 	scatterTolerance = 0.005
@@ -86,7 +87,9 @@ func Plan(cluster *Cluster) []Action {
 	p.repairRanges(copysets)
 	p.evictLeaders(ranges)
 	if len(cluster.ScatterSpans) == 0 {
-		p.balanceReplicas(ranges, copysets, replicaTolerance)
+		if !cluster.HasGap {
+			p.balanceReplicas(ranges, copysets, replicaTolerance)
+		}
 		p.balanceLeaders(ranges)
 	}
 	for _, span := range cluster.ScatterSpans {
@@ -97,6 +100,18 @@ func Plan(cluster *Cluster) []Action {
 		p.balanceLeaders(scattered)
 	}
 	return p.actions
+}
+
+// hasGap reports whether some keys have no range.
+func hasGap(ranges []*directory.Range) bool {
+	var nextKey []byte
+	for _, entry := range ranges {
+		if !bytes.Equal(entry.Descriptor.StartKey, nextKey) {
+			return true
+		}
+		nextKey = entry.Descriptor.EndKey
+	}
+	return len(nextKey) > 0
 }
 
 func newPlanner(cluster *Cluster) *planner {
@@ -161,11 +176,13 @@ func (p *planner) computeScores(ranges []rangeState) {
 	rangeCount, storeCount := float64(max(len(ranges), 1)), float64(max(len(p.nodeIDs), 1))
 	sizeWeight := 1 / max(totalSize/rangeCount, minMeanRangeSize)
 	loadWeight := p.computeLoadWeight(rangeCount/storeCount, totalLoad/storeCount)
+	meanLeaderScore := (rangeCount + loadWeight*totalLoad) / storeCount
 	if p.isScattering {
 		sizeWeight = 0
 	}
 	for index := range p.stores {
-		p.stores[index].replicaScore, p.stores[index].leaderScore = 0, 0
+		store := &p.stores[index]
+		store.replicaScore, store.leaderScore = 0, store.LeaderPenalty*meanLeaderScore
 	}
 	for index := range ranges {
 		state := &ranges[index]

@@ -99,6 +99,7 @@ type Scan struct {
 type scanCursor struct {
 	Scan
 	rowCount, pageCount int
+	previousRowCount    int // Of the previous page, which predicts the size of the next.
 	isFinished          bool
 }
 
@@ -162,11 +163,11 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 	if !request.IsBackground && (request.Limit == 0 || request.Limit > foregroundKeyCount) {
 		request.Limit = foregroundKeyCount
 	}
-	page := &pb.ScanResponse{}
-	if !request.IsBackground {
-		capacity := min(request.Limit, 16)
-		page.Keys, page.Values = make([][]byte, 0, capacity), make([][]byte, 0, capacity)
+	capacity := max(cursor.previousRowCount, 16)
+	if request.Limit != 0 {
+		capacity = min(capacity, int(request.Limit))
 	}
+	page := &pb.ScanResponse{Keys: make([][]byte, 0, capacity), Values: make([][]byte, 0, capacity)}
 	call := routing.Call{Method: transport.MethodScan, Request: request, Response: page, Key: cursor.StartKey}
 	if cursor.IsReverse {
 		call.Key, call.IsReverse = cursor.EndKey, true
@@ -188,6 +189,7 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 
 	cursor.rowCount += len(page.Keys)
 	cursor.pageCount++
+	cursor.previousRowCount = len(page.Keys)
 	if !page.HasMore || cursor.Limit > 0 && cursor.rowCount >= cursor.Limit {
 		return page, nil
 	}

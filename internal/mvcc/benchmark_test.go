@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -191,6 +193,35 @@ func BenchmarkLargeTransaction(b *testing.B) {
 				f.commit(listKeys(mutations), startTS, startTS+1)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/op")
+		})
+	}
+}
+
+// BenchmarkManyVersions reports the time to read the oldest, middle and newest version of a key, each with a point read,
+// a forward scan and a reverse scan.
+func BenchmarkManyVersions(b *testing.B) {
+	for _, versionCount := range []uint64{100_000, 1_000_000} {
+		f := newFixtureWithConfig(b, Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30})
+		for version := range versionCount {
+			f.write(2*version+2, newPut("key", fmt.Sprint(version)))
+		}
+		requireNoError(b, f.engine.Flush())
+		b.Run(fmt.Sprint(versionCount), func(b *testing.B) {
+			for b.Loop() {
+				for _, version := range []uint64{0, versionCount / 2, versionCount - 1} {
+					options := ReadOptions{ReadTS: 2*version + 3, BypassCache: true}
+					var point pb.GetResponse
+					var forward, reverse pb.ScanResponse
+					_, pointErr := f.GetValues([][]byte{[]byte("key")}, options, &point)
+					_, forwardErr := f.Scan(&pb.ScanRequest{}, options, &forward)
+					_, reverseErr := f.Scan(&pb.ScanRequest{IsReverse: true}, options, &reverse)
+					requireNoError(b, errors.Join(pointErr, forwardErr, reverseErr))
+					actual := fmt.Sprintf("%s", slices.Concat(point.Values, forward.Values, reverse.Values))
+					if expected := fmt.Sprint([]uint64{version, version, version}); actual != expected {
+						b.Fatalf("values are %s: expected %s", actual, expected)
+					}
+				}
+			}
 		})
 	}
 }

@@ -84,7 +84,9 @@ func newWalletTree(b *testing.B, adjustOptions optionsVariant) *walletTree {
 	return w
 }
 
-func appendBalanceKey(buffer []byte, wallet int) []byte { return fmt.Appendf(buffer, "w/%010d/b", wallet) }
+func appendBalanceKey(buffer []byte, wallet int) []byte {
+	return fmt.Appendf(buffer, "w/%010d/b", wallet)
+}
 
 func (w *walletTree) addVersion(batch *pebble.Batch, key []byte, valueSize int) {
 	var keyBuffer [64]byte

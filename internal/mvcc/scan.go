@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +14,8 @@ const (
 	maxSkippedKeyCount   = 16 << 10 // Keys without a visible value after which a page ends.
 	maxExaminedLockCount = 4 << 10  // Locks that one page examines, with the lock column's mutex held.
 	maxReturnedLockCount = 256
-	maxStepCount         = 4 // Steps over the versions of a key before a seek is cheaper.
+	longPageRowCount     = 512 // Rows after which a page is expected to fill.
+	maxStepCount         = 4   // Steps over the versions of a key before a seek is cheaper.
 )
 
 // Scan fills response with one page of request, whose span lies inside the range. HasMore and ResumeKey refer to that
@@ -207,6 +209,8 @@ func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) erro
 	response := s.response
 	if response.Keys == nil {
 		s.allocateRows(len(prefix), len(record.shortValue))
+	} else if len(response.Keys) == longPageRowCount {
+		s.growRows()
 	}
 	key := appendUserKey(s.arena.reserve(len(prefix)-3), prefix)
 	response.Keys = append(response.Keys, key)
@@ -238,6 +242,19 @@ func (s *scanner) allocateRows(keySize, valueSize int) {
 		s.response.Values = make([][]byte, 0, rowCount)
 	}
 	s.arena.block = make([]byte, 0, min(rowCount*(keySize+valueSize), 16<<10))
+}
+
+// growRows sizes the response for a full page whose rows resemble those so far. Repeated appends would allocate five
+// times as much.
+func (s *scanner) growRows() {
+	rowCount := longPageRowCount * pageSize / s.size
+	if s.request.Limit != 0 {
+		rowCount = min(rowCount, int(s.request.Limit))
+	}
+	addedCount := rowCount + 1 - longPageRowCount
+	if s.response.Keys = slices.Grow(s.response.Keys, addedCount); !s.request.IsKeyOnly {
+		s.response.Values = slices.Grow(s.response.Values, addedCount)
+	}
 }
 
 func (s *scanner) readValue(key []byte, record *commitRecord) ([]byte, error) {

@@ -32,7 +32,7 @@ const (
 	storeWalletCount  = 40_000_000 / 60
 	storeTransferRate = 80_000 / 60
 
-	storedEntrySize = 108 // Of a ledger entry in a table.
+	storedEntrySize = 97 // Of a ledger entry in a table.
 )
 
 // BenchmarkLargeData gives one store ledgers of five times its memory limit, and runs the wallet mix on it. The mix and

@@ -8,10 +8,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/workload"
 )
 
 var maxVersionCount = flag.Int("version-count", 10_000, "versions of the larger case of BenchmarkVersions")
@@ -119,4 +123,44 @@ func verifySingleKey(ctx context.Context, reader client.Reader, key, expected []
 		}
 	}
 	return verifyValue(ctx, reader, key, expected)
+}
+
+// BenchmarkScanBesideTransfers runs the wallet mix alternately alone and beside full scans of another table, which a
+// second client reads from 8 ranges at once.
+func BenchmarkScanBesideTransfers(b *testing.B) {
+	const rowCount, rangeCount = 2_000_000, 8
+	c, t := startCluster(b, clusterConfig{}), table{"scan0", 8}
+	c.loadTable(b, t, rowCount, rangeCount)
+	scanClient, err := client.NewClient(b.Context(), client.Config{Endpoints: c.processes.Endpoints})
+	requireNoError(b, err)
+	defer scanClient.Close()
+	snapshot, err := scanClient.OpenSnapshot(b.Context())
+	requireNoError(b, err)
+	defer snapshot.Close()
+	for _, scannerCount := range []int{0, rangeCount, 0, rangeCount, 0, rangeCount} {
+		b.Run(fmt.Sprint("Scanners/", scannerCount), func(b *testing.B) {
+			var scanners errgroup.Group
+			var isDone atomic.Bool
+			var scannedCount atomic.Int64
+			start := time.Now()
+			for index := range scannerCount {
+				scanners.Go(func() (err error) {
+					span := rowSpan{index * rowCount / rangeCount, (index + 1) * rowCount / rangeCount}
+					for ; err == nil && !isDone.Load(); scannedCount.Add(rowCount / rangeCount) {
+						err = t.verifyScan(b.Context(), snapshot, span, span, client.ScanOptions{})
+					}
+					return err
+				})
+			}
+			result := c.runWalletMix(b, workload.Config{
+				WalletCount: 100_000, RangeCount: 12, Rate: 1000, Warmup: time.Second, Duration: 10 * time.Second,
+			})
+			isDone.Store(true)
+			requireNoError(b, scanners.Wait())
+			b.ReportMetric(float64(scannedCount.Load())/time.Since(start).Seconds(), "rows/s")
+			b.ReportMetric(result.TransferP50MS, "transfer-p50-ms")
+			b.ReportMetric(result.TransferP99MS, "transfer-p99-ms")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
 }

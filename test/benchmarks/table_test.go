@@ -66,7 +66,9 @@ func (c *cluster) runTransaction(ctx context.Context, fill func(*client.Transact
 
 type rowWriter func(transaction *client.Transaction, key, value []byte) error
 
-func deleteRow(transaction *client.Transaction, key, _ []byte) error { return transaction.DeleteKey(key) }
+func deleteRow(transaction *client.Transaction, key, _ []byte) error {
+	return transaction.DeleteKey(key)
+}
 
 // writeRows calls writeRow for the rows in [startIndex, endIndex), in one transaction.
 func (c *cluster) writeRows(ctx context.Context, t table, startIndex, endIndex int, writeRow rowWriter) error {

@@ -107,7 +107,8 @@ func Open(config Config) (_ *Audit, err error) {
 		"tikv":    tikvFrontEnd{a.keySpace, tikv},
 	}
 	for index := range config.WorkerCount {
-		a.workers = append(a.workers, &worker{Audit: a, random: rand.New(rand.NewPCG(config.Seed, uint64(index)))})
+		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
+		a.workers = append(a.workers, &worker{Audit: a, random: random, isMultiHot: index%multiHotStride == 0})
 	}
 	_, err = a.readAllKeys()
 	return a, err
@@ -142,10 +143,11 @@ func (a *Audit) RunRound(injectFaults func()) error {
 	if a.config.Rate > 0 {
 		meanInterval = time.Duration(float64(len(a.workers)) / a.config.Rate * float64(time.Second))
 	}
-	for _, w := range a.workers {
+	names := []string{"native", "native2", "gateway", "tikv", "native"} // Their count is coprime to multiHotStride.
+	for index, w := range a.workers {
 		w.floorTS.Store(a.roundStartTS)
 		activeCount.Add(1)
-		workers.Go(func() { w.runCalls(ctx, meanInterval); activeCount.Add(-1) })
+		workers.Go(func() { w.runCalls(ctx, names[index%len(names)], meanInterval); activeCount.Add(-1) })
 	}
 	workers.Go(func() {
 		for ; activeCount.Load() > 0; time.Sleep(holdInterval) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/localcluster"
 )
 
@@ -58,7 +59,7 @@ func (a *Audit) runCommand(ctx context.Context, arguments ...string) ([]byte, er
 }
 
 // auditBackup takes a backup, restores it into a new local cluster, and records that cluster's content as a read at
-// the backup's timestamp. A backup may fail during a fault; its restore may not.
+// the backup's timestamp. A backup that fails during a fault is repeated; a restore is not.
 func (a *Audit) auditBackup(roundContext context.Context) error {
 	directory, err := os.MkdirTemp(a.config.OutputDirectory, "backup-")
 	if err != nil {
@@ -68,10 +69,14 @@ func (a *Audit) auditBackup(roundContext context.Context) error {
 	backupPath, clusterPath := filepath.Join(directory, "backup"), filepath.Join(directory, "cluster")
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(roundContext), resolveTimeout)
 	defer cancel()
-	output, err := a.runCommand(ctx, "backup", "--output", backupPath, "--endpoints", a.endpointList, "--json")
-	if err != nil {
-		a.incrementCount("backup.read_errors")
-		return nil
+	var output []byte
+	if err := admin.WaitUntil(ctx, func() (err error) {
+		if output, err = a.runCommand(ctx, "backup", "--output", backupPath, "--endpoints", a.endpointList, "--json"); err != nil {
+			a.incrementCount("backup.read_errors")
+		}
+		return err
+	}); err != nil {
+		return err
 	}
 	var summary struct{ Timestamp json.Number }
 	if err := json.Unmarshal(output, &summary); err != nil {

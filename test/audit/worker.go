@@ -19,8 +19,10 @@ import (
 const (
 	keyCount = 8192
 	// Every counterStride-th key is a counter, which holds an int64. The others are registers, with unique values.
-	counterStride    = 4
-	hotKeyCount      = 6 // Of each of the two types.
+	counterStride = 4
+	hotKeyCount   = 6 // Of each type, in each of the two sets of drawKeys.
+	// One worker in multiHotStride combines several hot keys in a call. Those calls are slow, so they have their own set.
+	multiHotStride   = 8
 	callTimeout      = 3 * time.Second
 	shortTimeoutRate = 0.02
 	resolveTimeout   = 3 * time.Minute
@@ -51,12 +53,15 @@ func (k keySpace) decodeKey(encoded []byte) int {
 // worker makes one call at a time, and settles each write before its next call.
 type worker struct {
 	*Audit
-	random *rand.Rand
+	random     *rand.Rand
+	isMultiHot bool
 	// floorTS was issued before the current call. The hold stays below it, so every outcome remains resolvable.
 	floorTS atomic.Uint64
 }
 
-func (w *worker) runCalls(ctx context.Context, meanInterval time.Duration) {
+// runCalls uses the one interface name, so that an interface that stalls does not reduce the load on the others.
+func (w *worker) runCalls(ctx context.Context, name string, meanInterval time.Duration) {
+	executor, hasBatches := w.frontEnds[name].(batchExecutor)
 	for nextTime := time.Now(); ctx.Err() == nil; {
 		w.floorTS.Store(w.latestTS.Load())
 		nextTime = nextTime.Add(time.Duration(w.random.Float64() * 2 * float64(meanInterval)))
@@ -64,8 +69,6 @@ func (w *worker) runCalls(ctx context.Context, meanInterval time.Duration) {
 			nextTime = time.Now()
 		}
 		time.Sleep(time.Until(nextTime))
-		name := []string{"native", "native", "native2", "native2", "gateway", "tikv"}[w.random.IntN(6)]
-		executor, hasBatches := w.frontEnds[name].(batchExecutor)
 		switch choice := w.random.IntN(100); {
 		case choice < 40 && hasBatches:
 			w.runBatch(name, executor)
@@ -95,6 +98,9 @@ func (w *worker) drawKeys(count int, hotRate float64) (keys []int) {
 		key := w.random.IntN(keyCount)
 		if w.random.Float64() < hotRate {
 			key = w.random.IntN(hotKeyCount)*(keyCount/hotKeyCount&^(counterStride-1)) + w.random.IntN(4)/3
+			if !w.isMultiHot {
+				key, hotRate = key+100*counterStride, 0
+			}
 		}
 		keys = append(keys, key)
 	}

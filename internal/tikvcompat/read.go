@@ -1,6 +1,7 @@
 package tikvcompat
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -40,9 +41,22 @@ func (s *storeService) getValue(ctx context.Context, request *kvrpcpb.GetRequest
 	if err == nil {
 		response.Value, isFound, err = s.Cluster.Coordinator.GetValue(ctx, readTS, request.Key)
 	}
+	if err == nil && isFound {
+		err = checkValue(request.Key, response.Value)
+	}
 	response.NotFound = err == nil && !isFound
 	response.RegionError, response.Error = convertError(err)
 	return response
+}
+
+// checkValue refuses to answer a get with an empty value, which a native client can write: client-go would report the
+// key as absent.
+func checkValue(key, value []byte) error {
+	if len(value) > 0 {
+		return nil
+	}
+	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+		"key=%.64q has an empty value, which TiKV clients take for an absent key: use a scan or the native client", key)
 }
 
 // rowBuffer collects the rows of one response, up to maxMessageSize.
@@ -76,7 +90,12 @@ func (s *storeService) getValues(ctx context.Context, request *kvrpcpb.BatchGetR
 	if err == nil {
 		response.Pairs, err = buffer.getRows()
 	}
-	response.RegionError, response.Error = convertError(err)
+	for _, row := range response.Pairs {
+		err = cmp.Or(err, checkValue(row.Key, row.Value))
+	}
+	if response.RegionError, response.Error = convertError(err); err != nil {
+		response.Pairs = nil
+	}
 	return response
 }
 

@@ -217,3 +217,18 @@ func TestCertificateRolesAreEnforced(t *testing.T) {
 	}
 	f.requireRows(f.getTimestamp(), "a=client")
 }
+
+func TestEmptyValueIsNotReportedAsAbsent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	_, err := f.native.ExecuteBatch(f.ctx, client.SetValue([]byte("empty"), nil), client.SetValue([]byte("a"), []byte("1")))
+	f.requireSuccess(err)
+	_, err = f.beginTransaction("").Get(f.ctx, []byte("empty"))
+	f.requireError(err, "has an empty value")
+	_, err = f.beginTransaction("").BatchGet(f.ctx, convertKeys("a", "empty"))
+	f.requireError(err, "has an empty value")
+	rows, err := scanRows(f.beginTransaction("").GetSnapshot(), "a", "z", false)
+	if f.requireSuccess(err); len(rows) != 2 {
+		t.Errorf("a scan returned the rows %v: expected 2", rows)
+	}
+}

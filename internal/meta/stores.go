@@ -85,15 +85,20 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 		activity.leaderUptimeMs = max(activity.leaderUptimeMs, uptimeMs+catchUpDelayMs)
 	}
 	activity.contactUptimeMs, activity.statistics, activity.directoryTerm = uptimeMs, statistics, request.DirectoryTerm
-	if position := request.Position; state.IsPositionAhead(position, activity.position) {
-		activity.position = &pb.LogPosition{
-			NodeId:      request.NodeId,
-			Incarnation: position.Incarnation,
-			Nonce:       position.Nonce,
-			Sequence:    position.Sequence,
-		}
-	}
 	t.activities[request.NodeId] = activity
+	t.recordPositionLocked(request.NodeId, request.Position)
+	for _, position := range request.PeerPositions {
+		t.recordPositionLocked(position.NodeId, position)
+	}
+}
+
+func (t *storeTable) recordPositionLocked(nodeID kv.NodeID, position *pb.LogPosition) {
+	if activity := t.getActivityLocked(nodeID); state.IsPositionAhead(position, activity.position) {
+		activity.position = &pb.LogPosition{
+			NodeId: nodeID, Incarnation: position.Incarnation, Nonce: position.Nonce, Sequence: position.Sequence,
+		}
+		t.activities[nodeID] = activity
+	}
 }
 
 // listChanges returns the positions that are ahead of current, and the stores that are down.

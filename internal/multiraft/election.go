@@ -114,7 +114,9 @@ func (g *Group) handleFollowerTick() bool {
 // campaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
 func (g *Group) campaign() {
 	g.election.remainingTicks = electionTicks + g.getRankDelay()
-	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() {
+	lastTerm, _ := g.log.Term(g.lastIndex)
+	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
+		g.isBelowVoteFloor(lastTerm, g.lastIndex) {
 		for _, member := range g.members {
 			if member != g.replicaID && g.host.getPeer(kv.GetNodeID(member)).isReachable() {
 				g.sendLeaderQuery(member)

@@ -69,7 +69,8 @@ type Host struct {
 	isStarted, isRecovered, isResigning, isDiskSlow, isStalled atomic.Bool
 	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
 
-	syncDelayTicks  atomic.Int32 // The longest recent sync.
+	voteFloors      atomic.Pointer[voteFloors] // Nil on a first start, and after their deadline.
+	syncDelayTicks  atomic.Int32               // The longest recent sync.
 	addedGroupCount atomic.Uint64
 	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
 

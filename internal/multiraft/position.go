@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -92,7 +93,7 @@ func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest,
 	}
 	p := h.getPeer(request.FromNodeId)
 	p.setAddress([]byte(request.FromAddress))
-	reply.Position = p.getPosition()
+	reply.Position, reply.LogEnds = p.getPosition(), h.listLogEnds()
 	return nil
 }
 
@@ -115,12 +116,21 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 	queryContext, cancel := context.WithTimeout(ctx, absentPeerTimeout)
 	defer cancel()
 	queries, queryContext := errgroup.WithContext(queryContext)
+	var mutex sync.Mutex
+	var peerEnds []*pb.RaftLogEnd
 	for nodeID := range nodeIDs {
-		queries.Go(func() error { return h.CheckPosition(h.getPeer(nodeID).queryPosition(queryContext)) })
+		queries.Go(func() error {
+			response := h.getPeer(nodeID).queryPosition(queryContext)
+			mutex.Lock()
+			defer mutex.Unlock()
+			peerEnds = append(peerEnds, response.LogEnds...)
+			return h.CheckPosition(response.Position)
+		})
 	}
 	if err := queries.Wait(); err != nil {
 		return err
 	}
+	h.voteFloors.Store(h.newVoteFloors(peerEnds))
 	return ctx.Err()
 }
 
@@ -167,8 +177,8 @@ func readCommittedMembership(log *wal.GroupLog, checkpoint Checkpoint) (*pb.Memb
 	return membership, nil
 }
 
-// queryPosition returns this node's position as the peer remembers it, or nil if ctx ends first.
-func (p *peer) queryPosition(ctx context.Context) *pb.LogPosition {
+// queryPosition asks the peer for its record of this node and its log ends. The result is empty if ctx ends first.
+func (p *peer) queryPosition(ctx context.Context) *pb.RaftPositionResponse {
 	config := &p.host.config
 	request := &pb.RaftPositionRequest{FromNodeId: config.NodeID, ToNodeId: p.nodeID, FromAddress: config.Address}
 	var response pb.RaftPositionResponse
@@ -183,5 +193,5 @@ func (p *peer) queryPosition(ctx context.Context) *pb.LogPosition {
 	if err != nil {
 		p.host.logger.Warn("peer did not answer the log position query", "peer_id", p.nodeID, "error", err)
 	}
-	return response.Position
+	return &response
 }

@@ -68,7 +68,11 @@ func (g *Group) handleMessage(m *message) {
 		g.recordResponse(m)
 		needsReply = m.kind == raftpb.MsgHeartbeatResp || m.reject
 	case raftpb.MsgPreVote:
-		if !g.admitPreVote(m) {
+		if !g.admitPreVote(m) || g.isBelowVoteFloor(m.logTerm, m.index) {
+			return
+		}
+	case raftpb.MsgVote:
+		if g.isBelowVoteFloor(m.logTerm, m.index) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:

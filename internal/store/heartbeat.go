@@ -127,7 +127,7 @@ func (s *store) sendHeartbeat() error {
 	request := &pb.StoreHeartbeatRequest{
 		NodeId: s.nodeID, Address: s.config.AdvertiseAddress, Position: s.host.GetPosition(),
 		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
-		MetaPositions: s.metaPositions.listPositions(),
+		MetaPositions: s.metaPositions.listPositions(), PeerPositions: s.host.ListPeerPositions(),
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)

@@ -234,6 +234,18 @@ func (l *Log) ListGroups() []uint64 {
 	return groupIDs
 }
 
+// VisitLogEnds passes the last entry of each replica to visit, which must not call the log. Any goroutine may call it.
+func (l *Log) VisitLogEnds(visit func(groupID, replicaID, term, index uint64)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for groupID, g := range l.groups {
+		if g.state.replicaID != 0 {
+			term, _ := g.Term(g.getLastIndex()) // The last index always has a term.
+			visit(groupID, g.state.replicaID, term, g.getLastIndex())
+		}
+	}
+}
+
 // GetGroup returns the log of groupID, which is empty for a new group.
 func (l *Log) GetGroup(groupID uint64) *GroupLog {
 	l.mutex.Lock()

@@ -1191,6 +1191,7 @@ type StoreHeartbeatRequest struct {
 	FormerNodeIds    []uint32               `protobuf:"varint,9,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"` // Former ids of this store whose data is still on disk.
 	MetaPositions    []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
 	Address          string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
+	PeerPositions    []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"` // Of the store's peers, which may acknowledge writes without reaching meta.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1300,6 +1301,13 @@ func (x *StoreHeartbeatRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *StoreHeartbeatRequest) GetPeerPositions() []*LogPosition {
+	if x != nil {
+		return x.PeerPositions
+	}
+	return nil
 }
 
 type StoreHeartbeatResponse struct {
@@ -2227,7 +2235,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\vis_stopping\x18\r \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
 	"\tcpu_count\x18\x0e \x01(\rR\bcpuCount\x124\n" +
-	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\"\xb1\x04\n" +
+	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\"\xf4\x04\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -2243,7 +2251,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x0fformer_node_ids\x18\t \x03(\rR\rformerNodeIds\x12A\n" +
 	"\x0emeta_positions\x18\n" +
 	" \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12\x18\n" +
-	"\aaddress\x18\v \x01(\tR\aaddress\"\xfe\x02\n" +
+	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
+	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\"\xfe\x02\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -2382,24 +2391,25 @@ var file_perkvpb_meta_proto_depIdxs = []int32{
 	35, // 15: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
 	36, // 16: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
 	34, // 17: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	35, // 18: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
-	35, // 19: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
-	34, // 20: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	36, // 21: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	16, // 22: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
-	33, // 23: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	26, // 24: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	26, // 25: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	21, // 26: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	27, // 27: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	14, // 28: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	32, // 29: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	27, // 30: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	34, // 18: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
+	35, // 19: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
+	35, // 20: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
+	34, // 21: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
+	36, // 22: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	16, // 23: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
+	33, // 24: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
+	26, // 25: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	26, // 26: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	21, // 27: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	27, // 28: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	14, // 29: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	32, // 30: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	27, // 31: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_proto_init() }

@@ -179,7 +179,8 @@ func (x *RaftPositionRequest) GetFromAddress() string {
 
 type RaftPositionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"` // Absent if the receiver has seen none.
+	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`              // Absent if the receiver has seen none.
+	LogEnds       []*RaftLogEnd          `protobuf:"bytes,2,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"` // Of each of the receiver's replicas.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +222,82 @@ func (x *RaftPositionResponse) GetPosition() *LogPosition {
 	return nil
 }
 
+func (x *RaftPositionResponse) GetLogEnds() []*RaftLogEnd {
+	if x != nil {
+		return x.LogEnds
+	}
+	return nil
+}
+
+// RaftLogEnd is the last entry in the log of a replica.
+type RaftLogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftLogEnd) Reset() {
+	*x = RaftLogEnd{}
+	mi := &file_perkvpb_raft_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftLogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftLogEnd) ProtoMessage() {}
+
+func (x *RaftLogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_raft_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftLogEnd.ProtoReflect.Descriptor instead.
+func (*RaftLogEnd) Descriptor() ([]byte, []int) {
+	return file_perkvpb_raft_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RaftLogEnd) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RaftLogEnd) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RaftLogEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftLogEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // RaftSnapshotRequest is one step of a snapshot transfer: the start, a chunk, or the end.
 type RaftSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +313,7 @@ type RaftSnapshotRequest struct {
 
 func (x *RaftSnapshotRequest) Reset() {
 	*x = RaftSnapshotRequest{}
-	mi := &file_perkvpb_raft_proto_msgTypes[3]
+	mi := &file_perkvpb_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +325,7 @@ func (x *RaftSnapshotRequest) String() string {
 func (*RaftSnapshotRequest) ProtoMessage() {}
 
 func (x *RaftSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_raft_proto_msgTypes[3]
+	mi := &file_perkvpb_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +338,7 @@ func (x *RaftSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_raft_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftSnapshotRequest) GetTransferId() uint64 {
@@ -321,7 +398,7 @@ type RaftSnapshotStart struct {
 
 func (x *RaftSnapshotStart) Reset() {
 	*x = RaftSnapshotStart{}
-	mi := &file_perkvpb_raft_proto_msgTypes[4]
+	mi := &file_perkvpb_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +410,7 @@ func (x *RaftSnapshotStart) String() string {
 func (*RaftSnapshotStart) ProtoMessage() {}
 
 func (x *RaftSnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_raft_proto_msgTypes[4]
+	mi := &file_perkvpb_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +423,7 @@ func (x *RaftSnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotStart.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotStart) Descriptor() ([]byte, []int) {
-	return file_perkvpb_raft_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftSnapshotStart) GetGroupId() uint64 {
@@ -407,7 +484,7 @@ type RaftSnapshotResponse struct {
 
 func (x *RaftSnapshotResponse) Reset() {
 	*x = RaftSnapshotResponse{}
-	mi := &file_perkvpb_raft_proto_msgTypes[5]
+	mi := &file_perkvpb_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +496,7 @@ func (x *RaftSnapshotResponse) String() string {
 func (*RaftSnapshotResponse) ProtoMessage() {}
 
 func (x *RaftSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_raft_proto_msgTypes[5]
+	mi := &file_perkvpb_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +509,7 @@ func (x *RaftSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_raft_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftSnapshotResponse) GetIsComplete() bool {
@@ -462,9 +539,17 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\rR\btoNodeId\x12!\n" +
-	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\"N\n" +
+	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\"\x84\x01\n" +
 	"\x14RaftPositionResponse\x126\n" +
-	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\"\xd3\x01\n" +
+	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
+	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\"p\n" +
+	"\n" +
+	"RaftLogEnd\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xd3\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -500,27 +585,29 @@ func file_perkvpb_raft_proto_rawDescGZIP() []byte {
 	return file_perkvpb_raft_proto_rawDescData
 }
 
-var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftHeartbeat)(nil),        // 0: perkv.cluster.RaftHeartbeat
 	(*RaftPositionRequest)(nil),  // 1: perkv.cluster.RaftPositionRequest
 	(*RaftPositionResponse)(nil), // 2: perkv.cluster.RaftPositionResponse
-	(*RaftSnapshotRequest)(nil),  // 3: perkv.cluster.RaftSnapshotRequest
-	(*RaftSnapshotStart)(nil),    // 4: perkv.cluster.RaftSnapshotStart
-	(*RaftSnapshotResponse)(nil), // 5: perkv.cluster.RaftSnapshotResponse
-	(*LogPosition)(nil),          // 6: perkv.cluster.LogPosition
-	(*Membership)(nil),           // 7: perkv.cluster.Membership
+	(*RaftLogEnd)(nil),           // 3: perkv.cluster.RaftLogEnd
+	(*RaftSnapshotRequest)(nil),  // 4: perkv.cluster.RaftSnapshotRequest
+	(*RaftSnapshotStart)(nil),    // 5: perkv.cluster.RaftSnapshotStart
+	(*RaftSnapshotResponse)(nil), // 6: perkv.cluster.RaftSnapshotResponse
+	(*LogPosition)(nil),          // 7: perkv.cluster.LogPosition
+	(*Membership)(nil),           // 8: perkv.cluster.Membership
 }
 var file_perkvpb_raft_proto_depIdxs = []int32{
-	6, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
-	6, // 1: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
-	4, // 2: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	7, // 3: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
+	7, // 1: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
+	3, // 2: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
+	5, // 3: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	8, // 4: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }
@@ -535,7 +622,7 @@ func file_perkvpb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_raft_proto_rawDesc), len(file_perkvpb_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

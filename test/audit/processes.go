@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/retry"
 )
 
 const meanServiceLifetime = 15 * time.Second
@@ -70,7 +70,7 @@ func (a *Audit) auditBackup(roundContext context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(roundContext), resolveTimeout)
 	defer cancel()
 	var output []byte
-	if err := admin.WaitUntil(ctx, func() (err error) {
+	if err := retry.WaitUntil(ctx, func() (err error) {
 		if output, err = a.runCommand(ctx, "backup", "--output", backupPath, "--endpoints", a.endpointList, "--json"); err != nil {
 			a.incrementCount("backup.read_errors")
 		}

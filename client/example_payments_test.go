@@ -48,7 +48,9 @@ func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
 	return err
 }
 
-func settleTransfer(ctx context.Context, db *client.Client, t transfer, timeout time.Duration) (isPaid bool, err error) {
+func settleTransfer(
+	ctx context.Context, db *client.Client, t transfer, timeout time.Duration,
+) (isPaid bool, err error) {
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err = executeTransfer(attemptCtx, db, t)

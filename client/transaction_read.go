@@ -50,7 +50,9 @@ func (t *Transaction) GetValues(ctx context.Context, keys [][]byte) (map[string]
 }
 
 // ScanRange implements Reader. It shows the writes that precede the start of the iteration, so the loop body may write.
-func (t *Transaction) ScanRange(ctx context.Context, start, end []byte, options ScanOptions) iter.Seq2[KeyValue, error] {
+func (t *Transaction) ScanRange(
+	ctx context.Context, start, end []byte, options ScanOptions,
+) iter.Seq2[KeyValue, error] {
 	start, end = cloneKeyValue(start, end)
 	return func(yield func(KeyValue, error) bool) {
 		if err := t.snapshot.validateScan(start, end, options); err != nil {

@@ -83,7 +83,8 @@ func TestTransactionReadsMatchAModel(t *testing.T) {
 					many, isListed := values[string(key)]
 					single, found, err := transaction.GetValue(f.ctx, key)
 					if err != nil || found != exists || isListed != exists || string(single) != expected || string(many) != expected {
-						f.Fatalf("key %q: %q found=%t, %q listed=%t, err=%v: expected %q", key, single, found, many, isListed, err, expected)
+						f.Fatalf("key %q: %q found=%t, %q listed=%t, err=%v: expected %q", key, single, found, many,
+							isListed, err, expected)
 					}
 				}
 			}
@@ -194,7 +195,8 @@ func TestRunTransactionWritesNothingAfterAnErrorOrPanic(t *testing.T) {
 			return err
 		}
 		// An ErrConflict from fn is not an abort of this transaction, so it is not retried.
-		for _, getResult := range []func() error{func() error { return client.ErrConflict }, func() error { panic(client.ErrConflict) }} {
+		for _, getResult := range []func() error{func() error { return client.ErrConflict },
+			func() error { panic(client.ErrConflict) }} {
 			f.requireError(runWithResult(getResult), client.ErrConflict)
 			_, err := leaked.Commit(f.ctx)
 			f.requireError(err, client.ErrClosed)

@@ -63,7 +63,7 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
   the test's SIGKILL, was wrong.
 - **Fix:** it allocates 32 MiB chunks, so only the first can be zeroed. With a limit of 63 GiB, the peak resident size
   of 40 starts was 118 to 151 MiB.
-- **Test:** `TestAdviseHugePagesDoesNotTouchTheHeap`.
+- **Test:** `TestHugePageAdviceTouchesNoMemoryAfterTheHeapWasUsed`.
 
 ### The starvation tests could not detect starvation
 - **Found:** by reviewing a latency bound that had been raised from 500 ms to 2 s. The first bound was wrong: 3 of 180

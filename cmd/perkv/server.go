@@ -34,8 +34,8 @@ const (
 
 type metaCommand struct {
 	Listen               string   `default:"127.0.0.1:7400" help:"Address to listen on."`
-	Join                 []string `placeholder:"ADDRESS" help:"Addresses of the meta members. Omit it for a single member."`
-	MaxOracleRequestRate uint32   `placeholder:"RATE" help:"Timestamp requests/s above which callers are paced and relayed."`
+	Join                 []string `placeholder:"ADDRESS" help:"Meta members. Omit it for a single member."`
+	MaxOracleRequestRate uint32   `placeholder:"RATE" help:"Requests/s above which the oracle paces its callers."`
 	serverFlags
 }
 
@@ -62,7 +62,7 @@ type serverFlags struct {
 	HTTPListen     string     `placeholder:"ADDRESS" help:"Of /metrics and the dashboard. Default: a free port."`
 	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
 	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
-	MaxProcs       int        `placeholder:"COUNT" help:"Threads that run Go code at once (GOMAXPROCS). Default: all cores."`
+	MaxProcs       int        `placeholder:"COUNT" help:"Threads that run Go code (GOMAXPROCS). Default: all cores."`
 	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Insecure       bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
 	PIDFile        string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`

@@ -22,7 +22,9 @@ type Connection struct {
 
 // Open connects to the cluster whose meta members include one of endpoints. A nil network selects TCP, and a nil
 // tlsConfig selects plaintext. It fails as metaclient.Connect does.
-func Open(ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string) (*Connection, error) {
+func Open(
+	ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string,
+) (*Connection, error) {
 	if network == nil {
 		network = transport.TCPNetwork{}
 	}
@@ -62,7 +64,9 @@ func WithConnection(ctx context.Context, shared *Connection) context.Context {
 
 // GetOrOpen returns the Connection of WithConnection, or opens one on the network of WithNetwork.
 // isOwned reports whether the caller must close it.
-func GetOrOpen(ctx context.Context, tlsConfig *tls.Config, endpoints []string) (c *Connection, isOwned bool, err error) {
+func GetOrOpen(
+	ctx context.Context, tlsConfig *tls.Config, endpoints []string,
+) (c *Connection, isOwned bool, err error) {
 	if shared, ok := ctx.Value(connectionKey{}).(*Connection); ok {
 		return shared, false, nil
 	}

@@ -156,7 +156,8 @@ func (c *Coordinator) decideTransaction(
 // sendCommit completes call with a request for primaryKey and its neighbours in the ascending lockedKeys, sends it and
 // returns its keys. externalCommitTS is the commit timestamp of an external coordinator, or 0.
 func (c *Coordinator) sendCommit(
-	ctx context.Context, call *routing.Call, startTS, externalCommitTS kv.Timestamp, primaryKey []byte, lockedKeys [][]byte,
+	ctx context.Context, call *routing.Call, startTS, externalCommitTS kv.Timestamp, primaryKey []byte,
+	lockedKeys [][]byte,
 ) indexSpan {
 	span := indexSpan{0, len(lockedKeys)}
 	for {
@@ -175,7 +176,8 @@ func (c *Coordinator) sendCommit(
 }
 
 // selectPrimaryKeys returns the part of span that fits in one request to the range of primaryKey, and the index of
-// primaryKey. The result never grows, so a retry that finds the commit record has no key that an earlier attempt lacked.
+// primaryKey. The result never grows, so a retry that finds the commit record has no key that an earlier attempt
+// lacked.
 func (c *Coordinator) selectPrimaryKeys(lockedKeys [][]byte, span indexSpan, primaryKey []byte) (indexSpan, int) {
 	primaryIndex, _ := slices.BinarySearchFunc(lockedKeys, primaryKey, bytes.Compare)
 	selected, size := indexSpan{primaryIndex, primaryIndex + 1}, len(primaryKey)
@@ -234,8 +236,11 @@ func newUnknownError(ctx context.Context, startTS kv.Timestamp, cause error) err
 
 // ResolveCommit returns the commit timestamp of a transaction, or 0 once it can never commit.
 // Below the safe point, a transaction without a commit record yields CODE_SNAPSHOT_TOO_OLD.
-func (c *Coordinator) ResolveCommit(ctx context.Context, primaryKey []byte, startTS kv.Timestamp) (kv.Timestamp, error) {
-	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, RollbackIfAbsent: true, ForceRollback: true}
+func (c *Coordinator) ResolveCommit(
+	ctx context.Context, primaryKey []byte, startTS kv.Timestamp,
+) (kv.Timestamp, error) {
+	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, RollbackIfAbsent: true,
+		ForceRollback: true}
 	response := &pb.CheckStatusResponse{}
 	if err := c.router.CallKey(ctx, primaryKey, transport.MethodCheckStatus, request, response); err != nil {
 		return 0, err

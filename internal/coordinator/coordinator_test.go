@@ -83,7 +83,8 @@ func TestBatchIDsResolveAtThePrimary(t *testing.T) {
 		if commitTS, _, err := f.ResolveBatch(ctx, f.keys[0], batchIDs[2]); commitTS != 0 || err != nil {
 			f.Fatalf("unsent batch: commit_ts=%d err=%v", commitTS, err)
 		}
-		_, err := f.Commit(ctx, &coordinator.Transaction{StartTS: f.getTimestamp(), Mutations: f.mutations, BatchIDs: batchIDs})
+		_, err := f.Commit(ctx, &coordinator.Transaction{StartTS: f.getTimestamp(), Mutations: f.mutations,
+			BatchIDs: batchIDs})
 		if !kv.HasCode(err, pb.Code_CODE_ROLLED_BACK) {
 			f.Fatalf("commit of a resolved batch: err=%v", err)
 		}

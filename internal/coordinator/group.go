@@ -55,7 +55,9 @@ func measureRequest[Item any](items []Item, endKey []byte, describeItem func(Ite
 
 // sendByRange sends items, which are in key order, in bounded requests with bounded parallelism. It regroups the
 // items of a range that has split, and stops at the first failure.
-func sendByRange[Item any](ctx context.Context, router *routing.Router, items []Item, operation rangeOperation[Item]) error {
+func sendByRange[Item any](
+	ctx context.Context, router *routing.Router, items []Item, operation rangeOperation[Item],
+) error {
 	if len(items) == 0 {
 		return nil
 	}

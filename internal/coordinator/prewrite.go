@@ -36,7 +36,9 @@ type prewriteState struct {
 
 // PrewriteKeys locks the distinct keys of mutations in any number of ranges, for a caller that runs the protocol
 // itself. It rolls nothing back. The result is not 0 if the transaction has already committed.
-func (c *Coordinator) PrewriteKeys(ctx context.Context, prewrite Prewrite, mutations []*pb.Mutation) (kv.Timestamp, error) {
+func (c *Coordinator) PrewriteKeys(
+	ctx context.Context, prewrite Prewrite, mutations []*pb.Mutation,
+) (kv.Timestamp, error) {
 	state := &prewriteState{Prewrite: prewrite}
 	err := c.sendPrewrites(ctx, state, sortMutations(mutations))
 	return state.commitTS, err

@@ -112,12 +112,11 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 	c *Cluster, server *transport.Server, nodeID kv.NodeID, method transport.Method,
 	serve func(*State, kv.NodeID, *Request, *Response) error,
 ) {
-	transport.Handle[Request, Response, RequestPointer, ResponsePointer](server, method, transport.Handler[Request, Response]{
-		Serve: func(_ context.Context, request *Request, response *Response) (err error) {
+	transport.HandleFunc[Request, Response, RequestPointer, ResponsePointer](server, method,
+		func(_ context.Context, request *Request, response *Response) (err error) {
 			c.UpdateState(func(state *State) { err = serve(state, nodeID, request, response) })
 			return err
-		},
-	})
+		})
 }
 
 func (s *State) getLeaderAddress() string {
@@ -142,7 +141,9 @@ func (s *State) getCluster(_ kv.NodeID, _ *pb.Empty, response *pb.GetClusterResp
 	return nil
 }
 
-func (s *State) getTimestamps(nodeID kv.NodeID, request *pb.GetTimestampsRequest, response *pb.GetTimestampsResponse) error {
+func (s *State) getTimestamps(
+	nodeID kv.NodeID, request *pb.GetTimestampsRequest, response *pb.GetTimestampsResponse,
+) error {
 	s.TimestampCount++
 	s.LastTS += kv.Timestamp(request.Count)
 	response.LastTs = s.LastTS
@@ -153,7 +154,9 @@ func findRange(routes []*pb.RangeRoute, key []byte) int {
 	return slices.IndexFunc(routes, func(route *pb.RangeRoute) bool { return kv.ContainsKey(route.Range, key) })
 }
 
-func (s *State) locateRanges(nodeID kv.NodeID, request *pb.LocateRangesRequest, response *pb.LocateRangesResponse) error {
+func (s *State) locateRanges(
+	nodeID kv.NodeID, request *pb.LocateRangesRequest, response *pb.LocateRangesResponse,
+) error {
 	s.LookupCount++
 	index := findRange(s.Directory, request.Key)
 	if index < 0 {
@@ -171,7 +174,8 @@ func (s *State) getValues(nodeID kv.NodeID, request *pb.GetRequest, response *pb
 	case kv.FindReplica(route.Range.Membership, nodeID) == 0:
 		return kv.NewError(pb.Code_CODE_RANGE_MISMATCH, "store %d has no replica for the key", nodeID)
 	case !kv.ContainsKey(route.Range, request.Keys[len(request.Keys)-1]):
-		return &pb.Error{Code: pb.Code_CODE_RANGE_MISMATCH, Message: "the keys lie in several ranges", Routes: s.Ranges[index : index+1]}
+		return &pb.Error{Code: pb.Code_CODE_RANGE_MISMATCH, Message: "the keys lie in several ranges",
+			Routes: s.Ranges[index : index+1]}
 	case route.LeaderNodeId != nodeID:
 		return &pb.Error{Code: pb.Code_CODE_NOT_LEADER, Message: "not the range leader", Routes: s.Ranges[index : index+1]}
 	}

@@ -265,7 +265,8 @@ func TestJSONRefusesBrowsersAndUnknownFields(t *testing.T) {
 			{"POST", "text/plain", "", write, http.StatusUnsupportedMediaType, "absent"},
 			{"GET", "application/json", "", write, http.StatusMethodNotAllowed, "absent"},
 			{"POST", "application/json", "", `{"operations": [{"key": "YQ==", "addInt64": {"minimun": 0}}]}`, 400, "absent"},
-			{"POST", "application/json; charset=utf-8", "", `{"operations": [{"key": "YQ==", "addInt64": {"x": 0}}]}`, 400, "absent"},
+			{"POST", "application/json; charset=utf-8", "", `{"operations": [{"key": "YQ==", "addInt64": {"x": 0}}]}`,
+				400, "absent"},
 			{"POST", "application/json", "", write[:20], http.StatusBadRequest, "absent"},
 			{"POST", "application/json", "", write, http.StatusOK, "1"},
 		} {

@@ -46,7 +46,7 @@ func (c *checker) checkOutages() {
 			return needsSpan(*outage.Scan)
 		})
 		if outage != nil {
-			c.report(PromiseSingleOutcome, "%s (id=%q ts=%d invoke=%d return=%d) succeeded during the %s from %d to %d",
+			c.reportViolation(PromiseSingleOutcome, "%s (id=%q ts=%d invoke=%d return=%d) succeeded during the %s from %d to %d",
 				call.Kind, call.ID, call.Timestamp, call.InvokeTime, returnTime,
 				outage.Kind, outage.InvokeTime, outage.ReturnTime)
 		}
@@ -84,7 +84,7 @@ func (c *checker) checkReadLatency() {
 		latency := time.Duration(read.ReturnTime - read.InvokeTime)
 		if latency > c.options.MaxReadLatency &&
 			faults.findInterval(read.ReturnTime, read.InvokeTime, func(*Record) bool { return true }) == nil {
-			c.report(PromiseReadProgress, "%s of keys=%q took %v without a fault (error=%q), expected at most %v",
+			c.reportViolation(PromiseReadProgress, "%s of keys=%q took %v without a fault (error=%q), expected at most %v",
 				describeRead(read), read.Keys, latency, read.Error, c.options.MaxReadLatency)
 		}
 	}

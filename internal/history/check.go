@@ -87,7 +87,7 @@ func Check(records []Record, options Options) *Result {
 	for index := range records {
 		record := &records[index]
 		if err := validateRecord(record); err != nil {
-			c.report(WellFormedHistory, "record %d (kind=%q id=%q): %v", index, record.Kind, record.ID, err)
+			c.reportViolation(WellFormedHistory, "record %d (kind=%q id=%q): %v", index, record.Kind, record.ID, err)
 			continue
 		}
 		c.records[record.Kind] = append(c.records[record.Kind], record)
@@ -105,7 +105,7 @@ func Check(records []Record, options Options) *Result {
 	return &c.result
 }
 
-func (c *checker) report(promise Promise, format string, arguments ...any) {
+func (c *checker) reportViolation(promise Promise, format string, arguments ...any) {
 	if c.result.ViolationCount++; c.result.ViolationCount <= maxViolationCount {
 		c.result.Violations = append(c.result.Violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}

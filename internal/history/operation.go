@@ -17,8 +17,8 @@ func (o Operation) isWrite() bool {
 	return o.Kind == OperationSet || o.Kind == OperationInsert || o.Kind == OperationDelete || o.Kind == OperationAdd
 }
 
-// apply is the reference model of an operation. On an unknown state, every condition is assumed to hold.
-func (o Operation) apply(state keyState) (next keyState, isSuccess bool) {
+// applyToKey is the reference model of an operation. On an unknown state, every condition is assumed to hold.
+func (o Operation) applyToKey(state keyState) (next keyState, isSuccess bool) {
 	switch o.Kind {
 	case OperationSet:
 		return keyState{value: o.Value}, true

@@ -24,7 +24,7 @@ func (c *checker) checkReads() {
 		}
 		for _, row := range read.Rows {
 			if read.Scan == nil && !slices.Contains(read.Keys, row.Key) {
-				c.report(PromiseSnapshot, "%s returned key=%q, which was not requested", describeRead(read), row.Key)
+				c.reportViolation(PromiseSnapshot, "%s returned key=%q, which was not requested", describeRead(read), row.Key)
 			} else if read.Scan != nil && c.keys[row.Key] == nil {
 				c.checkValue(read, row.Key, row.Value)
 			}
@@ -52,7 +52,8 @@ func (c *checker) checkScanOrder(read *Record) bool {
 		previousKey := read.Rows[max(index-1, 0)].Key
 		isOrdered := index == 0 || !scan.IsReverse && previousKey < row.Key || scan.IsReverse && previousKey > row.Key
 		if !isOrdered || !scan.containsKey(row.Key) || scan.Limit > 0 && index >= scan.Limit {
-			c.report(PromiseSnapshot, "%s returned key=%q at index=%d: out of order, outside the span or over the limit",
+			c.reportViolation(PromiseSnapshot,
+				"%s returned key=%q at index=%d: out of order, outside the span or over the limit",
 				describeRead(read), row.Key, index)
 			return false
 		}
@@ -135,7 +136,7 @@ func (c *checker) checkValue(read *Record, key Key, actual Value) {
 			}
 		}
 	}
-	c.report(promise, "%s returned key=%q as %v%s, expected %v from %s",
+	c.reportViolation(promise, "%s returned key=%q as %v%s, expected %v from %s",
 		describeRead(read), key, actual, origin, expected, source)
 }
 
@@ -152,7 +153,7 @@ func (c *checker) checkFinalCoverage() {
 	for _, key := range c.sortedKeys {
 		versions := c.keys[key].versions
 		if newest := versions[len(versions)-1]; newest.commitTS > finalTimestamps[key] {
-			c.report(WellFormedHistory, "no final read covers key=%q, which was written by %v", key, newest.writer)
+			c.reportViolation(WellFormedHistory, "no final read covers key=%q, which was written by %v", key, newest.writer)
 			return
 		}
 	}

@@ -44,7 +44,7 @@ func (c *checker) replayGroup(group []*write) {
 		if w.getSequence() < 0 {
 			unorderedCount++
 		} else if index > 0 && w.getSequence() == group[index-1].getSequence() {
-			c.report(PromiseTimestampOrder, "%v and %v share sequence=%d", group[index-1], w, w.getSequence())
+			c.reportViolation(PromiseTimestampOrder, "%v and %v share sequence=%d", group[index-1], w, w.getSequence())
 		}
 		for _, operation := range w.Operations {
 			// A transaction's keys do not change between its start and its commit.
@@ -57,7 +57,7 @@ func (c *checker) replayGroup(group []*write) {
 	}
 	for _, w := range group {
 		if err := replayWrite(w, states); err != nil {
-			c.report(PromiseSnapshot, "%v", err)
+			c.reportViolation(PromiseSnapshot, "%v", err)
 		}
 		c.appendVersions(w, states)
 	}
@@ -75,7 +75,7 @@ func (c *checker) appendVersions(w *write, states map[Key]keyState) {
 func replayWrite(w *write, states map[Key]keyState) (err error) {
 	for index, operation := range w.Operations {
 		before := states[operation.Key]
-		after, isSuccess := operation.apply(before)
+		after, isSuccess := operation.applyToKey(before)
 		if !isSuccess && err == nil {
 			err = fmt.Errorf("%v committed, but its operation %d (%s key=%q) fails on the value %v",
 				w, index, operation.Kind, operation.Key, before.value)
@@ -103,7 +103,7 @@ func (c *checker) replayUnorderedGroup(group []*write, unorderedCount int, state
 	search.visitOrders(group[:unorderedCount], group[unorderedCount:], states)
 	isExhaustive := search.replayCount <= maxReplayCount
 	if isExhaustive && search.finalStates == nil {
-		c.report(PromiseSnapshot, "no order of the %d batches with commit_ts=%d is valid, for example: %v",
+		c.reportViolation(PromiseSnapshot, "no order of the %d batches with commit_ts=%d is valid, for example: %v",
 			len(group), group[0].commitTS, search.err)
 	}
 	for key := range states {
@@ -171,7 +171,8 @@ func (c *checker) checkFailures() {
 			return operation.Kind == OperationInsert &&
 				c.keys[operation.Key].hasStateBetween(w.Timestamp, highTS, isPresent)
 		}) {
-			c.report(PromiseSnapshot, "%v failed because a key exists, but none that it inserts did up to ts=%d", w, highTS)
+			c.reportViolation(PromiseSnapshot,
+				"%v failed because a key exists, but none that it inserts did up to ts=%d", w, highTS)
 		}
 	}
 }
@@ -180,7 +181,8 @@ func (c *checker) checkFailures() {
 func (c *checker) checkBatchFailure(w *write, lowTS, highTS uint64) {
 	failure := w.outcome.Failure
 	if failure.Index < 0 || failure.Index >= len(w.Operations) {
-		c.report(PromiseSnapshot, "%v has %d operations, but failed at index=%d", w, len(w.Operations), failure.Index)
+		c.reportViolation(PromiseSnapshot, "%v has %d operations, but failed at index=%d", w, len(w.Operations),
+			failure.Index)
 		return
 	}
 	operations := w.Operations[:failure.Index+1]
@@ -190,7 +192,7 @@ func (c *checker) checkBatchFailure(w *write, lowTS, highTS uint64) {
 				if operation.Key != checked.Key {
 					continue
 				}
-				next, isSuccess := operation.apply(state)
+				next, isSuccess := operation.applyToKey(state)
 				if index == failure.Index {
 					return !isSuccess && (failure.Value == nil || *failure.Value == state.value)
 				}
@@ -202,7 +204,7 @@ func (c *checker) checkBatchFailure(w *write, lowTS, highTS uint64) {
 			return true
 		}
 		if !c.keys[checked.Key].hasStateBetween(lowTS, highTS, isMatch) {
-			c.report(PromiseSnapshot, "%v failed at index=%d on the value %v, which no value of key=%q from ts=%d to "+
+			c.reportViolation(PromiseSnapshot, "%v failed at index=%d on the value %v, which no value of key=%q from ts=%d to "+
 				"ts=%d explains", w, failure.Index, failure.Value, checked.Key, lowTS, highTS)
 			return
 		}

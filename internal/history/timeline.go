@@ -78,7 +78,7 @@ func (c *checker) checkTimestamps() {
 		}
 		timestamps = append(timestamps, issuedTimestamp{w.commitTS, w.InvokeTime, w.outcome.ReturnTime, w})
 		if w.commitTS <= w.Timestamp {
-			c.report(PromiseTimestampOrder, "%v: expected commit_ts > start_ts", w)
+			c.reportViolation(PromiseTimestampOrder, "%v: expected commit_ts > start_ts", w)
 		}
 	}
 	slices.SortStableFunc(timestamps, func(a, b issuedTimestamp) int { return cmp.Compare(a.ts, b.ts) })
@@ -87,7 +87,7 @@ func (c *checker) checkTimestamps() {
 	for index, issued := range timestamps {
 		if index > 0 {
 			if previous := timestamps[index-1]; previous.ts == issued.ts && (!isBatch(previous) || !isBatch(issued)) {
-				c.report(PromiseTimestampOrder, "%v duplicates %v", issued, previous)
+				c.reportViolation(PromiseTimestampOrder, "%v duplicates %v", issued, previous)
 				continue
 			}
 		}
@@ -96,7 +96,7 @@ func (c *checker) checkTimestamps() {
 			if earlier.commit != nil {
 				promise = PromiseRealTime
 			}
-			c.report(promise, "%v does not exceed the earlier %v", issued, earlier)
+			c.reportViolation(promise, "%v does not exceed the earlier %v", issued, earlier)
 		}
 	}
 }

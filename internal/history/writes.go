@@ -36,7 +36,7 @@ func (c *checker) collectWrites() {
 	writesByID := map[string]*write{}
 	for _, record := range slices.Concat(c.records[KindTransaction], c.records[KindBatch]) {
 		if writesByID[record.ID] != nil {
-			c.report(WellFormedHistory, "id=%q is used by two writes", record.ID)
+			c.reportViolation(WellFormedHistory, "id=%q is used by two writes", record.ID)
 			continue
 		}
 		w := &write{Record: record, status: StatusUnknown, decisionTime: math.MaxInt64}
@@ -49,9 +49,10 @@ func (c *checker) collectWrites() {
 	for _, outcome := range outcomes {
 		switch w := writesByID[outcome.ID]; {
 		case w == nil:
-			c.report(WellFormedHistory, "outcome for id=%q, which no write has", outcome.ID)
+			c.reportViolation(WellFormedHistory, "outcome for id=%q, which no write has", outcome.ID)
 		case outcome.Values != nil && len(outcome.Values) != len(w.Operations):
-			c.report(PromiseSnapshot, "%v returned %d values for %d operations", w, len(outcome.Values), len(w.Operations))
+			c.reportViolation(PromiseSnapshot, "%v returned %d values for %d operations", w, len(outcome.Values),
+				len(w.Operations))
 		case outcome.Status == StatusUnknown:
 			if wasUnknown[w] = true; outcome.IsFinal {
 				w.decisionTime = min(w.decisionTime, outcome.ReturnTime)
@@ -59,7 +60,7 @@ func (c *checker) collectWrites() {
 		case w.outcome == nil:
 			w.outcome, w.status, w.commitTS = outcome, outcome.Status, outcome.Timestamp
 		case outcome.Status != w.status || outcome.Timestamp != w.commitTS:
-			c.report(PromiseSingleOutcome, "%v was later reported with status=%s commit_ts=%d",
+			c.reportViolation(PromiseSingleOutcome, "%v was later reported with status=%s commit_ts=%d",
 				w, outcome.Status, outcome.Timestamp)
 		}
 	}
@@ -176,7 +177,7 @@ func (c *checker) checkWriteConflicts() {
 		for index := 1; index < len(commits); index++ {
 			earlier, later := commits[index-1].write, commits[index].write
 			if earlier != later && !later.isBatch() && earlier.commitTS >= later.Timestamp {
-				c.report(PromiseFirstCommitter, "key=%q was written concurrently by %v and %v", key, earlier, later)
+				c.reportViolation(PromiseFirstCommitter, "key=%q was written concurrently by %v and %v", key, earlier, later)
 			}
 		}
 	}

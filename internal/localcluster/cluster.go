@@ -148,7 +148,7 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	return os.Rename(path+".tmp", path)
 }
 
-func (o Options) validate() error {
+func (o Options) validateValues() error {
 	nodeCount, replicaCount := o.MetaCount+o.StoreCount, int(o.Settings.GetReplicaCount())
 	switch {
 	case o.MetaCount != 1 && o.MetaCount != 3 && o.MetaCount != 5:

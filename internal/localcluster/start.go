@@ -54,7 +54,7 @@ type launch struct {
 // the cluster and the nodes that it started once every node is healthy and a write and a read have succeeded.
 // On failure it stops the processes that it started, and deletes the files of a cluster that it was creating.
 func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes []*Node, err error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateValues(); err != nil {
 		return nil, nil, err
 	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {

@@ -73,11 +73,11 @@ func startLoopbackGroup(b *testing.B) *loopbackGroup {
 		members.Go(func() { _ = server.Run(b.Context()) })
 	}
 	b.Cleanup(members.Wait)
-	g.requireSuccess(g.connect(addresses[0]).Call(b.Context(), transport.MethodInit, &pb.InitRequest{}, &g.cluster, 0))
+	g.requireSuccess(g.connectPeer(addresses[0]).Call(b.Context(), transport.MethodInit, &pb.InitRequest{}, &g.cluster, 0))
 	return g
 }
 
-func (g *loopbackGroup) connect(address string) *transport.Peer {
+func (g *loopbackGroup) connectPeer(address string) *transport.Peer {
 	pool := transport.NewPool(transport.PoolConfig{})
 	g.Cleanup(pool.Close)
 	pool.SetClusterID(g.cluster.ClusterId)
@@ -91,7 +91,7 @@ func (g *loopbackGroup) startStores() {
 	var stores sync.WaitGroup
 	g.Cleanup(stores.Wait)
 	for index := range storeCount {
-		peer := g.connect(g.cluster.LeaderAddress)
+		peer := g.connectPeer(g.cluster.LeaderAddress)
 		address, response := fmt.Sprint("store", index), &pb.RegisterStoreResponse{}
 		g.requireSuccess(peer.Call(g.Context(), transport.MethodRegisterStore, &pb.RegisterStoreRequest{
 			Address: address, Zone: fmt.Sprint(index % 3), RegistrationToken: uint64(index + 1),
@@ -150,7 +150,7 @@ func (g *loopbackGroup) startStoreProcess() {
 	_, err := command.StdinPipe()
 	g.requireSuccess(errors.Join(err, command.Start()))
 	g.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.
-	peer, status := g.connect(g.cluster.LeaderAddress), &pb.GetStatusResponse{}
+	peer, status := g.connectPeer(g.cluster.LeaderAddress), &pb.GetStatusResponse{}
 	for deadline := time.Now().Add(2 * time.Minute); status.RangeCount < storeCount*rangesPerStore; {
 		if time.Sleep(500 * time.Millisecond); time.Now().After(deadline) {
 			g.Fatalf("range_count=%d: expected %d", status.RangeCount, storeCount*rangesPerStore)
@@ -164,7 +164,7 @@ func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount, depth int) 
 	const timestampsPerRequest = 100
 	peers, latencies := make([]*transport.Peer, connectionCount), make([]time.Duration, b.N)
 	for index := range peers {
-		peers[index] = g.connect(g.cluster.LeaderAddress)
+		peers[index] = g.connectPeer(g.cluster.LeaderAddress)
 	}
 	var clients sync.WaitGroup
 	var requestCount atomic.Int64

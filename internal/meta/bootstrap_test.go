@@ -18,20 +18,20 @@ func TestEmptyMembersWaitForInit(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		time.Sleep(30 * time.Second)
 		cluster := &pb.GetClusterResponse{}
-		c.requireSuccess(c.members[0].call(transport.MethodGetCluster, &pb.Empty{}, cluster))
+		c.requireSuccess(c.members[0].callMethod(transport.MethodGetCluster, &pb.Empty{}, cluster))
 		if err := c.members[0].server.CheckHealth(); cluster.ClusterId != 0 ||
 			!strings.Contains(err.Error(), "perkv init") {
 			c.Fatalf("cluster_id=%d, health=%v: expected a member that waits", cluster.ClusterId, err)
 		}
 		startTime := time.Now()
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		c.Logf("Init took %s", time.Since(startTime))
 		if isAnswered, err := callAnyMember(c.pool, c.listAddresses(), transport.MethodGetTimestamps,
 			&pb.GetTimestampsRequest{Count: 1}, &pb.GetTimestampsResponse{}); !isAnswered {
 			c.Fatalf("no leader serves after Init: %v", err)
 		}
 		for _, m := range c.members {
-			c.requireCode(m.call(transport.MethodInit, &pb.InitRequest{}, cluster), pb.Code_CODE_KEY_EXISTS)
+			c.requireCode(m.callMethod(transport.MethodInit, &pb.InitRequest{}, cluster), pb.Code_CODE_KEY_EXISTS)
 		}
 		if settings := c.getStatus().Settings; settings.ReplicaCount != 3 || settings.GcRetentionMs != 600_000 {
 			c.Errorf("settings=%v, expected the defaults", settings)
@@ -46,7 +46,7 @@ func TestRacingInitsCreateOneCluster(t *testing.T) {
 		for index := range cap(clusterIDs) {
 			calls.Go(func() {
 				response := &pb.GetClusterResponse{}
-				if err := c.members[index/2].call(transport.MethodInit, &pb.InitRequest{}, response); err == nil {
+				if err := c.members[index/2].callMethod(transport.MethodInit, &pb.InitRequest{}, response); err == nil {
 					clusterIDs <- response.ClusterId
 				} else if !kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {
 					c.Error(err)
@@ -63,18 +63,18 @@ func TestRacingInitsCreateOneCluster(t *testing.T) {
 
 func TestInitNeedsEveryMemberAndValidSettings(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.members[1].crash()
-		err := c.members[0].call(transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{})
+		c.members[1].crashProcess()
+		err := c.members[0].callMethod(transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{})
 		if c.requireCode(err, pb.Code_CODE_UNAVAILABLE); !strings.Contains(err.Error(), c.members[1].address) {
 			c.Errorf("error %q does not name the absent member", err)
 		}
 		c.requireCode(
-			c.members[0].call(transport.MethodInit, &pb.InitRequest{Settings: &pb.ClusterSettings{ReplicaCount: 99}},
+			c.members[0].callMethod(transport.MethodInit, &pb.InitRequest{Settings: &pb.ClusterSettings{ReplicaCount: 99}},
 				&pb.GetClusterResponse{}),
 			pb.Code_CODE_INVALID_ARGUMENT,
 		)
-		c.members[1].start()
-		c.initialize(nil)
+		c.members[1].startProcess()
+		c.initializeCluster(nil)
 	})
 }
 
@@ -84,13 +84,13 @@ func TestInitSurvivesPowerLossOfAllFounders(t *testing.T) {
 	} {
 		t.Run(delay.String(), func(t *testing.T) {
 			runCluster(t, 3, func(c *testCluster) {
-				go func() { _ = c.members[2].call(transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{}) }()
+				go func() { _ = c.members[2].callMethod(transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{}) }()
 				time.Sleep(delay)
 				c.restartMembers()
 				cluster := &pb.GetClusterResponse{}
 				c.waitUntil("the cluster exists", 20*time.Second, func() bool {
-					_ = c.members[1].call(transport.MethodInit, &pb.InitRequest{}, cluster)
-					return c.members[0].call(transport.MethodGetCluster, &pb.Empty{}, cluster) == nil &&
+					_ = c.members[1].callMethod(transport.MethodInit, &pb.InitRequest{}, cluster)
+					return c.members[0].callMethod(transport.MethodGetCluster, &pb.Empty{}, cluster) == nil &&
 						cluster.ClusterId != 0
 				})
 				c.pool.SetClusterID(cluster.ClusterId)
@@ -105,16 +105,16 @@ func TestInitSurvivesPowerLossOfAllFounders(t *testing.T) {
 
 func (c *testCluster) restartMembers() {
 	for _, m := range c.members {
-		m.crash()
+		m.crashProcess()
 	}
 	for _, m := range c.members {
-		m.start()
+		m.startProcess()
 	}
 }
 
 func TestGroupGrowsFromOneMemberAndShrinks(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		first := c.members[0]
 		request := &pb.RemoveNodeRequest{NodeId: first.getNodeID()}
 		c.requireCode(c.callLeader(transport.MethodRemoveNode, request, &pb.Empty{}), pb.Code_CODE_INVALID_ARGUMENT)
@@ -126,7 +126,7 @@ func TestGroupGrowsFromOneMemberAndShrinks(t *testing.T) {
 		c.waitForVoters(2)
 		for range 2 {
 			c.requireCode(<-first.result, pb.Code_CODE_NODE_REMOVED)
-			first.start()
+			first.startProcess()
 		}
 		c.getTimestamp()
 	})
@@ -134,9 +134,9 @@ func TestGroupGrowsFromOneMemberAndShrinks(t *testing.T) {
 
 func TestRemovalThatLosesMajorityIsRefused(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		_, followers := c.findMembers()
-		followers[0].crash()
+		followers[0].crashProcess()
 		c.requireCode(c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: followers[1].getNodeID()},
 			&pb.Empty{}), pb.Code_CODE_INVALID_ARGUMENT)
 		c.requireCode(c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: 99}, &pb.Empty{}),
@@ -151,12 +151,12 @@ func TestRemovalThatLosesMajorityIsRefused(t *testing.T) {
 
 func TestEveryMemberCanBeReplacedByEmptyDisk(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		c.requireSuccess(c.setHold("kept", c.getTimestamp(), time.Hour))
 		for index, m := range c.members {
-			m.crash()
+			m.crashProcess()
 			m.disk = vfs.NewCrashableMem()
-			m.start()
+			m.startProcess()
 			c.requireCode(m.server.initCluster(c.Context(), &pb.InitRequest{}, nil), pb.Code_CODE_KEY_EXISTS)
 			if c.waitForVoters(3); m.getNodeID() != kv.NodeID(4+index) {
 				c.Fatalf("node_id=%d, expected %d", m.getNodeID(), 4+index)
@@ -173,13 +173,13 @@ func TestEveryMemberCanBeReplacedByEmptyDisk(t *testing.T) {
 
 func TestMemberWithOldOrCorruptDiskJoinsUnderNewID(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		for index, m := range c.members[:2] {
 			oldDisk, oldID := m.copyDisk(), m.getNodeID()
 			time.Sleep(2 * time.Second)
 			c.getTimestamp()
 			path := m.server.directory.GetNodePath(stateFileName)
-			if m.crash(); index == 0 {
+			if m.crashProcess(); index == 0 {
 				m.disk = oldDisk
 			} else {
 				file, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -188,7 +188,7 @@ func TestMemberWithOldOrCorruptDiskJoinsUnderNewID(t *testing.T) {
 				c.requireSuccess(err)
 				c.requireSuccess(file.Close())
 			}
-			m.start()
+			m.startProcess()
 			c.waitUntil("the member has a new id and no former data", 30*time.Second, func() bool {
 				return m.getNodeID() > oldID && len(m.server.directory.GetIdentity().FormerNodeIDs) == 0
 			})
@@ -210,7 +210,7 @@ func TestStoresRevealOldDisksOfAllMembers(t *testing.T) {
 				}
 				time.Sleep(2 * time.Second)
 				for index, m := range c.members {
-					m.crash()
+					m.crashProcess()
 					m.disk = oldDisks[index]
 				}
 				time.Sleep(20 * time.Second)
@@ -226,7 +226,7 @@ func TestStoresRevealOldDisksOfAllMembers(t *testing.T) {
 					!strings.Contains(err.Error(), "old or corrupt") {
 					c.Errorf("health=%v, expected the old disk", err)
 				}
-				c.requireCode(c.members[0].call(transport.MethodInit, &pb.InitRequest{}, nil), pb.Code_CODE_KEY_EXISTS)
+				c.requireCode(c.members[0].callMethod(transport.MethodInit, &pb.InitRequest{}, nil), pb.Code_CODE_KEY_EXISTS)
 			})
 		})
 	}
@@ -238,23 +238,23 @@ func TestMemberAsksStoresBeforeItVotes(t *testing.T) {
 		c.startServing(nil, "a", "b", "c")
 		time.Sleep(time.Minute) // The checkpoints now list the stores.
 		leader, followers := c.findMembers()
-		followers[0].crash()
+		followers[0].crashProcess()
 		time.Sleep(time.Second)
 		oldDisk, oldID := followers[1].copyDisk(), followers[1].getNodeID()
 		time.Sleep(5 * time.Second)
 		c.network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{Drop: frame.Method == transport.MethodStoreHeartbeat}
 		})
-		leader.crash()
-		followers[1].crash()
+		leader.crashProcess()
+		followers[1].crashProcess()
 		followers[1].disk = oldDisk
-		followers[0].start()
-		followers[1].start()
+		followers[0].startProcess()
+		followers[1].startProcess()
 		time.Sleep(20 * time.Second)
 		if followers[1].getNodeID() == oldID || followers[0].server.CheckHealth() == nil {
 			c.Fatal("the member with the old disk kept its id, or a leader was elected with its vote")
 		}
-		leader.start()
+		leader.startProcess()
 		c.waitForVoters(3)
 	})
 }

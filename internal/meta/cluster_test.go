@@ -52,7 +52,7 @@ func runCluster(t *testing.T, memberCount int, test func(c *testCluster)) {
 		defer func() {
 			c.ranges.stopStores()
 			for _, m := range c.members {
-				m.crash()
+				m.crashProcess()
 			}
 			c.pool.Close()
 		}()
@@ -77,11 +77,11 @@ func (c *testCluster) addMember(joinAddresses ...string) *testMember {
 		disk:          vfs.NewCrashableMem(),
 	}
 	c.members = append(c.members, m)
-	m.start()
+	m.startProcess()
 	return m
 }
 
-func (m *testMember) start() {
+func (m *testMember) startProcess() {
 	c := m.cluster
 	config := node.Config{
 		FS: m.disk, Network: c.network.GetHost(m.host), DataDirectory: "/data", ListenAddress: m.address,
@@ -99,15 +99,15 @@ func (m *testMember) start() {
 	go func() { result <- server.Run(ctx) }()
 }
 
-// stop shuts the member down gracefully.
-func (m *testMember) stop() {
+// stopProcess shuts the member down gracefully.
+func (m *testMember) stopProcess() {
 	m.cancel()
 	m.cluster.requireSuccess(<-m.result)
 	m.result = nil
 }
 
-// crash cuts the member's power: only synced writes remain.
-func (m *testMember) crash() {
+// crashProcess cuts the member's power: only synced writes remain.
+func (m *testMember) crashProcess() {
 	if m.result != nil {
 		m.cluster.network.CrashHost(m.host, simnet.CrashWithResets)
 		disk := m.copyDisk()
@@ -123,7 +123,7 @@ func (m *testMember) copyDisk() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashC
 
 func (m *testMember) getNodeID() kv.NodeID { return m.server.directory.GetIdentity().NodeID }
 
-func (m *testMember) call(method transport.Method, request, response transport.Message) error {
+func (m *testMember) callMethod(method transport.Method, request, response transport.Message) error {
 	peer := m.cluster.pool.GetPeer(m.address, transport.LaneRequest)
 	return peer.Call(context.Background(), method, request, response, time.Minute)
 }
@@ -151,11 +151,11 @@ func (c *testCluster) waitUntil(description string, timeout time.Duration, isDon
 	}
 }
 
-func (c *testCluster) initialize(settings *pb.ClusterSettings) {
+func (c *testCluster) initializeCluster(settings *pb.ClusterSettings) {
 	c.Helper()
 	response := &pb.GetClusterResponse{}
 	c.requireSuccess(
-		c.members[len(c.members)-1].call(transport.MethodInit, &pb.InitRequest{Settings: settings}, response),
+		c.members[len(c.members)-1].callMethod(transport.MethodInit, &pb.InitRequest{Settings: settings}, response),
 	)
 	c.clusterID = response.ClusterId
 	c.pool.SetClusterID(c.clusterID)
@@ -249,9 +249,9 @@ func (c *testCluster) findMembers() (leader *testMember, followers []*testMember
 func (c *testCluster) failOver() {
 	c.Helper()
 	leader, _ := c.findMembers()
-	leader.crash()
+	leader.crashProcess()
 	c.getTimestamp()
-	leader.start()
+	leader.startProcess()
 	c.waitUntil("the member is healthy", 15*time.Second, func() bool { return leader.server.CheckHealth() == nil })
 }
 

@@ -99,8 +99,8 @@ func (c *testCluster) addStore(host, zone string, formerIDs ...kv.NodeID) *fakeS
 	return s
 }
 
-// stop stops the store. Its ranges elect other leaders.
-func (s *fakeStore) stop() {
+// stopStore stops the store. Its ranges elect other leaders.
+func (s *fakeStore) stopStore() {
 	s.mutex.Lock()
 	stopRunning := s.stopRunning
 	s.stopRunning = nil
@@ -117,7 +117,7 @@ func (s *fakeStore) stop() {
 
 func (f *fakeRanges) stopStores() {
 	for _, store := range f.stores {
-		store.stop()
+		store.stopStore()
 	}
 }
 
@@ -279,7 +279,7 @@ func (s *fakeStore) transferLeader(_ context.Context, request *pb.TransferLeader
 // startServing initializes the cluster with a store in each of zones, and waits for its first range.
 func (c *testCluster) startServing(settings *pb.ClusterSettings, zones ...string) []*fakeStore {
 	c.Helper()
-	c.initialize(settings)
+	c.initializeCluster(settings)
 	stores := c.addStores(zones...)
 	c.waitForStatus("the first range is reported", 5*time.Second, (*pb.GetStatusResponse).GetIsDirectoryComplete)
 	return stores

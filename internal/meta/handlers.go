@@ -19,40 +19,34 @@ const (
 )
 
 func (s *Server) registerHandlers() {
-	handle(s, transport.MethodGetCluster, s.getCluster)
-	handle(s, transport.MethodInit, s.initCluster)
-	handle(s, methodProbeMember, s.answerProbe)
-	handle(s, methodCreateCluster, s.createCluster)
+	transport.HandleFunc(s.listener, transport.MethodGetCluster, s.getCluster)
+	transport.HandleFunc(s.listener, transport.MethodInit, s.initCluster)
+	transport.HandleFunc(s.listener, methodProbeMember, s.answerProbe)
+	transport.HandleFunc(s.listener, methodCreateCluster, s.createCluster)
 	transport.Handle(s.listener, transport.MethodGetTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{
 			ServeInline: s.serveTimestamps,
 		})
 	transport.Handle(s.listener, transport.MethodAttestTerm,
 		transport.Handler[pb.AttestTermRequest, pb.Empty]{ServeInline: s.attestTerm})
-	handle(s, methodJoinCluster, requireLeader(s, (*leader).joinCluster))
-	handle(s, transport.MethodAdvanceOracle, requireLeader(s, (*leader).advanceOracle))
-	handle(s, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
-	handle(s, transport.MethodGetNodes, requireLeader(s, (*leader).getNodes))
-	handle(s, transport.MethodRegisterStore, checkPositions(s, requireLeader(s, (*leader).registerStore)))
-	handle(s, transport.MethodStoreHeartbeat, checkPositions(s, requireLeader(s, (*leader).receiveHeartbeat)))
-	handle(s, transport.MethodAllocateRangeIDs, requireLeader(s, (*leader).allocateRangeIDs))
-	handle(s, transport.MethodSetHold, requireLeader(s, (*leader).setHold))
-	handle(s, transport.MethodDeleteHold, requireLeader(s, (*leader).deleteHold))
-	handle(s, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
-	handle(s, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
-	handle(s, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
-	handle(s, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
+	transport.HandleFunc(s.listener, methodJoinCluster, requireLeader(s, (*leader).joinCluster))
+	transport.HandleFunc(s.listener, transport.MethodAdvanceOracle, requireLeader(s, (*leader).advanceOracle))
+	transport.HandleFunc(s.listener, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
+	transport.HandleFunc(s.listener, transport.MethodGetNodes, requireLeader(s, (*leader).getNodes))
+	transport.HandleFunc(s.listener, transport.MethodRegisterStore,
+		checkPositions(s, requireLeader(s, (*leader).registerStore)))
+	transport.HandleFunc(s.listener, transport.MethodStoreHeartbeat,
+		checkPositions(s, requireLeader(s, (*leader).receiveHeartbeat)))
+	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireLeader(s, (*leader).allocateRangeIDs))
+	transport.HandleFunc(s.listener, transport.MethodSetHold, requireLeader(s, (*leader).setHold))
+	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireLeader(s, (*leader).deleteHold))
+	transport.HandleFunc(s.listener, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
+	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
+	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
+	transport.HandleFunc(s.listener, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
 }
 
 type serveFunc[Request, Response any] = func(context.Context, *Request, *Response) error
-
-func handle[
-	Request, Response any, RequestPointer transport.MessagePointer[Request],
-	ResponsePointer transport.MessagePointer[Response],
-](s *Server, method transport.Method, serve serveFunc[Request, Response]) {
-	transport.Handle[Request, Response, RequestPointer, ResponsePointer](s.listener, method,
-		transport.Handler[Request, Response]{Serve: serve})
-}
 
 // requireLeader runs serve on the leader and answers CODE_NOT_LEADER elsewhere.
 func requireLeader[Request, Response any](

@@ -50,7 +50,7 @@ func startLeader(m *member, term uint64) *leader {
 	l := &leader{member: m, term: term, group: m.machine.group.Load(), startTime: time.Now()}
 	l.oracle = oracle.New(l, current.OracleBound, m.server.config.GetWallTime)
 	l.clock.uptime, l.clock.readTime = time.Duration(current.UptimeMs)*time.Millisecond, l.startTime
-	l.stores.restore(current)
+	l.stores.restoreStores(current)
 	l.nextRangeID.Store(current.NextRangeId)
 	l.executor = placement.NewExecutor(placement.ExecutorConfig{
 		Directory: &l.directory,

@@ -68,7 +68,7 @@ func (s *Server) runMember(ctx context.Context) error {
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
-	err = m.serve(runContext, isNew)
+	err = m.serveRequests(runContext, isNew)
 	if cause := context.Cause(m.ctx); cause != nil {
 		err = cause
 	} else if ctx.Err() != nil && m.isStarted.Load() {
@@ -131,8 +131,8 @@ func (m *member) openHost() (err error) {
 	return nil
 }
 
-// serve checks the disk, starts Raft, and then watches the member's record at its peers until ctx ends.
-func (m *member) serve(ctx context.Context, isNew bool) error {
+// serveRequests checks the disk, starts Raft, and then watches the member's record at its peers until ctx ends.
+func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	if err := m.verifyDisk(ctx, isNew); err != nil {
 		return err
 	}

@@ -42,8 +42,9 @@ type storeTable struct {
 	activities    map[kv.NodeID]storeActivity
 }
 
-// restore starts a term: the stores that the previous leader found down stay down, and the others count as just heard.
-func (t *storeTable) restore(current state.State) {
+// restoreStores starts a term: the stores that the previous leader found down stay down, and the others count as just
+// heard.
+func (t *storeTable) restoreStores(current state.State) {
 	t.startUptimeMs, t.activities = current.UptimeMs, map[kv.NodeID]storeActivity{}
 	for _, store := range current.DownStores {
 		t.activities[store.NodeId] = storeActivity{contactUptimeMs: store.LastHeartbeatUptimeMs}

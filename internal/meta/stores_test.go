@@ -21,7 +21,7 @@ func getStoreState(status *pb.GetStatusResponse, nodeID kv.NodeID) string {
 
 func TestFirstRangeIsCreatedOnceEnoughStoresAreUp(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		stores := c.addStores("a", "b")
 		time.Sleep(time.Second)
 		if problems := c.getStatus().Problems; len(problems) != 1 ||
@@ -56,7 +56,7 @@ func TestFailoverKeepsStoreStatesAndRepairDelay(t *testing.T) {
 		c.ranges.splitRange(12)
 		c.addStores("c")
 		time.Sleep(5 * time.Second)
-		stores[2].stop()
+		stores[2].stopStore()
 		stopTime := time.Now()
 		time.Sleep(4 * time.Second)
 		for status := c.getStatus(); status.UnderReplicatedRangeCount > 0; status = c.getStatus() {
@@ -91,7 +91,7 @@ func TestRegistrationIsIdempotentAndRefusesCopies(t *testing.T) {
 		if response.NodeId != store.nodeID {
 			c.Fatalf("a retry gave node_id=%d, expected %d", response.NodeId, store.nodeID)
 		}
-		store.stop()
+		store.stopStore()
 		time.Sleep(2 * tickInterval)
 		c.restartMembers()
 		c.requireSuccess(c.callLeader(transport.MethodRegisterStore, moved, response))
@@ -105,7 +105,7 @@ func TestReplacedStoreIsRepairedAtOnceAndReleased(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		old := c.startServing(nil, "a", "b", "c")[0]
 		c.ranges.splitRange(20)
-		old.stop()
+		old.stopStore()
 		successor := c.addStore(old.host, "a", old.nodeID)
 		c.requireCode(c.callLeader(transport.MethodStoreHeartbeat,
 			&pb.StoreHeartbeatRequest{NodeId: old.nodeID, Address: old.address}, nil), pb.Code_CODE_NODE_REMOVED)

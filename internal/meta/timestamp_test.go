@@ -14,11 +14,11 @@ import (
 
 func TestFollowerNamesLeader(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		c.waitForVoters(3)
 		leader, followers := c.findMembers()
 		for _, method := range []transport.Method{transport.MethodGetTimestamps, transport.MethodLocateRanges} {
-			err := followers[0].call(method, &pb.Empty{}, &pb.Empty{})
+			err := followers[0].callMethod(method, &pb.Empty{}, &pb.Empty{})
 			if c.requireCode(err, pb.Code_CODE_NOT_LEADER); kv.ConvertError(err).LeaderAddress != leader.address {
 				c.Errorf("leader_address=%q, expected %q", kv.ConvertError(err).LeaderAddress, leader.address)
 			}
@@ -29,7 +29,7 @@ func TestFollowerNamesLeader(t *testing.T) {
 // Clients ask every member at once, while leaders are cut off from their peers but not from the clients.
 func TestTS1TimestampsFollowRealTimeOrder(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		ctx, cancel := context.WithCancel(context.Background())
 		var clients sync.WaitGroup
 		var mutex sync.Mutex
@@ -44,7 +44,7 @@ func TestTS1TimestampsFollowRealTimeOrder(t *testing.T) {
 					earlierTS := highestTS
 					mutex.Unlock()
 					response := &pb.GetTimestampsResponse{}
-					if m.call(transport.MethodGetTimestamps, &pb.GetTimestampsRequest{Count: 3}, response) != nil {
+					if m.callMethod(transport.MethodGetTimestamps, &pb.GetTimestampsRequest{Count: 3}, response) != nil {
 						continue
 					}
 					if grantCount.Add(1); response.LastTs-3 < earlierTS {
@@ -102,7 +102,7 @@ func TestTS2ClockJumpsNeitherStallTimestampsNorAdvanceGC(t *testing.T) {
 
 func TestTS3SilentLeaderIsReplaced(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		c.waitForVoters(3)
 		leader, followers := c.findMembers()
 		c.getTimestamp()
@@ -118,11 +118,11 @@ func TestTS3SilentLeaderIsReplaced(t *testing.T) {
 
 func TestStoppingLeaderHandsOver(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		c.waitForVoters(3)
 		leader, _ := c.findMembers()
 		startTime := time.Now()
-		leader.stop()
+		leader.stopProcess()
 		if c.getTimestamp(); time.Since(startTime) > 300*time.Millisecond {
 			c.Errorf(
 				"no timestamps for %s of simulated time, expected less than an election timeout",
@@ -134,7 +134,7 @@ func TestStoppingLeaderHandsOver(t *testing.T) {
 
 func TestAdvancedOracleAndRangeIDsSurviveFailover(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initialize(nil)
+		c.initializeCluster(nil)
 		c.waitForVoters(3)
 		c.lastTS = kv.NewTimestamp(time.Now().Add(time.Hour))
 		c.requireSuccess(

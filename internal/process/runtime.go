@@ -29,7 +29,8 @@ func SetHeapHeadroom(headroom int64) {
 
 // adjustGCPercent runs again after every collection.
 func adjustGCPercent(headroom int64, currentPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"},
+		{Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	liveSize, stackSize, scanSize := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 	// The scan size includes what was allocated since the collection.

@@ -149,7 +149,9 @@ func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
 
 // Acquire is TryAcquire with a wait, which ends without a reservation at deadline, when ctx ends, or when the owner
 // calls Release. The only error is CODE_OVERLOADED.
-func (t *Table) Acquire(ctx context.Context, hash KeyHash, ticket Ticket, deadline time.Time) (isGranted bool, err error) {
+func (t *Table) Acquire(
+	ctx context.Context, hash KeyHash, ticket Ticket, deadline time.Time,
+) (isGranted bool, err error) {
 	defer t.waiterCount.Add(-1)
 	if t.waiterCount.Add(1) > maxWaiterCount {
 		return false, kv.NewError(pb.Code_CODE_OVERLOADED,

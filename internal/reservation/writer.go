@@ -30,7 +30,9 @@ type Writer struct {
 
 // ReserveKeys reserves conflictKey, the keys of earlier conflicts, and those keys of the aborted attempt's mutations
 // that other writers hold. The remaining keys stay free, because the wait for a hot key can be long.
-func (w *Writer) ReserveKeys(ctx context.Context, conflictKey []byte, mutations []*pb.Mutation, ttl time.Duration) error {
+func (w *Writer) ReserveKeys(
+	ctx context.Context, conflictKey []byte, mutations []*pb.Mutation, ttl time.Duration,
+) error {
 	if !containsKey(w.conflictKeys, conflictKey) {
 		w.conflictKeys = append(w.conflictKeys[max(len(w.conflictKeys)+1-maxConflictKeyCount, 0):], conflictKey)
 	}

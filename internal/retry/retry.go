@@ -92,7 +92,8 @@ func ResetResponse(response any) {
 	}
 }
 
-// WrapContextError returns an error with the code and message of coded whose chain also holds the error of the ended ctx.
+// WrapContextError returns an error with the code and message of coded whose chain also holds the error of the ended
+// ctx.
 func WrapContextError(ctx context.Context, coded *pb.Error) error {
 	return &Error{contextError: ctx.Err(), coded: coded}
 }

@@ -91,7 +91,8 @@ func (r *Route) skipTarget(failed *node) {
 // narrowBounds returns a Route with the replicas and leader of r for [startKey, endKey).
 func (r *Route) narrowBounds(startKey, endKey []byte) *Route {
 	narrowed := &Route{replicas: r.replicas, Range: &pb.RangeDescriptor{
-		RangeId: r.Range.RangeId, StartKey: startKey, EndKey: endKey, Version: r.Range.Version, Membership: r.Range.Membership,
+		RangeId: r.Range.RangeId, StartKey: startKey, EndKey: endKey, Version: r.Range.Version,
+		Membership: r.Range.Membership,
 	}}
 	narrowed.target.Store(r.replicas[0])
 	narrowed.inheritLeader(r)

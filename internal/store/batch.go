@@ -18,8 +18,8 @@ func (s *store) startBatches() {
 			Serve: s.executor.ExecuteBatch, ServeInline: s.refuseBatch,
 		})
 	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
-	registerHandler(s, transport.MethodReserveKeys, s.ReserveKeys)
-	registerHandler(s, transport.MethodReleaseKeys, s.ReleaseKeys)
+	transport.HandleFunc(s.listener, transport.MethodReserveKeys, s.ReserveKeys)
+	transport.HandleFunc(s.listener, transport.MethodReleaseKeys, s.ReleaseKeys)
 	s.runPeriodically(reservation.RankInterval, func() {
 		s.ranks.FinishInterval()
 		s.reservations.RemoveExpired()

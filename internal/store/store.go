@@ -146,24 +146,17 @@ func (s *store) registerHandlers() {
 	s.registerNewWork()
 	transport.Handle(s.listener, transport.MethodRelayTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{ServeInline: s.meta.RelayTimestamps})
-	registerHandler(s, transport.MethodCommit, s.serveCommit)
-	registerHandler(s, transport.MethodRollback, s.serveRollback)
-	registerHandler(s, transport.MethodResolveLocks, s.serveResolveLocks)
-	registerHandler(s, transport.MethodCheckStatus, s.serveCheckStatus)
-	registerHandler(s, transport.MethodKeepAlive, s.serveKeepAlive)
-	registerHandler(s, transport.MethodResolveBatch, s.serveResolveBatch)
-	registerHandler(s, transport.MethodSplitRange, s.serveSplitRange)
-	registerHandler(s, transport.MethodChangeReplicas, s.serveChangeReplicas)
-	registerHandler(s, transport.MethodTransferLeader, s.serveTransferLeader)
-	registerHandler(s, transport.MethodCheckRange, s.serveCheckRange)
-	registerHandler(s, transport.MethodGetChecksum, s.serveGetChecksum)
-}
-
-func registerHandler[Request, Response any, RequestPointer transport.MessagePointer[Request],
-	ResponsePointer transport.MessagePointer[Response],
-](s *store, method transport.Method, serve func(context.Context, *Request, *Response) error) {
-	transport.Handle[Request, Response, RequestPointer, ResponsePointer](
-		s.listener, method, transport.Handler[Request, Response]{Serve: serve})
+	transport.HandleFunc(s.listener, transport.MethodCommit, s.serveCommit)
+	transport.HandleFunc(s.listener, transport.MethodRollback, s.serveRollback)
+	transport.HandleFunc(s.listener, transport.MethodResolveLocks, s.serveResolveLocks)
+	transport.HandleFunc(s.listener, transport.MethodCheckStatus, s.serveCheckStatus)
+	transport.HandleFunc(s.listener, transport.MethodKeepAlive, s.serveKeepAlive)
+	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
+	transport.HandleFunc(s.listener, transport.MethodSplitRange, s.serveSplitRange)
+	transport.HandleFunc(s.listener, transport.MethodChangeReplicas, s.serveChangeReplicas)
+	transport.HandleFunc(s.listener, transport.MethodTransferLeader, s.serveTransferLeader)
+	transport.HandleFunc(s.listener, transport.MethodCheckRange, s.serveCheckRange)
+	transport.HandleFunc(s.listener, transport.MethodGetChecksum, s.serveGetChecksum)
 }
 
 // resignLeadership moves every led range elsewhere before a graceful stop.

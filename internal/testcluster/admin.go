@@ -56,7 +56,9 @@ func (c *Cluster) ListRanges(ctx context.Context) ([]*pb.RangeRoute, error) {
 // LocateKey returns the directory's route for key, which may be briefly out of date.
 func (c *Cluster) LocateKey(ctx context.Context, key []byte) (*pb.RangeRoute, error) {
 	request, response := &pb.LocateRangesRequest{Key: key, Limit: 1}, &pb.LocateRangesResponse{}
-	err := retry.WaitUntil(ctx, func() error { return c.Admin.Meta.Call(ctx, transport.MethodLocateRanges, request, response) })
+	err := retry.WaitUntil(ctx, func() error {
+		return c.Admin.Meta.Call(ctx, transport.MethodLocateRanges, request, response)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -246,7 +246,7 @@ func (c *Cluster) Close() {
 	for _, n := range c.ListNodes() {
 		n.Kill()
 		if n.port != nil {
-			n.port.close()
+			n.port.releasePort()
 		}
 	}
 	c.processes.Wait()

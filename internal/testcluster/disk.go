@@ -63,7 +63,7 @@ func newMount(memory *vfs.MemFS, faults *diskFaults) *mount {
 	return m
 }
 
-func (m *mount) detach() { m.detachOnce.Do(func() { close(m.detached) }) }
+func (m *mount) detachDisk() { m.detachOnce.Do(func() { close(m.detached) }) }
 
 func (m *mount) isDetached() bool {
 	select {

@@ -38,7 +38,7 @@ func (p *reservedPort) forwardConnections() {
 	}
 }
 
-func (p *reservedPort) close() {
+func (p *reservedPort) releasePort() {
 	p.socket.Close()
 	p.group.Wait()
 }

@@ -176,7 +176,7 @@ func (n *Node) crashProcess(p *process, mode simnet.CrashMode, keptPercent int) 
 	p.cutNetwork(mode)
 	n.crashCount++
 	n.disk, n.process = p.mount.cloneDisk(keptPercent, n.cluster.config.Seed+n.crashCount), nil
-	p.mount.detach()
+	p.mount.detachDisk()
 	p.stop()
 	n.logFault("crash", "is_power_loss", mode == simnet.CrashSilently, "kept_percent", keptPercent)
 }

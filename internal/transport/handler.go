@@ -87,3 +87,10 @@ func convertHandlerError(err error) *pb.Error {
 	}
 	return coded
 }
+
+// HandleFunc is Handle for a Handler that has only Serve.
+func HandleFunc[Request, Response any, RequestPointer MessagePointer[Request],
+	ResponsePointer MessagePointer[Response],
+](server *Server, method Method, serve func(context.Context, *Request, *Response) error) {
+	Handle[Request, Response, RequestPointer, ResponsePointer](server, method, Handler[Request, Response]{Serve: serve})
+}

@@ -115,8 +115,8 @@ func (m *logModel) killProcess() {
 	}
 }
 
-// restart crashes the process, with or without a power loss, possibly again during recovery.
-func (m *logModel) restart(t *rapid.T) {
+// restartLog crashes the process, with or without a power loss, possibly again during recovery.
+func (m *logModel) restartLog(t *rapid.T) {
 	var position Position
 	if m.log != nil {
 		position = m.log.GetPosition()
@@ -219,7 +219,7 @@ func TestRecoveryRestoresPrefixThatIncludesSyncedMutations(t *testing.T) {
 				history: []modelState{{}},
 			}
 			defer m.killProcess()
-			m.restart(t)
+			m.restartLog(t)
 			permitOperations := func(t *rapid.T) { m.permitOperations(rapid.IntRange(1, 40).Draw(t, "permitCount")) }
 			t.Repeat(map[string]func(*rapid.T){
 				"": m.checkInvariants,
@@ -236,9 +236,9 @@ func TestRecoveryRestoresPrefixThatIncludesSyncedMutations(t *testing.T) {
 				},
 				"permit":  permitOperations,
 				"sync":    m.requestSync,
-				"restart": m.restart,
+				"restart": m.restartLog,
 			})
-			m.restart(t)
+			m.restartLog(t)
 		})
 	})
 }

@@ -72,7 +72,7 @@ func (t *tally) addTally(other *tally) {
 	t.errorCount += other.errorCount
 }
 
-func (t *tally) reset() {
+func (t *tally) resetCounts() {
 	for _, histogram := range t.latencies {
 		histogram.Reset()
 	}
@@ -173,14 +173,14 @@ func (r *recorder) sampleTimeline(ctx context.Context, onSample func(Sample)) (t
 		if sampleTime > r.measureEnd || retry.Sleep(ctx, sampleTime-r.getElapsed()) != nil {
 			return timeline
 		}
-		total.reset()
+		total.resetCounts()
 		for index := range r.shards {
 			shard := &r.shards[index]
 			shard.mutex.Lock()
 			shard.second, spare = spare, shard.second
 			shard.mutex.Unlock()
 			total.addTally(spare)
-			spare.reset()
+			spare.resetCounts()
 		}
 		sample := Sample{
 			Second: second, ErrorCount: total.errorCount,

@@ -60,7 +60,7 @@ func (w *worker) getContext(arrival time.Duration) (context.Context, error) {
 	return w.ctx, nil
 }
 
-func (w *worker) close() { w.cancelParent() }
+func (w *worker) releaseContext() { w.cancelParent() }
 
 // recordOperation records an operation that has just ended. A failure counts with at least the latency of a timeout.
 func (w *worker) recordOperation(kind operationKind, arrival time.Duration, err error) {
@@ -76,7 +76,7 @@ func (w *worker) recordOperation(kind operationKind, arrival time.Duration, err 
 // runClosedLoopClient alternates one transfer with its share of reads.
 func (r *runner) runClosedLoopClient(ctx context.Context, index int) {
 	w := r.newWorker(ctx, index)
-	defer w.close()
+	defer w.releaseContext()
 	// The random phase keeps the clients from starting their transfers in step.
 	for dueReadCount := w.stream.drawFraction() * (readsPerTransfer + 1); ctx.Err() == nil; {
 		arrival := r.recorder.getElapsed()
@@ -131,7 +131,7 @@ func (r *runner) runOpenLoop(
 			w := r.newWorker(ctx, workerCount)
 			workerCount++
 			group.Go(func() {
-				defer w.close()
+				defer w.releaseContext()
 				for arrival := range arrivals {
 					_ = runOperation(w, arrival) // It records its own failure.
 					pendingCount.Add(-1)

@@ -81,7 +81,9 @@ func getOwnCPUSeconds(b *testing.B) float64 {
 }
 
 // measureCalls runs depth loops on each caller for duration, with pauses of interval, and returns sorted latencies.
-func measureCalls(t testing.TB, callers []*metaclient.Client, depth int, interval, duration time.Duration) []time.Duration {
+func measureCalls(
+	t testing.TB, callers []*metaclient.Client, depth int, interval, duration time.Duration,
+) []time.Duration {
 	var loops sync.WaitGroup
 	results, deadline := make([][]time.Duration, len(callers)*depth), time.Now().Add(duration)
 	for index, caller := range slices.Repeat(callers, depth) {

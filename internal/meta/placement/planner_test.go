@@ -23,7 +23,7 @@ func TestScatterSpreadsRangesFromThreeStores(t *testing.T) {
 			s := newSimulation(t, c.storeCount, c.zoneCount)
 			s.addRanges(c.rangeCount, 0, 1, 2, 3)
 			s.ScatterSpans = []*pb.KeySpan{{}}
-			s.converge()
+			s.runUntilStable()
 			s.checkBalance(min(c.zoneCount, 3))
 			if s.copyCount > 4*c.rangeCount {
 				t.Errorf("%d copies for %d ranges, expected at most 4 for each", s.copyCount, c.rangeCount)
@@ -41,7 +41,7 @@ func TestScatterSpreadsSpanInBalancedCluster(t *testing.T) {
 	s.addRanges(60, 0, 1, 2, 3)
 	s.addRanges(60, 0, 4, 5, 6)
 	s.ScatterSpans = []*pb.KeySpan{{StartKey: encodeKey(60)}}
-	s.converge()
+	s.runUntilStable()
 	if moved := slices.IndexFunc(s.Ranges[:60], func(r *directory.Range) bool { return r.Voters[2] != 3 }); moved >= 0 {
 		t.Errorf("range %d is outside the span and has moved", moved)
 	}
@@ -52,7 +52,7 @@ func TestScatterSpreadsSpanInBalancedCluster(t *testing.T) {
 func TestOnlyRangeStaysOutsideLayout(t *testing.T) {
 	s := newSimulation(t, 60, 3)
 	s.addRanges(1, 0, 1, 2, 3)
-	if s.converge(); s.copyCount != 0 || newPlanner(&s.Cluster).findGroup(s.Ranges[0].Voters) >= 0 {
+	if s.runUntilStable(); s.copyCount != 0 || newPlanner(&s.Cluster).findGroup(s.Ranges[0].Voters) >= 0 {
 		t.Errorf("%d copies, voters=%v: expected no move although no group holds them", s.copyCount, s.Ranges[0].Voters)
 	}
 }
@@ -64,7 +64,7 @@ func TestGrowthKeepsBalanceAndPeerBound(t *testing.T) {
 			s.addRanges(900, 0, 1, 2, 3)
 			for len(s.Stores) < 60 {
 				s.addStores(batchSize, 3)
-				s.converge()
+				s.runUntilStable()
 				s.checkVoters(3)
 			}
 			s.checkBalance(3)
@@ -81,7 +81,7 @@ func TestAddedStoresAreFilledWithFewCopies(t *testing.T) {
 			s := newSimulation(t, c.storeCount, 3)
 			s.addBalancedRanges(20*c.storeCount, fullRangeSize)
 			s.addStores(c.addedCount, 3)
-			s.converge()
+			s.runUntilStable()
 			s.checkBalance(3)
 			if minimum := 3 * len(s.Ranges) * c.addedCount / len(s.Stores); s.copyCount > 3*minimum {
 				t.Errorf("%d copies, expected at most 3 times the minimum of %d", s.copyCount, minimum)
@@ -100,7 +100,7 @@ func TestDrainedStoresEndEmpty(t *testing.T) {
 			for index := range c.drainedCount {
 				s.drainStore(kv.NodeID(index + 1))
 			}
-			s.converge()
+			s.runUntilStable()
 			s.checkBalance(c.zoneCount)
 		})
 	}
@@ -112,11 +112,11 @@ func TestDownStoreIsRepairedOnlyAfterDelay(t *testing.T) {
 			s := newSimulation(t, storeCount, 3)
 			s.addBalancedRanges(30*storeCount, fullRangeSize)
 			s.stopStore(2, false)
-			if s.converge(); s.copyCount != 0 {
+			if s.runUntilStable(); s.copyCount != 0 {
 				t.Fatalf("%d copies before the repair delay, expected 0", s.copyCount)
 			}
 			s.stopStore(2, true)
-			s.converge()
+			s.runUntilStable()
 			s.checkVoters(3)
 			if storeCount > peerLimit {
 				s.checkBalance(3)
@@ -131,7 +131,7 @@ func TestReplacementStoreTakesOverWithOneCopyPerRange(t *testing.T) {
 	lostCount := int(s.sumByStore(countReplica)[1])
 	s.stopStore(2, true)
 	s.addStore(s.Stores[1].Zone)
-	s.converge()
+	s.runUntilStable()
 	s.checkBalance(3)
 	if s.copyCount > lostCount*3/2 {
 		t.Errorf("%d copies for %d lost replicas", s.copyCount, lostCount)
@@ -145,10 +145,10 @@ func TestLostZoneIsRebuiltAndRefilled(t *testing.T) {
 	for nodeID := kv.NodeID(3); nodeID <= 30; nodeID += 3 {
 		s.stopStore(nodeID, true)
 	}
-	s.converge()
+	s.runUntilStable()
 	s.checkBalance(2)
 	s.Stores = healthy
-	s.converge()
+	s.runUntilStable()
 	s.checkBalance(3)
 }
 
@@ -163,7 +163,7 @@ func TestRandomChurnKeepsZonesAndPeerBound(t *testing.T) {
 			} else {
 				s.addStore(fmt.Sprint("zone", random.IntN(zoneCount)))
 			}
-			s.converge()
+			s.runUntilStable()
 			s.checkVoters(min(zoneCount, 3))
 		}
 	}
@@ -174,7 +174,7 @@ func TestOtherReplicaCountsAreBalanced(t *testing.T) {
 		s := newSimulation(t, 30, 3)
 		s.ReplicaCount = replicaCount
 		s.addRanges(900, 0, 1)
-		s.converge()
+		s.runUntilStable()
 		s.checkBalance(min(replicaCount, 3))
 	}
 }
@@ -183,7 +183,7 @@ func TestReplicasAreBalancedBySize(t *testing.T) {
 	s := newSimulation(t, 6, 1)
 	s.addRanges(200, fullRangeSize, 1, 2, 3)
 	s.addRanges(200, fullRangeSize/10, 4, 5, 6)
-	s.converge()
+	s.runUntilStable()
 	s.checkSpread(
 		"MiB",
 		s.sumByStore(func(r *directory.Range, _ kv.NodeID) float64 { return float64(r.SizeBytes >> 20) }),
@@ -212,7 +212,7 @@ func TestLeadersFollowLoadAndIgnoreNoise(t *testing.T) {
 			}
 			getLoad := func(r *directory.Range, nodeID kv.NodeID) float64 { return countLeader(r, nodeID) * r.Load }
 			s.checkSpread("load after 1 s", s.sumByStore(getLoad), 0.35, 0)
-			s.converge()
+			s.runUntilStable()
 			s.transferCount = 0
 			for range 300 {
 				for index, entry := range s.Ranges {
@@ -259,7 +259,7 @@ func TestUnhealthyStoresReceiveNothing(t *testing.T) {
 	s.addRanges(90, 0, 1, 2, 3)
 	s.Stores[0].AcceptsLeaders, s.Stores[0].AcceptsReplicas, s.Stores[0].EvictsLeaders = false, false, true
 	s.Stores[5].AcceptsLeaders, s.Stores[5].AcceptsReplicas = false, false
-	s.converge()
+	s.runUntilStable()
 	if leaders, replicas := s.sumByStore(countLeader), s.sumByStore(countReplica); leaders[0] != 0 || replicas[5] != 0 {
 		t.Errorf("leaders=%v replicas=%v: expected no leader on store 1 and no replica on store 6", leaders, replicas)
 	}
@@ -270,7 +270,7 @@ func TestRepairIgnoresZonesIfNoOtherTargetExists(t *testing.T) {
 	s.addRanges(1, 0, 1, 2, 3)
 	s.stopStore(3, true)
 	s.Stores[5].AcceptsReplicas = false
-	s.converge()
+	s.runUntilStable()
 	s.checkVoters(2)
 }
 
@@ -279,7 +279,7 @@ func TestSurplusVotersAndLeftoverLearnersAreRemoved(t *testing.T) {
 	s.addRanges(1, 0, 1, 2, 3, 4)
 	s.addRanges(1, 0, 2, 3, 4)
 	s.Ranges[1].Descriptor.Membership.Learners = []kv.ReplicaID{kv.NewReplicaID(4, 1)}
-	s.converge()
+	s.runUntilStable()
 	if len(s.Ranges[0].Voters) != 3 || len(s.Ranges[1].Descriptor.Membership.Learners) != 1 {
 		t.Fatalf("ranges=%+v, %+v: expected 3 voters, and the recent learner to stay", s.Ranges[0], s.Ranges[1])
 	}

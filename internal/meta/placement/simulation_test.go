@@ -105,7 +105,7 @@ func (s *simulation) addBalancedRanges(rangeCount int, sizeBytes uint64) {
 		leaderIndex := index / len(groups) % len(voters)
 		s.addRanges(1, sizeBytes, slices.Concat(voters[leaderIndex:], voters[:leaderIndex])...)
 	}
-	s.converge()
+	s.runUntilStable()
 	s.copyCount, s.transferCount, s.roundCount = 0, 0, 0
 }
 
@@ -161,8 +161,8 @@ func (s *simulation) finishAction(action Action) {
 	entry.Voters, entry.Descriptor.Membership = voters, kv.NewMembership(voters...)
 }
 
-// converge runs rounds until none starts an action, even after the leader cooldown.
-func (s *simulation) converge() {
+// runUntilStable runs rounds until none starts an action, even after the leader cooldown.
+func (s *simulation) runUntilStable() {
 	s.t.Helper()
 	for limit := s.roundCount + 5000; s.roundCount < limit; {
 		if !s.runRound() {

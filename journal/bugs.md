@@ -85,3 +85,10 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Cause:** two bugs in `testcluster`, none in the node. A kill closed the connections in the background, so the dead
   process reported a sync that the copy of its disk lacked. And a second `Listen` returned the closed listener.
 - **Test:** `TestLoopbackStoreListensAgainWhenItRejoins` covers the second.
+
+### Clusters that started together could choose the same ports
+- **Found:** by reading, not in a run. `--base-port 0` checked its random ports, and the nodes bound them up to a second
+  later. The command line tests start about 14 clusters at once, and two runs of 13 ports overlap one time in 400.
+- **Fix:** a start holds the UDP ports of the same numbers until its nodes listen. Tests hold them until they end, since
+  they also stop and restart their clusters.
+- **Test:** `TestReservedPortsAreDisjoint`.

@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -38,11 +36,6 @@ const (
 	maxNodeCount    = 256
 	metaMemoryLimit = 1 << 30
 	minMemoryLimit  = 128 << 20
-
-	// Random ports lie below the ephemeral ones, which another socket could take while a node is down.
-	minRandomPort       = 10000
-	randomPortCount     = 10000
-	maxPortAttemptCount = 100
 )
 
 // Options describes a cluster. For an existing one, only Directory, Executable and ServiceRoles apply.
@@ -207,28 +200,6 @@ func planCluster(options Options) (*Cluster, error) {
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
 	return cluster, nil
-}
-
-// findFreeAddresses checks the ports before any node starts, so that no new node contacts another cluster's member.
-func findFreeAddresses(basePort, count int) ([]string, error) {
-	if basePort == 0 {
-		for attemptCount := 1; ; attemptCount++ {
-			addresses, err := findFreeAddresses(minRandomPort+rand.IntN(randomPortCount-count), count)
-			if err == nil || attemptCount == maxPortAttemptCount {
-				return addresses, err
-			}
-		}
-	}
-	addresses := make([]string, count)
-	for index := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(basePort+index))
-		if err != nil {
-			return nil, fmt.Errorf("%w: choose a --base-port that starts %d free ports", err, count)
-		}
-		defer listener.Close()
-		addresses[index] = listener.Addr().String()
-	}
-	return addresses, nil
 }
 
 // preserveExecutable returns a path of executable that outlives this process. `go run` deletes its binary.

@@ -77,9 +77,12 @@ func (c *Cluster) findServiceAddress() (string, error) {
 	// The port of a process that is down appears to be free.
 	isReserved := func(node *Node) bool { return node.Address == addresses[0] || node.HTTPAddress == addresses[0] }
 	for err != nil || slices.ContainsFunc(c.ListProcesses(), isReserved) {
-		if addresses, err = findFreeAddresses(0, 1); err != nil {
+		var ports *PortReservation
+		if ports, err = ReservePorts(1); err != nil {
 			return "", err
 		}
+		ports.Release()
+		addresses = []string{FormatAddress(ports.BasePort)}
 	}
 	return addresses[0], nil
 }

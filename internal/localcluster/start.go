@@ -70,6 +70,14 @@ func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes
 	defer lock.Close()
 	cluster, err = Load(options.Directory)
 	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew && options.BasePort == 0 {
+		ports, err := ReservePorts(2*(options.MetaCount+options.StoreCount) + len(options.ServiceRoles))
+		if err != nil {
+			return nil, nil, err
+		}
+		defer ports.Release() // By then the processes listen.
+		options.BasePort = ports.BasePort
+	}
 	if isNew {
 		cluster, err = planCluster(options)
 	}

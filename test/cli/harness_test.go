@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,7 +23,10 @@ import (
 	"github.com/perkv/perkv/internal/localcluster"
 )
 
-const testTimeout = 2 * time.Minute
+const (
+	testTimeout      = 2 * time.Minute
+	clusterPortCount = 20 // Enough for 9 nodes and 2 services.
+)
 
 var binaryPath string
 
@@ -80,11 +84,20 @@ func listenOnAddress(t *testing.T, address string) net.Listener {
 	return listener
 }
 
+// reservePorts returns the first of count ports that no other test takes, even while nothing listens on them.
+func reservePorts(t *testing.T, count int) int {
+	t.Helper()
+	ports, err := localcluster.ReservePorts(count)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	return ports.BasePort
+}
+
 func findFreeAddress(t *testing.T) string {
 	t.Helper()
-	listener := listenOnAddress(t, "127.0.0.1:0")
-	defer listener.Close()
-	return listener.Addr().String()
+	return localcluster.FormatAddress(reservePorts(t, 1))
 }
 
 // invocation is a running command. Its output may be read after waitForExit.
@@ -177,7 +190,7 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 // startCluster creates a cluster on free ports and points the shell at it.
 func (s *shell) startCluster(arguments ...string) *localcluster.Cluster {
 	s.t.Helper()
-	directory := s.t.TempDir()
+	directory, basePort := s.t.TempDir(), reservePorts(s.t, clusterPortCount)
 	s.t.Cleanup(func() {
 		if _, err := localcluster.Stop(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.t.Error(err)
@@ -190,7 +203,7 @@ func (s *shell) startCluster(arguments ...string) *localcluster.Cluster {
 		}
 	})
 	s.runCommand(append([]string{
-		"cluster", "start", "--directory", directory, "--base-port", "0", "--memory-limit", "256MiB",
+		"cluster", "start", "--directory", directory, "--base-port", strconv.Itoa(basePort), "--memory-limit", "256MiB",
 	}, arguments...)...)
 	cluster := loadCluster(s.t, directory)
 	s.setVariable("PERKV_ENDPOINTS", strings.Join(cluster.Endpoints, ","))

@@ -113,6 +113,10 @@ func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response
 	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
 	err = view.runRead(ctx, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
 		response.Keys, response.Values, response.HasMore, response.ResumeKey = nil, nil, false, nil
+		if request.IsBackground {
+			s.scanSemaphore <- struct{}{}
+			defer func() { <-s.scanSemaphore }()
+		}
 		locks, err := view.columns.Scan(clamped, options, response)
 		if len(response.Keys) >= partialPageRowCount {
 			return nil, err // The next page starts at the lock, so these rows are not read twice.

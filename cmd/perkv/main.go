@@ -15,6 +15,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -58,6 +59,9 @@ const (
 type negativeAnswerError struct{ error }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == localcluster.RoleStore {
+		process.LimitMallocArenas()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := runCommandLine(ctx, os.Args[1:])
 	stop()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -38,6 +39,9 @@ func TestOP5FullStoreRefusesOnlyNewWork(t *testing.T) {
 			s.T.Errorf("refused_count=%g: expected %d", refusedCount, excessCount)
 		}
 
+		// Without latency no deadline falls while a batch is in flight, which would make its outcome unknown.
+		s.Network.SetLink(scenario.ClientHost, leader.Name, simnet.Link{})
+		s.Network.SetLink(leader.Name, scenario.ClientHost, simnet.Link{})
 		const timeout = 200 * time.Millisecond
 		snapshot, err := s.Client.OpenSnapshot(s.Context)
 		s.Require(err)

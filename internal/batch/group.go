@@ -78,14 +78,14 @@ func (h *home) collectGroup() *group {
 		}
 		if m.isExpired(g.startTime) {
 			// It only leaves with the group, so it counts against no limit.
-			m.isInGroup, g.members, keyCount, expiredCount = true, append(g.members, m), keyCount+len(m.Keys)-1, expiredCount+1
+			m.isInGroup, g.members, keyCount, expiredCount = true, append(g.members, m), keyCount+len(m.Keys), expiredCount+1
 			continue
 		}
 		limit, size = min(limit, m.getGroupLimit()), size+m.Size
 		if count := len(g.members) - expiredCount; count > 0 && (count >= limit || size > MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
 			break
 		}
-		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)-1
+		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)
 	}
 	g.cells = make([]cell, 1, keyCount)
 	g.cells[0].mutation.Key = h.key
@@ -181,7 +181,12 @@ func (g *group) commitMembers(ctx context.Context) (err error) {
 func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, err error) {
 	transaction := &g.transaction
 	transaction.Mutations, transaction.ReservationOwner = g.inlineMutations[:0], g.owner
+	homeCell := &g.cells[0]
+	homeCell.isUsed = true // The primary is the anchor of every member, also if no operation uses it.
 	var newestTS kv.Timestamp
+	if !homeCell.isWritten {
+		newestTS = g.shard.lockRecordTS.Load()
+	}
 	for index := range g.cells {
 		c := &g.cells[index]
 		if !c.isUsed {
@@ -207,6 +212,9 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 	}
 	if commitTS, err = g.coordinator.Commit(ctx, transaction); err == nil {
 		g.Host.RecordGroup(g.key, len(transaction.BatchIDs))
+		if !homeCell.isWritten {
+			g.shard.lockRecordTS.Store(commitTS)
+		}
 	}
 	return commitTS, err
 }

@@ -19,6 +19,9 @@ type homeShard struct {
 	homes map[string]*home
 	// spareClaims is the empty map of a former home. Most homes serve a single batch.
 	spareClaims map[string]*claim
+	// lockRecordTS is the commit timestamp of a recent group that only locked its home key. A read of the key does not
+	// show that record, and the next group conflicts with it unless it starts later.
+	lockRecordTS atomic.Uint64
 }
 
 // home is the queue of one home key. It exists while it has a member or a claim.
@@ -55,7 +58,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	} else if !m.isAdmitted && len(h.members)+len(h.deferred) >= maxHomeBatchCount {
 		return nil, nil, kv.NewError(pb.Code_CODE_OVERLOADED,
 			"key=%.64q has too many batches: the limit is %d: retry later", key, maxHomeBatchCount)
-	} else {
+	} else if !m.hasSharedHome() {
 		e.Ranks.RecordContention(hash)
 	}
 	if m.isQueued = len(h.members)+h.admittedCount > 0; h.deferMember(m) {

@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -27,7 +29,7 @@ type member struct {
 	Plan
 	request      *pb.ExecuteBatchRequest
 	response     *pb.ExecuteBatchResponse
-	homeKeyIndex int
+	homeKeyIndex int // In Keys, or -1 for a shared home that no operation uses.
 	priority     kv.Timestamp
 	deadline     time.Time
 	signals      chan signal
@@ -62,10 +64,24 @@ func newMember(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchRespons
 			"batch has %d operations and %d bytes: the limits of one request are %d operations and %d bytes",
 			operationCount, plan.Size, MaxOperationCount, MaxSize)
 	}
-	return &member{Plan: plan, request: request, response: response, homeKeyIndex: plan.keyIndexes[request.HomeIndex]}, nil
+	m := &member{Plan: plan, request: request, response: response, homeKeyIndex: plan.keyIndexes[request.HomeIndex]}
+	if m.hasSharedHome() {
+		m.homeKeyIndex = slices.IndexFunc(plan.Keys, func(key PlanKey) bool {
+			return bytes.Equal(key.Key, request.SharedHomeKey)
+		})
+		return m, kv.ValidateKey(request.SharedHomeKey)
+	}
+	return m, nil
 }
 
-func (m *member) getHomeKey() []byte { return m.Keys[m.homeKeyIndex].Key }
+func (m *member) hasSharedHome() bool { return len(m.request.SharedHomeKey) > 0 }
+
+func (m *member) getHomeKey() []byte {
+	if m.hasSharedHome() {
+		return m.request.SharedHomeKey
+	}
+	return m.Keys[m.homeKeyIndex].Key
+}
 
 func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) }
 

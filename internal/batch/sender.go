@@ -49,6 +49,7 @@ type Sender struct {
 	mutex      sync.RWMutex
 	hotKeys    map[reservation.KeyHash]hotKey
 	pruneTime  time.Time
+	inFlight   inFlightCounts
 }
 
 // NewSender returns a Sender that knows no hot key.
@@ -109,6 +110,14 @@ func (s *Sender) sendAttempt(
 	route, err := s.connection.Router.LocateKey(ctx, homeKey)
 	if err != nil {
 		return err
+	}
+	// Only a first attempt shares a home, so that a retry depends on no unrelated batch.
+	if request.SharedHomeKey = nil; request.HomeRank == 0 && request.Priority == 0 {
+		counter := s.inFlight.getCounter(route.Range.RangeId)
+		defer counter.Add(-1)
+		if key := selectSharedHome(route.Range, request.Operations, counter.Add(1)); key != nil {
+			request.SharedHomeKey, homeKey = key, key
+		}
 	}
 	if request.BatchId, err = s.connection.Meta.GetPrefetchedID(ctx); err != nil {
 		return err

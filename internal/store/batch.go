@@ -53,7 +53,7 @@ func (s *store) RecordGroup(homeKey []byte, batchCount int) {
 		return
 	}
 	s.statistics.commits.count.Add(uint64(batchCount - 1))
-	if view := s.replicas.findByKey(homeKey); view != nil {
+	if view := s.replicas.findByKey(homeKey); view != nil && !batch.IsSharedHomeKey(homeKey) {
 		keys := [][]byte{homeKey}
 		for range batchCount - 1 {
 			view.recordWrite(keys)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/perkv/perkv/internal/batch"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -118,7 +119,7 @@ func (s *statistics) takeHotKeys(elapsed time.Duration) (hotKeys []*pb.HotKey) {
 	s.writeCounts = make(map[string]int)
 	s.mutex.Unlock()
 	for key, count := range writeCounts {
-		if count >= minSampleCount {
+		if count >= minSampleCount && !batch.IsSharedHomeKey([]byte(key)) {
 			rate := float64(count*sampleInterval) / elapsed.Seconds()
 			hotKeys = append(hotKeys, &pb.HotKey{Key: []byte(key), WritesPerSecond: rate})
 		}

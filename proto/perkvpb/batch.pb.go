@@ -214,13 +214,16 @@ func (x *BatchOperation) GetMinimum() int64 {
 
 // ExecuteBatchRequest goes to the leader of the home key. It is not idempotent: a client sends each batch_id once.
 type ExecuteBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BatchId       uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"` // An oracle timestamp.
-	Operations    []*BatchOperation      `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
-	HomeIndex     uint32                 `protobuf:"varint,3,opt,name=home_index,json=homeIndex,proto3" json:"home_index,omitempty"`       // The operation whose key is the home key, and the anchor of batch_id.
-	HomeRank      uint32                 `protobuf:"varint,4,opt,name=home_rank,json=homeRank,proto3" json:"home_rank,omitempty"`          // The rank that the client has recorded for the home key.
-	Priority      uint64                 `protobuf:"fixed64,5,opt,name=priority,proto3" json:"priority,omitempty"`                         // The id of the first attempt, or 0 in that attempt.
-	MayRedirect   bool                   `protobuf:"varint,6,opt,name=may_redirect,json=mayRedirect,proto3" json:"may_redirect,omitempty"` // The store may refuse the batch if another of its keys outranks the home key.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BatchId     uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"` // An oracle timestamp.
+	Operations  []*BatchOperation      `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
+	HomeIndex   uint32                 `protobuf:"varint,3,opt,name=home_index,json=homeIndex,proto3" json:"home_index,omitempty"`       // The operation whose key is the home key, and the anchor of batch_id.
+	HomeRank    uint32                 `protobuf:"varint,4,opt,name=home_rank,json=homeRank,proto3" json:"home_rank,omitempty"`          // The rank that the client has recorded for the home key.
+	Priority    uint64                 `protobuf:"fixed64,5,opt,name=priority,proto3" json:"priority,omitempty"`                         // The id of the first attempt, or 0 in that attempt.
+	MayRedirect bool                   `protobuf:"varint,6,opt,name=may_redirect,json=mayRedirect,proto3" json:"may_redirect,omitempty"` // The store may refuse the batch if another of its keys outranks the home key.
+	// If not empty, the home key instead of the key at home_index. Unrelated batches that name the same key commit as one
+	// group, which takes a lock record on it and leaves its value unchanged.
+	SharedHomeKey []byte `protobuf:"bytes,7,opt,name=shared_home_key,json=sharedHomeKey,proto3" json:"shared_home_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +298,13 @@ func (x *ExecuteBatchRequest) GetMayRedirect() bool {
 		return x.MayRedirect
 	}
 	return false
+}
+
+func (x *ExecuteBatchRequest) GetSharedHomeKey() []byte {
+	if x != nil {
+		return x.SharedHomeKey
+	}
+	return nil
 }
 
 // ExecuteBatchResponse has one of commit_ts, failure and is_redirected.
@@ -747,7 +757,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x18\n" +
-	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\xea\x01\n" +
+	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\x92\x02\n" +
 	"\x13ExecuteBatchRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12=\n" +
 	"\n" +
@@ -757,7 +767,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"home_index\x18\x03 \x01(\rR\thomeIndex\x12\x1b\n" +
 	"\thome_rank\x18\x04 \x01(\rR\bhomeRank\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x06R\bpriority\x12!\n" +
-	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\"\x9d\x02\n" +
+	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
+	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\"\x9d\x02\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +

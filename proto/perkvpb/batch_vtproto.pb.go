@@ -66,6 +66,11 @@ func (m *ExecuteBatchRequest) CloneVT() *ExecuteBatchRequest {
 		}
 		r.Operations = tmpContainer
 	}
+	if rhs := m.SharedHomeKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SharedHomeKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -317,6 +322,9 @@ func (this *ExecuteBatchRequest) EqualVT(that *ExecuteBatchRequest) bool {
 		return false
 	}
 	if this.MayRedirect != that.MayRedirect {
+		return false
+	}
+	if string(this.SharedHomeKey) != string(that.SharedHomeKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -641,6 +649,13 @@ func (m *ExecuteBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SharedHomeKey) > 0 {
+		i -= len(m.SharedHomeKey)
+		copy(dAtA[i:], m.SharedHomeKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedHomeKey)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.MayRedirect {
 		i--
@@ -1160,6 +1175,10 @@ func (m *ExecuteBatchRequest) SizeVT() (n int) {
 	if m.MayRedirect {
 		n += 2
 	}
+	l = len(m.SharedHomeKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1647,6 +1666,40 @@ func (m *ExecuteBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRedirect = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedHomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedHomeKey = append(m.SharedHomeKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SharedHomeKey == nil {
+				m.SharedHomeKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2994,6 +3047,37 @@ func (m *ExecuteBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayRedirect = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedHomeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedHomeKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -183,6 +183,50 @@ func TestTX5HotKeySurvivesTheLossOfItsLeader(t *testing.T) {
 	})
 }
 
+func TestTX5SharedHomesGroupUnrelatedBatchesAndSurviveTheLossOfTheirLeader(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		const workerCount = 150
+		getPayee := func(index int) []byte { return append(getSpreadKey(index+1), "/payee"...) }
+		time.AfterFunc(100*time.Millisecond, f.findLeader("a").Kill)
+		var groupedCount atomic.Int64
+		load := f.runLoad(workerCount, 1500*time.Millisecond, func(index int) error {
+			defer time.Sleep(5 * time.Millisecond)
+			result, err := f.client.ExecuteBatch(f.ctx,
+				client.AddInt64WithMinimum(getSpreadKey(index), -1, -int64(index%20)), client.AddInt64(getPayee(index), 1))
+			if result.Sequence > 0 {
+				groupedCount.Add(1)
+			}
+			if errors.Is(err, client.ErrConditionFailed) {
+				return errDeclined
+			}
+			return err
+		})
+		if groupedCount.Load() == 0 {
+			f.Fatal("no batch shared a commit timestamp: expected groups")
+		}
+		expectedRowCount := 0
+		for index, count := range load.counts {
+			f.requireInt64(string(getSpreadKey(index)), -count)
+			f.requireInt64(string(getPayee(index)), count)
+			if count > int64(index%20) {
+				f.Fatalf("worker %d paid %d times: expected at most %d", index, count, index%20)
+			}
+			expectedRowCount += 2 * int(min(count, 1))
+		}
+		snapshot, err := f.client.OpenSnapshot(f.ctx)
+		f.requireSuccess(err)
+		defer snapshot.Close()
+		rowCount := 0
+		for _, err := range snapshot.ScanRange(f.ctx, nil, nil, client.ScanOptions{}) {
+			f.requireSuccess(err)
+			rowCount++
+		}
+		if rowCount != expectedRowCount {
+			f.Fatalf("the scan has %d rows: expected %d, without the shared homes", rowCount, expectedRowCount)
+		}
+	})
+}
+
 // The blind write to the unreachable key either arrives alone, while the hot key is idle, or among the other batches.
 func TestUnreachableRangeDoesNotStallAHotKey(t *testing.T) {
 	for name, othersDelay := range map[string]time.Duration{"alone": 10 * time.Millisecond, "together": 0} {

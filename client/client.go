@@ -56,7 +56,7 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	}
 	return &Client{
 		connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta),
-		batchSender: batch.NewSender(opened),
+		batchSender: batch.NewSender(ctx, opened),
 	}, nil
 }
 

@@ -45,16 +45,19 @@ type hotKey struct {
 
 // Sender is the client side of batches. It is safe for concurrent use.
 type Sender struct {
-	connection *connection.Connection
-	mutex      sync.RWMutex
-	hotKeys    map[reservation.KeyHash]hotKey
-	pruneTime  time.Time
-	inFlight   inFlightCounts
+	connection      *connection.Connection
+	mutex           sync.RWMutex
+	hotKeys         map[reservation.KeyHash]hotKey
+	pruneTime       time.Time
+	inFlight        inFlightCounts
+	isSharingForced bool
 }
 
 // NewSender returns a Sender that knows no hot key.
-func NewSender(connection *connection.Connection) *Sender {
-	return &Sender{connection: connection, hotKeys: make(map[reservation.KeyHash]hotKey)}
+func NewSender(ctx context.Context, connection *connection.Connection) *Sender {
+	return &Sender{
+		connection: connection, hotKeys: make(map[reservation.KeyHash]hotKey), isSharingForced: ctx.Value(sharingKey{}) != nil,
+	}
 }
 
 // SendBatch executes the non-empty request.Operations at most once, and sets the other fields of request. It retries
@@ -115,9 +118,12 @@ func (s *Sender) sendAttempt(
 	if request.SharedHomeKey = nil; request.HomeRank == 0 && request.Priority == 0 {
 		counter := s.inFlight.getCounter(route.Range.RangeId)
 		defer counter.Add(-1)
-		if key := selectSharedHome(route.Range, request.Operations, counter.Add(1)); key != nil {
-			request.SharedHomeKey, homeKey = key, key
+		if counter.Add(1) >= minSharingCount || s.isSharingForced {
+			request.SharedHomeKey = selectSharedHome(route.Range, request.Operations)
 		}
+	}
+	if request.SharedHomeKey != nil {
+		homeKey = request.SharedHomeKey
 	}
 	if request.BatchId, err = s.connection.Meta.GetPrefetchedID(ctx); err != nil {
 		return err

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -29,6 +30,14 @@ func IsSharedHomeKey(key []byte) bool {
 	return len(key) > 0 && bytes.HasSuffix(key[:len(key)-1], []byte(sharedHomeInfix))
 }
 
+type sharingKey struct{}
+
+// WithSharedHomes makes a Sender that is created under the returned context share homes at any load, so that fault
+// tests with few clients cover them.
+func WithSharedHomes(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sharingKey{}, true)
+}
+
 // inFlightCounts counts a client's uncontended batches by a hash of their range.
 type inFlightCounts [1024]atomic.Int32
 
@@ -36,9 +45,9 @@ func (c *inFlightCounts) getCounter(rangeID kv.RangeID) *atomic.Int32 {
 	return &c[rangeID%kv.RangeID(len(c))]
 }
 
-// selectSharedHome returns a shared home of descriptor's range for operations, or nil if they should not use one.
-func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation, inFlightCount int32) []byte {
-	if inFlightCount < minSharingCount || len(operations) > maxSharedOperationCount {
+// selectSharedHome returns a shared home of descriptor's range for operations, or nil if they are too large for one.
+func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation) []byte {
+	if len(operations) > maxSharedOperationCount {
 		return nil
 	}
 	size := 0

@@ -48,7 +48,7 @@ type Options struct {
 	CertsDirectory        string
 	StoreMemoryLimit      int64    // 0 divides half of the machine's memory among the stores.
 	MetaMaxProcs          int      // 0 selects 2 to 4, depending on the core count.
-	StoreMaxProcs         int      // 0 selects every core.
+	StoreMaxProcs         int      // 0 selects an equal share of the cores, plus one.
 	ServiceRoles          []string // Services to add if the cluster lacks them.
 }
 
@@ -177,7 +177,9 @@ func planCluster(options Options) (*Cluster, error) {
 		memoryLimit := max(min(memorySize/16, metaMemoryLimit), minMemoryLimit)
 		maxProcs := cmp.Or(options.MetaMaxProcs, min(max(coreCount/8, 2), 4))
 		if index >= options.MetaCount {
-			role, number, maxProcs = RoleStore, number-options.MetaCount, options.StoreMaxProcs
+			role, number = RoleStore, number-options.MetaCount
+			// Threads beyond a store's share of the cores only spin and migrate.
+			maxProcs = cmp.Or(options.StoreMaxProcs, max(coreCount/options.StoreCount+1, 2))
 			memoryLimit = cmp.Or(options.StoreMemoryLimit, max(memorySize/2/int64(options.StoreCount), minMemoryLimit))
 		}
 		name := role + "-" + strconv.Itoa(number)

@@ -111,7 +111,7 @@ func (m *loadMeter) getRate() float64 {
 // measureRanges ends a load interval: it splits large and busy ranges, and marks changed ones for the next heartbeat.
 func (s *store) measureRanges() {
 	elapsed := s.statistics.finishInterval()
-	splitRate := float64(splitLoadPerCPU * runtime.GOMAXPROCS(0))
+	splitRate := float64(splitLoadPerCPU * runtime.NumCPU())
 	for view := range s.replicas.listViews() {
 		isLoadChanged, splitKey := view.load.finishInterval(elapsed, splitRate)
 		if !view.isReady() {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
 	"github.com/perkv/perkv/internal/retry"
@@ -155,7 +156,11 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 	s.faultPhaseDuration = 21 * time.Second / density
 	s.cluster.Logger.Info("simulation: workload", "config", fmt.Sprintf("%+v", config))
 	for index := range clientCount {
-		database, err := s.cluster.NewClient(s.t.Context(), getClientHost(index))
+		ctx := s.t.Context()
+		if index > 0 { // The first client keeps each batch at a home of its own.
+			ctx = batch.WithSharedHomes(ctx)
+		}
+		database, err := s.cluster.NewClient(ctx, getClientHost(index))
 		s.requireNoError("connect a client", err)
 		config.Seed = s.seed*clientCount + uint64(index)
 		s.clients = append(s.clients, database)

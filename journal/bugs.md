@@ -15,9 +15,10 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Fix:** a replica applies every entry that it knows to be committed before it is removed or accepts a snapshot.
   Recovered replicas without a state machine are not removed until all replays have ended.
 - **Test:** `TestRemovedReplicaFirstReplaysItsSplit`.
-- **Still open, by reasoning and not seen in a run:** a voter that has a split in its log but has not learnt that it is
-  committed can still drop it, and the new range counts that voter's acknowledgements. If the third voter lags too, the
-  data has one copy until the leader's snapshot arrives.
+- **A second window, found by reasoning:** the parent's commit index was written after the split had been applied. The
+  new range, on another event loop, could sync an acknowledgement first; after a crash the voter then held the split
+  without knowing that it was committed, and could still drop it. The commit index is now written before any entry is
+  applied, and the log recovers a prefix of its records. **Test:** `TestCommitIndexIsLoggedBeforeItsEntriesAreApplied`.
 
 ### Two racing moves left a range with two voters, and one lost disk then took the range
 - **Found:** seeds 373, 625 and 650, 3 of about 940: after one empty disk, a range never became available again.

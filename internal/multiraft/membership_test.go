@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/wal"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -287,6 +290,30 @@ func TestRemovedReplicaFirstReplaysItsSplit(t *testing.T) {
 		c.waitUntil(time.Second, "the removal", func() bool { return c.findMachine(1, 3) == nil })
 		if c.findMachine(2, 3) == nil || c.getProcess(3).installCount.Load() != 0 {
 			t.Error("node_id=3 dropped the entry that creates group_id=2, whose quorum counts on it")
+		}
+	})
+}
+
+// The sync stands for one that the new group requests, on another loop, while the split is being applied.
+func TestCommitIndexIsLoggedBeforeItsEntriesAreApplied(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		parent, follower := c.bootstrapGroup(1, 1, 2, 3), c.getProcess(3)
+		crashedDisks := make(chan *vfs.MemFS, 1)
+		follower.onStep.Store(new(func(step string) {
+			if step == "split" {
+				follower.host.log.Sync(func() { crashedDisks <- follower.node.disk.CrashClone(vfs.CrashCloneCfg{}) })
+				time.Sleep(100 * time.Millisecond)
+			}
+		}))
+		checkNoError(t, parent.proposeValue("split=2"))
+		config := follower.host.config
+		log, err := wal.Open(wal.Config{
+			FS: <-crashedDisks, Directory: config.Directory, ClusterID: config.ClusterID, SegmentSize: config.LogSegmentSize,
+		})
+		checkNoError(t, err)
+		defer log.Close()
+		if _, _, commit := log.GetGroup(1).GetHardState(); commit < parent.getState().Index {
+			t.Errorf("recovered commit index is %d: expected the split's index %d", commit, parent.getState().Index)
 		}
 	})
 }

@@ -107,8 +107,10 @@ func (g *Group) queueCommitted(m *raftpb.Message, syncNumber uint64) {
 	hasMembershipChange := slices.ContainsFunc(m.Entries, func(entry *raftpb.Entry) bool {
 		return entry.GetType() == raftpb.EntryConfChangeV2
 	})
+	// An entry may create a group. The log recovers a prefix of its records, so whenever that group's acknowledgements
+	// are durable, so is this index, and recovery replays the entry without a leader.
+	g.writeCommitIndex()
 	if hasMembershipChange {
-		g.writeCommitIndex()
 		syncNumber = g.loop.requestedSyncCount + 1
 	}
 	g.applyBatches = append(g.applyBatches, applyBatch{m, syncNumber, hasMembershipChange})
@@ -139,9 +141,6 @@ func (g *Group) applyCommitted() {
 		g.host.appliedSize.Add(int64(size))
 		g.checkReplayEnd()
 		hasAddedGroups := g.host.addedGroupCount.Load() != addedGroupCount
-		if hasAddedGroups {
-			g.writeCommitIndex() // Recovery can then replay the split without a leader.
-		}
 		if g.isLeader() {
 			g.handleLeaderApply(hasAddedGroups)
 		} else {

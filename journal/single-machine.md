@@ -1,0 +1,58 @@
+# The wallet mix on one machine
+
+The goal: 80,000 transfers/s on 32 cores, at 300 µs of server CPU each, and three times PostgreSQL on 12 + 4 cores, which
+needs about 240 µs. The current figures are in `docs/performance.md`.
+
+## Measuring was the first problem
+- The development machine lost up to 38% of its CPU time to its host, and ran other jobs. The same binary gave 12,000 and
+  37,000 transfers/s. Only proportions within one profile were usable there.
+- On a fresh machine, the first touch of a page is a fault in the host too. It was 15% of a 4 s profile. Short runs
+  therefore overstate the cost of everything that allocates.
+- What worked: two clusters side by side, on disjoint sets of 16 CPUs, and the client's CPU time per transfer as a
+  measure of how fast the machine was at that moment.
+
+## What each change gained
+Closed loop, 1,000,000 wallets, server CPU per transfer.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Huge pages for the Go heap, build with cgo (32 cores, interactive, 3 runs) | 742, 445, 460 µs | 514, 419, 429 µs | Yes |
+| Pebble's memory in that heap too (a build without cgo) | 514, 419, 429 µs | 402, 385, 416 µs | Yes. With cgo, `cluster start` asks malloc for huge pages. |
+| `GOMAXPROCS` of a store: 12 to 5, on 12 cores (1 run) | 311 µs | 286 µs | Yes: a share of the cores, plus 1 |
+| The same: 32 to 8, on 32 cores (1 run) | 414 µs, 45,358/s | 316 µs, 57,148/s | |
+| Shared homes, uniform skew (3 side-by-side pairs) | 421, 357, 380 µs | 313, 289, 284 µs | Yes |
+| Shared homes, merchant skew (1 pair) | 413 µs | 366 µs | |
+| Pinning each store to 4 cores (1 pair) | 355 µs | 359 µs | No |
+| At least 300, 700 or 1,500 µs between writes to a socket | 287 to 316 µs | 298, 295, 309 µs; read p50 up to twice as long | No |
+| One range and one leader, so no request between stores | 316 µs, 34,705/s | 273 µs, 28,318/s | No: one apply loop limits it |
+
+Not measured by themselves, because each is below the noise: small writes fill the version cache; the Go heap is
+collected after a fixed amount of allocation; the first 16 bytes of a key are inline in the lock column; the reservation
+table chains its entries; a local call derives no context. The profile had put each at 2 to 6 µs, except the heap policy,
+which removes first-touch faults during the warm-up.
+
+## Shared homes
+**Problem.** After the obvious costs were gone, the profile was flat. A batch took about eight goroutine wake-ups and 2.5
+requests between stores, and every wake-up pulls a cold stack to another core. Two-phase commit, scheduling and the
+system calls for those requests were a third of the time.
+
+**Options.**
+1. Serve remote prewrites and reservations on the connection's reader, with callbacks. Estimated at 10 µs; not built.
+2. One transaction with an anchor for each batch. It changes the lock format, the rollback check and `Sequence`; not built.
+3. Give unrelated batches one anchor: a key of their range that has no value. The group takes a lock record on it.
+   Grouping, exactly-once resolution and `Sequence` are those of a hot key, so the storage protocol does not change.
+
+The third took two-phase commit from 15% to 7% of the profile. Each home runs one group at a time, so a batch waits for
+about half a group. A client therefore shares homes only with 16 or more batches in flight to the range, and never in a
+retry. With 1, 2 and 4 homes per range, the cost was 333, 313 and 365 µs. The price is shared fate: a group that aborts
+delays all of its batches by one attempt.
+
+A read of the home key does not show the previous group's lock record, so a start timestamp that was fetched in advance
+would conflict with it. The executor remembers the last such commit timestamp.
+
+## Wrong guesses
+- Pacing the sockets should have halved the 15% spent in system calls. At saturation each stream already wrote only
+  once in 300 µs, and longer pauses left the closed loop short of work.
+- Pinning should have removed cache misses. The misses are on data that every request touches once (skiplist nodes,
+  cache buckets, fresh allocations), not on lines that move between cores.
+- The huge page advice allocated the memory limit as one slice, on the belief that nothing touches it. See `bugs.md`.

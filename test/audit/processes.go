@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,13 +22,13 @@ const meanServiceLifetime = 15 * time.Second
 // startService runs a gateway or a TiKV front end until ctx ends, and returns its address. It kills and restarts the
 // process at random times, which abandons that coordinator's locks and loses its replies.
 func (a *Audit) startService(ctx context.Context, role string, random *rand.Rand) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	ports, err := localcluster.ReservePorts(1)
 	if err != nil {
 		return "", err
 	}
-	address := listener.Addr().String()
-	listener.Close()
+	address := localcluster.FormatAddress(ports.BasePort)
 	a.tasks.Go(func() {
+		defer ports.Release()
 		for ctx.Err() == nil {
 			lifetime := time.Duration((0.5 + random.Float64()) * float64(meanServiceLifetime))
 			processContext, cancel := context.WithTimeout(ctx, lifetime)

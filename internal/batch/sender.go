@@ -85,6 +85,8 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 				return err
 			}
 			return retry.NewError(ctx, "execute a batch", cause)
+		case retryCount == 0 && request.SharedHomeKey != nil:
+			// The shared home or an unrelated batch may be the cause: a full disk refuses them, but not a delete.
 		case !routing.IsTransient(err):
 			return err
 		}

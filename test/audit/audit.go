@@ -21,6 +21,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/batch"
 	gatewaypb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -77,6 +78,9 @@ func Open(config Config) (_ *Audit, err error) {
 	var databases [2]*client.Client
 	for index := range databases {
 		if err := retryCall(func(ctx context.Context) (err error) {
+			if index == 1 {
+				ctx = batch.WithSharedHomes(ctx)
+			}
 			databases[index], err = client.NewClient(ctx, client.Config{Endpoints: config.Endpoints})
 			return err
 		}); err != nil {

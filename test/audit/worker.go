@@ -215,7 +215,8 @@ func (w *worker) runQueuedTransaction() {
 
 func (w *worker) runBatch(name string, executor batchExecutor) {
 	write := &writeRecord{Interface: name + ".batch"}
-	for _, key := range w.drawKeys(1+w.random.IntN(5), 0.35) {
+	hotRate := 0.35 * float64(w.random.IntN(2)) // Only a batch without hot keys can go to a shared home.
+	for _, key := range w.drawKeys(1+w.random.IntN(5), hotRate) {
 		write.Operations = append(write.Operations, w.drawBatchOperations(key)...)
 	}
 	if w.random.IntN(2) == 0 {

@@ -2,10 +2,13 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/datadir"
@@ -212,5 +215,35 @@ func TestDataDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 		requireExit(s, store, "belongs to another cluster")
 		store.RestoreDisk(ownDisk)
 		s.Require(store.Start())
+	})
+}
+
+// TestFullDisksAcceptConcurrentDeleteBatches sends enough batches at once that they share home keys, whose lock records
+// a full store refuses.
+func TestFullDisksAcceptConcurrentDeleteBatches(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		var keys []string
+		for index := range 64 {
+			keys = append(keys, fmt.Sprint("key", index))
+		}
+		s.SetValues("old", keys...)
+		for _, n := range s.ListStores() {
+			n.SetDiskFull(true)
+			defer n.SetDiskFull(false)
+		}
+		s.WaitForProblem(" is full")
+		time.Sleep(scenario.FailoverBound)
+		var deletes errgroup.Group
+		for _, key := range keys {
+			deletes.Go(func() error {
+				_, err := s.Client.ExecuteBatch(s.Context, client.DeleteKey([]byte(key)))
+				return err
+			})
+		}
+		s.Require(deletes.Wait())
+		s.ExpectValues(scenario.Absent, keys...)
+		if _, err := s.Client.ExecuteBatch(s.Context, client.SetValue([]byte("a"), nil)); !errors.Is(err, client.ErrDiskFull) {
+			s.T.Fatalf("the write returned %v: expected ErrDiskFull", err)
+		}
 	})
 }

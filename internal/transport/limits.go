@@ -55,6 +55,9 @@ const (
 	maxSilentSweeps = 24
 	// A server that receives bytes sends a pong this often, because a ping may be queued behind a large message.
 	pongInterval = 100 * time.Millisecond
+	// The first bytes after idleDuration get no pong. In a large cluster most requests follow such a pause, and their
+	// replies prove liveness without another packet.
+	idleDuration = 250 * time.Millisecond
 
 	workerIdleTimeout = 5 * time.Second
 )

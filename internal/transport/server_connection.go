@@ -26,6 +26,7 @@ type serverConnection struct {
 	// Only the reader goroutine uses these.
 	clusterID    uint64
 	lastPongTime time.Time
+	lastReadTime time.Time
 
 	mutex sync.Mutex
 	queue *sendQueue
@@ -66,11 +67,16 @@ func (s *Server) serveConnection(socket net.Conn) {
 // suspends the reader while the caller does not read its replies.
 func (c *serverConnection) acknowledgeProgress() {
 	c.pacing.recordRead()
-	isPongDue := time.Since(c.lastPongTime) >= pongInterval
+	now := time.Now()
+	if now.Sub(c.lastReadTime) >= idleDuration {
+		c.lastPongTime = now
+	}
+	c.lastReadTime = now
+	isPongDue := now.Sub(c.lastPongTime) >= pongInterval
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isPongDue {
-		c.lastPongTime = time.Now()
+		c.lastPongTime = now
 		c.queue.pushControlFrame(FramePong, 0)
 	}
 	for c.queue.getSize() > replyPauseBytes && !c.queue.isClosed {

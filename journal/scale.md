@@ -1,0 +1,86 @@
+# Many machines
+
+The wallet mix on separate virtual machines; [docs/scaling.md](../docs/scaling.md) has the current figures. The machines
+share hosts, differ in speed by a factor of 2 or more, and change speed from minute to minute, so each comparison below is
+one short run of each side unless it says otherwise, and differences under about 20% are noise. T and R are the transfer
+and read latencies, p50/p99 in ms.
+
+## Wrong guess: that the cost is our own packets
+
+The plan was to pace sends and syncs until 60 stores were cheap. On 12 stores at 10,000 transfers/s:
+
+| Sends | Packets sent per second | Cores: store, whole guest | T | R |
+| --- | --- | --- | --- | --- |
+| Event-driven (two runs) | 16,500, 16,400 | 1.55, 2.69; 1.50, 2.70 | 47/158, 46/161 | 15/43, 15/49 |
+| The same with a timer slack of 1 ms | 17,500 | 1.16, 2.37 | 35/103 | 13/37 |
+| Slack, every write on a 1 ms tick, delayed ACKs | 12,300 | 1.23, 2.45 | 41/229 | 17/42 |
+| The same with a slack of 0.3 ms | 11,400 | 1.21, 2.46 | 41/119 | 16/39 |
+| Slack, a 2 ms tick for busy connections only | 11,500 | 1.19, 2.28 | 40/116 | 17/43 |
+| Slack, 1 ms tick, `GOMAXPROCS=2` | 11,100 | 1.01, 2.17 | 43/154 | 18/51 |
+
+A third fewer packets saved almost no CPU. The guest spends about 2.5 of 4 cores whether a store serves 700 or 1,300
+transfers/s, in 60,000 context switches a second; half of that is outside the store, in the network tunnel and the kernel.
+Measured from the host the machines are then at 96 to 99%. With queues to batch from, the same machines do 3,000
+transfers/s each. The store's own profile is flat: system calls 24%, Raft 21%, point reads 7%, compaction 9%.
+
+- **Timer slack** is the one clear gain. Go's monitor thread sleeps 20 us at a time after each system call that it takes a
+  processor from: 4,400 wake-ups a second and 0.11 cores, against 620 and 0.01. The thread exists before `main` runs, so
+  the setting is in the systemd units and not in the program.
+- **Delayed ACKs** alone: 22,500 to 20,100 packets/s. Linux answers each read of a one-way Raft stream with a packet.
+- **A tick for every write** costs each hop 1 to 2 ms, because Go's timers are that coarse on an idle process. Removed.
+- **A minimum gap between writes** (kept) delays only a frame that follows another. With the same gap for log syncs, on 60
+  stores: at 48,000/s, T 51/317 R 29/67 became T 47/332 R 23/56; at 80,000/s, 17,924 errors on one client became 3,695,
+  and the network's own round trip fell from 6.6 to 4.4 ms. The two gaps were not measured apart. They apply when the
+  kernel measured at least 1 ms for the TCP handshake, which CPU load does not inflate, so loopback is unaffected.
+
+## A hot key never recovered from a failover
+
+Found by the first power loss on two of five stores: afterwards every transfer to the busiest merchant timed out, for the
+remaining 200 s and across a restart of every node. No answer was wrong. The simulated cluster did not reproduce it.
+
+First guess: queued batches outlive their client's timeout, the client rolls their ids back, and each such id aborts a
+group. That can happen, and a batch now leaves the queue after 1 s, but the outage remained. A goroutine dump showed 6,400
+`ResolveBatch` requests waiting for the key's latch. Each held it for one replication, about 100 a second; each client
+gave up after 2 s and sent another. The requests that wait for one anchor key now share one latch and one command.
+Test: `TestTX5UnknownBatchesOfAHotKeyAreResolvedTogether`.
+
+## Groups over hundreds of ranges
+
+At 40,000 transfers/s on 60 stores the busiest merchant failed completely. A trace of its groups gave these causes in turn.
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| Prewrites went out 32 ranges at a time, and each round waited for its slowest store. | Writes go out in one round. | A group of 400 took 100 ms instead of 300 to 700. At 48,000/s, 15,000 errors on a client became 0 to 20. |
+| Reservations expired after 190 ms. Among 300 payers and 40 million wallets, one was then written in a third of the groups. | The TTL follows the home's latency, up to 750 ms. | Made together with the previous change. |
+| A merchant's group revoked the cashback wallet's reservation, which aborted all of its members. | A home does not revoke a home that outranks it. | None by itself: the cashback wallet still starved at 80,000/s. |
+| After a backlog the groups had 1,024 members, and 48 of 50 aborted. | A window of members, which shrinks on an abort. The rest wait without reservations. | 21 of 30 groups committed, and the cashback wallet kept up. |
+| Batches that wait at a hot key looked like overload, as did time in round trips. | They are exempt, and the target delay triples on a paced network. | Refused reads, 2,000 to 3,000 a second on each client, stopped after the warm-up. |
+
+A TTL of 1.25 s, longer than any member lives, made things much worse (3,000 to 6,000 of 10,000 transfers/s on a client):
+an aborted group kept thousands of merchants reserved.
+
+**Still open.** The cashback wallet pays the busiest merchants in nearly every group, so they alternate: the merchant waits
+150 to 600 ms for its own key and then needs 100 to 400 ms. At 80,000/s on saturated machines 1,024 members per cycle are
+fewer than the 2,400 a second that arrive, and the oldest, which are served first, expire. Untried: larger groups, dropping
+only the member whose key conflicts, and letting a payment to a hotter merchant join that merchant's group.
+
+## Placement
+
+- **550 replica moves a minute among 720 replicas.** Sizes were reported after each 8 MiB of writes, and compared on a scale
+  of 16 MiB. They are now reported in steps of 3%, and compared on a scale of at least 128 MiB: 0 to 80 a minute.
+- **1,700 moves after a restart of all nodes,** planned from a directory that lacked the ranges of late stores. Replicas are
+  not balanced while it has a gap: 11 moves.
+- **One slow machine sets every hot key's latency,** since each group waits for all stores. One had 1.2 cores stolen by
+  its host. Stores now report their replication latency, and one that is 1.5 times the median loses leaders: that machine
+  went from 16 leaders to 0 within a minute. A first setting (1.4, rising twice as fast) penalized a third of the stores and
+  overloaded the rest. The cost is churn: about 9 transfers a second among 960 ranges on these machines. The oracle
+  has no such rule. Once its leader's host stole 2 of 4 cores, and it stayed the leader with a round trip of 19 ms.
+- Load is averaged over 5 s instead of 1 s. An hour of steady load on 3 stores had caused 512 leader transfers; the effect of
+  the change was not measured by itself.
+
+## The fault-free hour
+
+Three stores of one core each ran at 3,300 transfers/s, 80% of a 20 s closed loop on fresh data. That was the wrong
+capacity: with compaction it is lower, and the cluster was overloaded from the third minute (2,926/s, 1.3 million timeouts,
+no violation). It had 588 candidacies, 571 planned transfers and 17 new ranges, so the counts leave no room for a spurious
+election; but stores reported a silent peer about 90 times. It needs a rerun with a capacity measured in steady state.

@@ -8,9 +8,9 @@ import (
 )
 
 // No position record reveals a disk that lost only its last syncs, if its peers have restarted too or never got a frame
-// after those syncs. The peers' logs still hold the lost entries. So for voteFloorDuration after it starts, a node helps
-// to elect only a replica whose log is as recent as each that its peers reported. That is never needed for an intact
-// disk, and delays an election only if the most recent log becomes unreachable in that time.
+// after those syncs. The peers' logs still hold the lost entries. So for voteFloorDuration after it starts, a node
+// helps to elect only a replica whose log is as recent as each that its peers reported. That is never needed for an
+// intact disk, and delays an election only if the most recent log becomes unreachable in that time.
 //
 // The duration lets a peer that answered wait for its own absent peers, and then win.
 const voteFloorDuration = absentPeerTimeout + 3*time.Second

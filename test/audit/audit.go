@@ -26,11 +26,12 @@ import (
 )
 
 const (
-	holdInterval        = 500 * time.Millisecond
-	holdTTL             = 2 * resolveTimeout
-	holdMargin          = 2 * ticksPerSecond // A batch id may be fetched before its call.
-	longSnapshotTime    = 20 * time.Second
-	maxPrintedViolation = 10
+	holdInterval     = 500 * time.Millisecond
+	holdTTL          = 2 * resolveTimeout
+	holdMargin       = 2 * ticksPerSecond // A batch id may be fetched before its call.
+	longSnapshotTime = 20 * time.Second
+	maxPrintedCount  = 10
+	loadedWriteCount = 500
 )
 
 // Config describes one run. Several runs may share a cluster: each has its own keys.
@@ -127,6 +128,19 @@ func (a *Audit) Close() {
 
 // DrawKey returns a key of the run, for splits and moves.
 func (a *Audit) DrawKey(random *rand.Rand) []byte { return a.encodeKey(random.IntN(keyCount)) }
+
+// WaitForLoad returns once loadedWriteCount more writes are recorded, or ctx ends. A fault that follows it meets a
+// cluster that has recovered from the previous one and has commits in flight.
+func (a *Audit) WaitForLoad(ctx context.Context) {
+	getWriteCount := func() int {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return len(a.history.Writes)
+	}
+	for goal := getWriteCount() + loadedWriteCount; getWriteCount() < goal && ctx.Err() == nil; {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
 
 // BeginOutage notes that the oracle, or every range, has lost its majority. Call endOutage before any node returns.
 func (a *Audit) BeginOutage(isOracle bool) (endOutage func()) {
@@ -232,7 +246,7 @@ func (a *Audit) checkRound(final *readRecord) error {
 			err = errors.Join(gob.NewEncoder(file).Encode(&a.history), file.Close())
 		}
 		return errors.Join(err, fmt.Errorf("%d violations under %q, with the history in %q:\n%s", len(violations),
-			a.keySpace, a.config.OutputDirectory, strings.Join(violations[:min(len(violations), maxPrintedViolation)], "\n")))
+			a.keySpace, a.config.OutputDirectory, strings.Join(violations[:min(len(violations), maxPrintedCount)], "\n")))
 	}
 	a.history = history{Initial: make([]value, keyCount)}
 	a.history.Timestamps = []timestampRecord{{final.interval, final.Interface, final.Timestamp}}

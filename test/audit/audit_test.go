@@ -35,7 +35,8 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 	t.Logf("-seed %d", config.Seed)
 	if config.Executable == "" {
 		config.Executable = filepath.Join(t.TempDir(), "perkv")
-		if output, err := exec.Command("go", "build", "-o", config.Executable, "../../cmd/perkv").CombinedOutput(); err != nil {
+		output, err := exec.Command("go", "build", "-o", config.Executable, "../../cmd/perkv").CombinedOutput()
+		if err != nil {
 			t.Fatalf("build perkv (or set -perkv): %v\n%s", err, output)
 		}
 	}

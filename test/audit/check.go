@@ -154,7 +154,8 @@ func (c *checker) findMaxTimestampBefore(at time.Duration) uint64 {
 }
 
 func (c *checker) findMinTimestampAfter(at time.Duration) uint64 {
-	if index := sort.Search(len(c.byInvoke), func(i int) bool { return c.byInvoke[i].Invoke > at }); index < len(c.byInvoke) {
+	index := sort.Search(len(c.byInvoke), func(i int) bool { return c.byInvoke[i].Invoke > at })
+	if index < len(c.byInvoke) {
 		return c.byInvoke[index].Timestamp
 	}
 	return math.MaxUint64

@@ -70,7 +70,8 @@ func (a *Audit) auditBackup(roundContext context.Context) error {
 	defer cancel()
 	var output []byte
 	if err := retry.WaitUntil(ctx, func() (err error) {
-		if output, err = a.runCommand(ctx, "backup", "--output", backupPath, "--endpoints", a.endpointList, "--json"); err != nil {
+		output, err = a.runCommand(ctx, "backup", "--output", backupPath, "--endpoints", a.endpointList, "--json")
+		if err != nil {
 			a.incrementCount("backup.read_errors")
 		}
 		return err

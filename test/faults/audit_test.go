@@ -37,7 +37,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	defer run.Close()
 	faults := &injector{
 		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, hadOldDisk: map[*node]bool{},
-		recorder: history.NewRecorder(io.Discard, "test"), beginOutage: run.BeginOutage,
+		recorder: history.NewRecorder(io.Discard, "test"), beginOutage: run.BeginOutage, waitForLoad: run.WaitForLoad,
 	}
 	changeRandom := rand.New(rand.NewPCG(seed, 1))
 	for remaining := *faultDuration; remaining > 0 && !t.Failed(); remaining -= *roundDuration {

@@ -37,6 +37,7 @@ type injector struct {
 	lostDiskRoles map[string]bool
 	hadOldDisk    map[*node]bool
 	beginOutage   func(isOracle bool) (endOutage func()) // Optional: a second recorder of outages.
+	waitForLoad   func(context.Context)                  // Optional: runs before two of three faults.
 
 	splitCount, moveCount, transferCount atomic.Int64
 }
@@ -77,6 +78,9 @@ func (i *injector) injectFaults(ctx context.Context) {
 			for _, index := range i.random.Perm(len(faultKinds)) {
 				i.pending = append(i.pending, faultKinds[index])
 			}
+		}
+		if i.waitForLoad != nil && len(i.pending)%3 != 0 {
+			i.waitForLoad(ctx)
 		}
 		endFault := i.beginFault(i.pending[0], i.drawTarget(ctx))
 		i.pending = i.pending[1:]

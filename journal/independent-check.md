@@ -1,0 +1,103 @@
+# Independent check
+
+The history checker and the fault tests were written together with the code that they test. This check started again
+from the documentation: a new list of promises, a new recorder and checker (`test/audit`), and a review of the code.
+
+## Promises
+
+A is checked by the audit on every run. R was checked by reading the code, and has directed tests elsewhere. N was not
+checked here.
+
+| Area | Promise | Check |
+| --- | --- | --- |
+| Durability | A commit survives kills, pauses, partitions, the kill of all nodes, and one empty or old disk | A |
+| | It survives power loss, a failed sync and a corrupt disk | R |
+| | No lock or record is lost in a split, move or leader change; replicas hold the same data | A |
+| | A node with an old disk does not vote away a commit | A, findings 1 and 2 |
+| Reads | A get, multi-get or scan at T shows exactly the commits up to T; scans keep order, bounds and limit | A |
+| | A read below the safe point fails, and is never partial; an open snapshot or a hold keeps T readable | A |
+| | A transaction reads its own writes, combined as the table in `docs/client.md` says | R |
+| | A future timestamp is refused | R |
+| | Readers take no locks and do not wait for a TTL | R |
+| | Stores remove orphaned locks unaided | A |
+| Writes | Of two concurrent writers or lockers of a key, at most one commits, across all interfaces | A |
+| | An insert commits only over an absent key | A |
+| | Any error but an unknown outcome means that the write never commits | A |
+| | An unknown outcome resolves to one result, in any client; below the safe point it is never "aborted" | A; R |
+| | `RunTransaction` repeats its function only after an abort | A |
+| Batches | All or none, in order, at most once, with the reported values, ordered by `CommitTS` and `Sequence` | A |
+| | A failed condition held during the call, with the reported value; no batch fails with a conflict | A |
+| | A batch over 1 MiB or 1,024 operations has the same result | R |
+| | The idempotent transfer of `docs/payments.md` pays once | R, finding 4 |
+| Timestamps | Unique, and above every one that was returned before the call, through failovers | A |
+| | The same through relays and under clock jumps | R |
+| Majority | Without one, no read, commit or timestamp succeeds | A |
+| Gateway | An error detail means no commit; a token or a cancellation record settles a lost reply | A |
+| TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A, finding 3 |
+| | `DeleteRange` keeps older snapshots; unsupported calls fail | R; N |
+| Backup | A restored backup equals the snapshot at its timestamp | A |
+| | A damaged backup changes nothing; an interrupted restore continues | R |
+| Full disk | Reads, deletes, commits and GC continue | R, finding 5 |
+| Other | Failover within 2 s, overload rules, memory limit, TLS roles, size limits, CLI output | N |
+
+## Findings
+
+The audit found no violation. The review found these; each test failed before its fix.
+
+1. **A slightly old disk lost a commit although its other holder was up.** The disk was rolled back by less than one
+   report to meta, and the other holder had restarted, which erases its record of that disk. The rolled-back node then
+   elected the third replica. `docs/guarantees.md` excused this as a lost majority, but an intact copy was reachable.
+   Storing each peer's position durably would cost a second sync for each commit. Instead, peers now add their log ends
+   to the position reply, and for 13 s a started node votes for no older log (`internal/multiraft/vote_floor.go`). The
+   first version also suppressed the leader query of a replica below the floor, so a removed replica did not learn of
+   its removal; `TestChangeReplicasKeepsALiveQuorum` caught that.
+   Test: `TestUndetectedOldDiskElectsNoReplicaThatLacksACommit`.
+2. **Meta's record of a store could be arbitrarily old**, not half a second. A follower that is cut off from meta keeps
+   acknowledging writes. Rolled back to any point of that time, it passed the check and lost a commit. Stores now also
+   report their peers' positions. Test: `TestOldDiskOfAStoreWithoutMetaIsDetected`.
+3. **client-go read an empty value as an absent key**, which `docs/tikv.md` listed as a difference. A get or batch get
+   of such a value now fails. Test: `TestEmptyValueIsNotReportedAsAbsent`.
+4. **The advice for an unknown outcome could report a paid transfer as declined.** A repeat can fail for lack of funds
+   while the first call is in flight, and that call can pay later. `docs/payments.md` now says to resolve or cancel it.
+   This changed only the documentation, and has no test.
+5. **A full disk refused concurrent delete batches.** At a shared home they need a lock record and may share a group
+   with other writes. The client now retries alone after any failure there.
+   Test: `TestFullDisksAcceptConcurrentDeleteBatches`.
+
+Suspicions that proved wrong:
+
+- Pebble takes a damaged MANIFEST record for the end of the file, and can open at an earlier state. That state is
+  consistent, and the log either replays from it or shows a gap, after which the store rejoins.
+  `TestDamagedEngineMetadataLosesNothing` passed without a change.
+- A prewrite in flight while old locks are settled commits above the safe point, so its record is not collected.
+- An attestation that precedes the oracle's allocation still orders the timestamp after every one that was received.
+
+Left open:
+
+- Batches that each combine several of the same 12 hot keys took 270 ms on average, and some took 3 s (96 callers, cores
+  shared with other work). The answers were right.
+- A delete that shares a group at a hot key with another write is still refused on a full disk.
+- Reply queues are bounded for each connection and not in total, as `docs/guarantees.md` says.
+
+## The audit can fail
+
+`TestCheckerReportsEachAnomaly` alters a valid history in 15 ways. Eight bugs were also planted in the product, one at a
+time, and run with faults.
+
+| Planted bug | Violations in the first failing round |
+| --- | --- |
+| Readers ignore locks | 374 |
+| Prewrite does not validate a batch's reads | 70 |
+| A lock record is no conflict | 8 |
+| The first batch of a group resolves as aborted | 302 |
+| A reader's push is not recorded | 2 |
+| A snapshot uses a prefetched timestamp | 590 |
+| Stores serve reads below the safe point | Missed in 40 s; 1 in a run of up to 3 minutes |
+| Reads and timestamps are not confirmed by a quorum | Missed in 40 s; 450 in the third minute |
+
+The last two show the audit's limits. A deposed leader steps down about when its successor is elected, so real processes
+rarely expose a stale read; the last bug showed as commits without an oracle majority. Directed tests cover that case.
+
+The first workload gave every caller all interfaces and several hot keys in a call. Callers piled up behind the slowest,
+and it made 80 to 130 calls/s under faults. Each caller now has one interface, one in eight combines hot keys, and two of
+three faults wait until commits flow again.

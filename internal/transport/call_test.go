@@ -85,6 +85,7 @@ func TestCallEndsByTimeoutContextOrClose(t *testing.T) {
 
 			time.AfterFunc(time.Second, f.server.Close)
 			requireCode(t, callMethod(t.Context(), f.peer, methodBlock), pb.Code_CODE_OUTCOME_UNKNOWN, "")
+			time.Sleep(time.Second) // The call above ends when Close begins, and the connection only when it returns.
 			requireCode(t, callEcho(t, f.peer, "a", 0), pb.Code_CODE_NOT_SENT, "")
 		})
 	}

@@ -54,6 +54,13 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Cause:** the collector of table statistics rereads a corrupt table without a backoff.
 - **Fix:** a repeated corruption report sleeps. Only the simulation covers it.
 
+### The checker misjudged a group with an unresolved member
+- **Found:** seed 2892 of 5,000 reported a violation of promise 2: a batch returned 25 where the checker expected 102.
+- **Cause:** the database was right. The group had sequence numbers 0 (90 - 11), 1 (set 2) and 2 (+ 23). The client of
+  number 1 timed out, and asked for the outcome only after the safe point had passed, so the checker replayed 0 and 2 alone.
+- **Fix:** at a gap in the sequence numbers, the keys that an unresolved batch may have written are unknown. Without a gap
+  the check is as strict as before. **Test:** two cases of `TestFormatVersion1`.
+
 ## Found by repeating the test suite
 
 ### A starting node sometimes touched its whole memory limit

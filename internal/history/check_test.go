@@ -59,6 +59,13 @@ func TestPlantedBugsAreDetected(t *testing.T) {
 func TestFormatVersion1(t *testing.T) {
 	const unresolvedTransaction = `{"kind":"transaction","id":"t","invoke":1,"return":2,"ts":"10","operations":[` +
 		`{"kind":"set","key":"a","value":"1"},{"kind":"set","key":"b","value":"2"}]}` + "\n"
+	// z adds to the value that x has set, unless the unresolved y lies between them.
+	const groupAroundUnresolvedBatch = `{"kind":"batch","id":"x","invoke":1,"return":2,"operations":[` +
+		`{"kind":"set","key":"a","value":"AAAAAAAA"}]}
+{"kind":"batch","id":"y","invoke":1,"return":2,"operations":[{"kind":"set","key":"a","value":"BBBBBBBA"}]}
+{"kind":"batch","id":"z","invoke":1,"return":2,"operations":[{"kind":"add","key":"a","delta":1}]}
+{"kind":"outcome","id":"x","invoke":3,"return":4,"ts":"20","status":"committed","sequence":0}
+{"kind":"outcome","id":"z","invoke":3,"return":4,"ts":"20","status":"committed","values":["BBBBBBBB"],"sequence":`
 	const setBatches = `{"kind":"batch","id":"x","invoke":1,"return":2,"operations":[{"kind":"set","key":"a","value":"1"}]}
 {"kind":"batch","id":"y","invoke":1,"return":2,"operations":[{"kind":"set","key":"a","value":"2"}]}
 {"kind":"outcome","id":"x","invoke":3,"return":4,"status":"committed","ts":"20","sequence":1}
@@ -80,6 +87,10 @@ func TestFormatVersion1(t *testing.T) {
 		"batches follow their sequence": {setBatches +
 			`{"kind":"outcome","id":"y","invoke":3,"return":4,"status":"committed","ts":"20","sequence":0}` + "\n" +
 			finalRead + `[{"key":"a","value":"2"}]}`, PromiseDurability},
+		"unresolved batch fills a sequence gap": {groupAroundUnresolvedBatch + "2}\n" +
+			finalRead + `[{"key":"a","value":"BBBBBBBB"}]}`, isValid},
+		"unresolved batch needs a sequence gap": {groupAroundUnresolvedBatch + "1}\n" +
+			finalRead + `[{"key":"a","value":"BBBBBBBB"}]}`, PromiseSnapshot},
 		"unresolved batch may commit": {setBatches + finalRead + `[{"key":"a","value":"2"}]}`, isValid},
 		"decided batch cannot commit later": {setBatches +
 			`{"kind":"outcome","id":"y","invoke":1,"return":1,"status":"unknown","final":true}` + "\n" +

@@ -55,7 +55,15 @@ func (c *checker) replayGroup(group []*write) {
 		c.replayUnorderedGroup(group, unorderedCount, states)
 		return
 	}
-	for _, w := range group {
+	for index, w := range group {
+		if index > 0 && w.getSequence() > group[index-1].getSequence()+1 {
+			// The missing sequence numbers belong to batches whose outcome no call reported.
+			for key := range states {
+				if history := c.keys[key]; w.commitTS > history.unknownAfterTS && w.commitTS <= history.unknownUntilTS {
+					states[key] = unknownState
+				}
+			}
+		}
 		if err := replayWrite(w, states); err != nil {
 			c.reportViolation(PromiseSnapshot, "%v", err)
 		}

@@ -9,6 +9,7 @@ const (
 
 	replyPauseBytes    = 32 << 20 // Above it, the server stops reading requests from the connection.
 	maxReplyQueueBytes = 96 << 20 // Above it, an error replaces each reply larger than smallReplyBytes.
+	largeReplyBytes    = 4 << 10  // Larger replies of all connections share Server.maxReplySize.
 	smallReplyBytes    = 512
 
 	maxConnections = 16384

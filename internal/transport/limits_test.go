@@ -96,6 +96,35 @@ func TestCallerThatDoesNotReadIsBoundedAndDisconnected(t *testing.T) {
 	})
 }
 
+func TestCallersThatDoNotReadShareOneBound(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const connectionCount, requestCount = 8, 11 // Each connection stays below its own bound.
+		responders := make(chan transport.Responder, connectionCount*requestCount)
+		response := &rawMessage{make([]byte, 8<<20)}
+		transport.Handle(f.server, transport.MethodScan, rawHandler{
+			ServeInline: func(_ *rawMessage, responder transport.Responder) bool {
+				responders <- responder
+				return true
+			},
+		})
+		header := transport.FrameHeader{Kind: transport.FrameRequest, Method: transport.MethodScan}
+		totalSize := 0
+		for range connectionCount {
+			f.dialRaw(t, validHello+strings.Repeat(string(transport.EncodeFrame(header)), requestCount))
+			var responder transport.Responder
+			for range requestCount {
+				responder = <-responders
+				responder.Reply(response, nil)
+			}
+			totalSize += responder.GetQueueSize()
+		}
+		if limit := 2 * (4 << 30) / 16; totalSize > limit {
+			t.Fatalf("%d bytes are queued: expected at most %d, an eighth of the default memory limit", totalSize, limit)
+		}
+		requireNoError(t, callEcho(t, f.peer, strings.Repeat("a", 1<<20), 0))
+	})
+}
+
 func TestBadInputClosesOnlyItsConnection(t *testing.T) {
 	padding := strings.Repeat("\x00", 9)
 	for name, input := range map[string]string{

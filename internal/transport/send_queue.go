@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,10 @@ type sendQueue struct {
 	buffer       []byte
 	writingBytes int
 	isClosed     bool
+
+	// sharedSize, if not nil, sums the large frames of all of a server's queues. These fields hold this queue's part.
+	sharedSize                        *atomic.Int64
+	chargedBytes, writingChargedBytes int64
 }
 
 func newSendQueue(mutex *sync.Mutex) *sendQueue {
@@ -44,8 +49,31 @@ func (q *sendQueue) pushControlFrame(kind FrameKind, id uint64) {
 	_ = q.pushFrame(FrameHeader{Kind: kind, ID: id}, nil) // Only a payload can fail to encode.
 }
 
+// chargeFrame adds size to sharedSize until the frame is written, unless that exceeds limit. A queue that is not
+// behind may exceed it, up to twice the limit, so that callers that do not read exhaust only their own share.
+func (q *sendQueue) chargeFrame(size, limit int64) bool {
+	if q.chargedBytes == 0 {
+		limit *= 2
+	}
+	if q.isClosed || q.sharedSize.Load()+size > limit {
+		return false
+	}
+	q.sharedSize.Add(size)
+	q.chargedBytes += size
+	return true
+}
+
+func (q *sendQueue) releaseCharge(charge *int64) {
+	if *charge != 0 {
+		q.sharedSize.Add(-*charge)
+		*charge = 0
+	}
+}
+
 func (q *sendQueue) close() {
 	q.isClosed, q.buffer = true, nil
+	q.releaseCharge(&q.chargedBytes)
+	q.releaseCharge(&q.writingChargedBytes)
 	q.hasFrames.Signal()
 	q.hasSpace.Broadcast()
 }
@@ -84,6 +112,7 @@ func (q *sendQueue) swapBuffer(written []byte, nextWriteTime time.Time) []byte {
 	mutex.Lock()
 	defer mutex.Unlock()
 	q.writingBytes = 0
+	q.releaseCharge(&q.writingChargedBytes)
 	q.hasSpace.Broadcast()
 	for len(q.buffer) == 0 && !q.isClosed {
 		q.hasFrames.Wait()
@@ -102,5 +131,6 @@ func (q *sendQueue) swapBuffer(written []byte, nextWriteTime time.Time) []byte {
 	}
 	batch := q.buffer
 	q.buffer, q.writingBytes = written[:0], len(batch)
+	q.writingChargedBytes, q.chargedBytes = q.chargedBytes, 0
 	return batch
 }

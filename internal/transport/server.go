@@ -41,6 +41,8 @@ type Server struct {
 	workers         workerPool
 	admission       admissionControl
 	connectionCount atomic.Int64
+	replySize       atomic.Int64 // Of the large replies that wait for a write.
+	maxReplySize    int64
 	warnings        *rate.Limiter
 
 	ctx        context.Context // Ends at Close.
@@ -59,6 +61,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	server := &Server{config: config, listener: listener, warnings: rate.NewLimiter(1, 10)}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
+	server.maxReplySize = max(cmp.Or(config.MemoryLimit, defaultMemoryLimit)/16, maxReplyQueueBytes/2)
 	server.workers.initialize(server.ctx, &server.goroutines, budget)
 	server.admission.initialize(budget.handlerCount/2, config.Address)
 	server.goroutines.Go(server.acceptConnections)

@@ -36,6 +36,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	ctx, abort := context.WithCancelCause(s.ctx)
 	c := &serverConnection{server: s, socket: socket, ctx: ctx, pacing: detectPacing(socket)}
 	c.queue = newSendQueue(&c.mutex)
+	c.queue.sharedSize = &s.replySize
 	s.admission.recordConnection(c.pacing != nil)
 	s.goroutines.Add(1)
 	context.AfterFunc(ctx, func() {
@@ -154,6 +155,10 @@ func (r Responder) pushReply(kind FrameKind, message Message) error {
 		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN,
 			"reply of %d bytes discarded: the connection's reply queue is limited to %d bytes",
 			size, maxReplyQueueBytes)
+	}
+	if size > largeReplyBytes && !c.queue.chargeFrame(int64(size), c.server.maxReplySize) {
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN,
+			"reply of %d bytes discarded: the server's unread replies are limited to %d bytes", size, c.server.maxReplySize)
 	}
 	return c.queue.pushFrame(FrameHeader{PayloadSize: size, Kind: kind, Method: r.method, ID: r.id}, message)
 }

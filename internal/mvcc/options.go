@@ -18,6 +18,8 @@ const (
 	stallSublevelCount   = 400
 )
 
+// newPebbleOptions trades read time for fewer compactions: every replica writes, and only the leader reads.
+// journal/wide-workloads.md has the measurements.
 func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebble.Options {
 	memTableSize := min(max(memoryLimit/24, 512<<10), 256<<20)
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)

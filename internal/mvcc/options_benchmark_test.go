@@ -152,6 +152,7 @@ func getMedianMicroseconds(durations []time.Duration) float64 {
 
 // BenchmarkSteadyState compares Pebble options. It reports the CPU time and disk writes of one replica for each
 // transfer, flushes, compactions and its share of the reads included. A variant takes about a minute.
+// A name such as M64S2B256X10 gives the arguments of setTreeShape.
 func BenchmarkSteadyState(b *testing.B) {
 	for _, variant := range []struct {
 		name          string

@@ -54,6 +54,14 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Cause:** the collector of table statistics rereads a corrupt table without a backoff.
 - **Fix:** a repeated corruption report sleeps. Only the simulation covers it.
 
+### A power loss while the engine opened made the disk unusable
+- **Found:** seed 3478 of 5,000: a store lost power 2 ms after it had registered, and then called its engine corrupt.
+  Another store had just come back with an old disk, so five ranges lost their majority.
+- **Cause:** Pebble creates a new manifest and the marker that names it, and then syncs the directory once. The crash kept
+  the marker's directory entry and lost the manifest's.
+- **Fix:** the engine's file system syncs the directory before it creates a marker.
+- **Test:** `TestPowerLossDuringOpenLeavesAnEngineThatOpens`.
+
 ### The checker misjudged a group with an unresolved member
 - **Found:** seed 2892 of 5,000 reported a violation of promise 2: a batch returned 25 where the checker expected 102.
 - **Cause:** the database was right. The group had sequence numbers 0 (90 - 11), 1 (set 2) and 2 (+ 23). The client of

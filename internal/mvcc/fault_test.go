@@ -252,6 +252,35 @@ func TestST3FailedSyncDuringOpenIsAnError(t *testing.T) {
 	})
 }
 
+func TestPowerLossDuringOpenLeavesAnEngineThatOpens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHookedFixture(t)
+		f.write(10, newPut("a", "1"))
+		requireNoError(t, f.engine.Flush())
+		disk, config := f.memory.CrashClone(vfs.CrashCloneCfg{}), f.engine.config
+		var mutex sync.Mutex
+		var images []*vfs.MemFS
+		random := rand.New(rand.NewPCG(1, 2))
+		config.OnFailure, config.Metrics = nil, nil
+		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for range 12 {
+					images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+				}
+			}
+			return nil
+		}))
+		engine, _, err := OpenEngine(config)
+		requireNoError(t, err)
+		requireNoError(t, engine.Close())
+		for _, image := range images {
+			openFixture(t, image).expectValue("a", 10, "1")
+		}
+	})
+}
+
 func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newHookedFixture(t)

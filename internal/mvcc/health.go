@@ -198,6 +198,11 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 		}
 		return g.FS.Create(name, category)
 	}
+	if strings.HasPrefix(g.PathBase(name), "marker.") {
+		// Pebble syncs the directory only after it has created both a manifest and the marker that names it. A power
+		// loss in between could keep the marker alone, and the engine would not open again.
+		g.health.runUnlessFailed(func() error { return fsutil.SyncDirectory(g.FS, g.PathDir(name)) })
+	}
 	g.health.runUnlessFailed(func() (err error) {
 		file, err = g.FS.Create(name, category)
 		return err

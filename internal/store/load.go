@@ -17,7 +17,8 @@ const (
 	// sampleInterval is the mean number of requests for each one that is sampled. The others share no cache line.
 	sampleInterval = 32
 	// writeWeight is the cost of a written key relative to a read one.
-	writeWeight = 4
+	writeWeight          = 4
+	writtenKeysPerSample = 64
 	// splitLoadPerCPU is the load, for each CPU of the store, above which a range splits.
 	splitLoadPerCPU = 20_000
 	maxSampledKeys  = 128
@@ -43,25 +44,26 @@ func isSampled() bool { return rand.Uint32N(sampleInterval) == 0 }
 func (r *replica) recordRead(keys [][]byte) requestSample {
 	sample := r.store.statistics.reads.startSample()
 	if sample.meter != nil {
-		r.load.addSample(keys[rand.IntN(len(keys))], len(keys))
+		r.load.addSample(keys[rand.IntN(len(keys))], len(keys)*sampleInterval)
 	}
 	return sample
 }
 
 // recordWrite accounts for a write of keys.
 func (r *replica) recordWrite(keys [][]byte) {
+	// A request is sampled in proportion to its keys, so that a few large groups weigh as much as their batches.
+	if rand.IntN(writtenKeysPerSample) < len(keys) {
+		r.load.addSample(keys[rand.IntN(len(keys))], writeWeight*max(len(keys), writtenKeysPerSample))
+	}
 	if isSampled() {
-		r.load.addSample(keys[rand.IntN(len(keys))], writeWeight*len(keys))
 		r.store.statistics.recordWrittenKeys(keys)
 	}
 }
 
 func (m *loadMeter) addSample(key []byte, weight int) {
-	// A bulk request counts as a moderate one: it is split by size, and one sample of it would dominate the estimate.
-	const maxWeight = 256
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.weight += min(weight, maxWeight) * sampleInterval
+	m.weight += weight
 	m.sampleCount++
 	if len(m.keys) < maxSampledKeys {
 		m.keys = append(m.keys, bytes.Clone(key))

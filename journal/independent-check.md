@@ -101,3 +101,7 @@ rarely expose a stale read; the last bug showed as commits without an oracle maj
 The first workload gave every caller all interfaces and several hot keys in a call. Callers piled up behind the slowest,
 and it made 80 to 130 calls/s under faults. Each caller now has one interface, one in eight combines hot keys, and two of
 three faults wait until commits flow again.
+
+One run (seed 41) failed without a wrong answer: the audit's single `NewClient` attempt on the restored cluster got no
+reply within 3 s, at a load average of 105 on 32 cores. The cause was not found; 13,000 further connections took at most
+22 ms. No document promises that one attempt succeeds, so the audit now repeats it, as it does for its other clients.

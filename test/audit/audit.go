@@ -78,13 +78,7 @@ func Open(config Config) (_ *Audit, err error) {
 	}()
 	var databases [2]*client.Client
 	for index := range databases {
-		if err := retryCall(func(ctx context.Context) (err error) {
-			if index == 1 {
-				ctx = batch.WithSharedHomes(ctx)
-			}
-			databases[index], err = client.NewClient(ctx, client.Config{Endpoints: config.Endpoints})
-			return err
-		}); err != nil {
+		if databases[index], err = connectClient(config.Endpoints, index == 1); err != nil {
 			return nil, err
 		}
 		a.closers = append(a.closers, func() { databases[index].Close() })
@@ -117,6 +111,18 @@ func Open(config Config) (_ *Audit, err error) {
 	}
 	_, err = a.readAllKeys()
 	return a, err
+}
+
+// connectClient repeats NewClient, which makes only one attempt on each endpoint.
+func connectClient(endpoints []string, sharesHomes bool) (database *client.Client, err error) {
+	err = retryCall(func(ctx context.Context) (err error) {
+		if sharesHomes {
+			ctx = batch.WithSharedHomes(ctx)
+		}
+		database, err = client.NewClient(ctx, client.Config{Endpoints: endpoints})
+		return err
+	})
+	return database, err
 }
 
 // Close ends the child processes and the connections.

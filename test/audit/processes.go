@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/retry"
 )
@@ -95,7 +94,7 @@ func (a *Audit) auditBackup(roundContext context.Context) error {
 	if _, err = a.runCommand(ctx, "restore", "--input", backupPath, "--endpoints", restored.Endpoints[0]); err != nil {
 		return err
 	}
-	database, err := client.NewClient(ctx, client.Config{Endpoints: restored.Endpoints})
+	database, err := connectClient(restored.Endpoints, false)
 	if err != nil {
 		return err
 	}

@@ -91,6 +91,9 @@ func TestFormatVersion1(t *testing.T) {
 			finalRead + `[{"key":"a","value":"BBBBBBBB"}]}`, isValid},
 		"unresolved batch needs a sequence gap": {groupAroundUnresolvedBatch + "1}\n" +
 			finalRead + `[{"key":"a","value":"BBBBBBBB"}]}`, PromiseSnapshot},
+		"sequence gap excuses only the unresolved batch's keys": {
+			strings.Replace(groupAroundUnresolvedBatch, `"a","value":"BBBBBBBA"`, `"b","value":"BBBBBBBA"`, 1) + "2}\n" +
+				finalRead + `[{"key":"a","value":"BBBBBBBB"}]}`, PromiseSnapshot},
 		"unresolved batch may commit": {setBatches + finalRead + `[{"key":"a","value":"2"}]}`, isValid},
 		"decided batch cannot commit later": {setBatches +
 			`{"kind":"outcome","id":"y","invoke":1,"return":1,"status":"unknown","final":true}` + "\n" +

@@ -47,6 +47,11 @@ about half a group. A client therefore shares homes only with 16 or more batches
 retry. With 1, 2 and 4 homes per range, the cost was 333, 313 and 365 µs. The price is shared fate: a group that aborts
 delays all of its batches by one attempt.
 
+The first comparison with PostgreSQL then gave 32,649 transfers/s at 199 µs: half of the cores were idle. The load meter
+capped the weight of one request, so a range that received a few large groups did not split, and one apply loop was the
+limit. Sampling requests in proportion to their keys fixed it. Up to 8 homes for a busy range were tried next and were
+slower: 43,154 and 44,291 transfers/s, against 46,574 and 47,847 with 2.
+
 A read of the home key does not show the previous group's lock record, so a start timestamp that was fetched in advance
 would conflict with it. The executor remembers the last such commit timestamp.
 

@@ -55,6 +55,13 @@ slower: 43,154 and 44,291 transfers/s, against 46,574 and 47,847 with 2.
 A read of the home key does not show the previous group's lock record, so a start timestamp that was fetched in advance
 would conflict with it. The executor remembers the last such commit timestamp.
 
+## The tail is Go's collector
+At 20,000 transfers/s on 12 + 4 cores, read p99 was 6 to 9 ms in most seconds and 13 to 43 ms in several, mostly those with
+a collection. Each of the four processes collected every 3 s. The mark phase took 7 to 30 ms, and the runtime starts it so
+close to the heap goal that every allocating goroutine has to assist. That touches more than 1% of the requests. A store
+now collects after 1.5 GiB instead of 512 MiB, and the load generator after 1 GiB instead of 256 MiB. That makes
+collections rarer, not shorter; the remedy is to allocate less than the present 25 KB per transfer in the stores.
+
 ## Wrong guesses
 - Pacing the sockets should have halved the 15% spent in system calls. At saturation each stream already wrote only
   once in 300 µs, and longer pauses left the closed loop short of work.

@@ -15,7 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/workload"
 )
 
-const maxClientHeapHeadroom = 256 << 20
+const maxClientHeapHeadroom = 1 << 30
 
 type benchCommand struct {
 	Wallet benchWalletCommand `cmd:"" help:"Run the wallet mix and check every answer. Exit 1 on a wrong one."`

@@ -28,7 +28,7 @@ import (
 
 const (
 	minMemoryLimit  = 64 << 20
-	maxHeapHeadroom = 512 << 20
+	maxHeapHeadroom = 1536 << 20
 	pidFileTimeout  = 2 * time.Second
 )
 

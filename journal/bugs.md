@@ -54,6 +54,16 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Cause:** the collector of table statistics rereads a corrupt table without a backoff.
 - **Fix:** a repeated corruption report sleeps. Only the simulation covers it.
 
+### A move followed by the loss of the leader's disk left a range without a quorum for good
+- **Found:** seed 1668 of 5,000: the leader lost its disk 5 ms before the outgoing voter destroyed its replica.
+- **Cause:** only the outgoing voter had learnt that the joint change had ended. The two other voters were still in it, and
+  needed a majority of the old set, of which they were one replica.
+- **Fix:** a voter is demoted to a learner, which still answers votes, and is removed by a further change. That alone
+  failed the test: a learner with the longer log refuses its vote and does not campaign. It now also tells a candidate
+  its applied index. An interrupted
+  move can now leave a learner, which placement removes; two tests that expected it to be gone remove it the same way.
+- **Test:** `TestGroupSurvivesItsLeaderWhenOnlyTheOutgoingVoterKnowsThatAMoveEnded`.
+
 ### A power loss while the engine opened made the disk unusable
 - **Found:** seed 3478 of 5,000: a store lost power 2 ms after it had registered, and then called its engine corrupt.
   Another store had just come back with an old disk, so five ranges lost their majority.

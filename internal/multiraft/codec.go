@@ -33,6 +33,8 @@ const (
 	msgNotLeader
 	// msgRemoved reports that a committed membership excludes the addressee.
 	msgRemoved
+	// msgCommitHint reports, from any replica, that the entry with Index and LogTerm is committed.
+	msgCommitHint
 )
 
 const (
@@ -185,7 +187,7 @@ func (d *decoder) readMessage(f *frame) message {
 	isValid := max(fromNumber, toNumber) < math.MaxUint32 && max(m.term, m.index, m.commit) < math.MaxInt64 &&
 		(entryCount == 0 || m.kind == raftpb.MsgApp && entryCount <= uint64(len(d.data))/3)
 	switch m.kind {
-	case raftpb.MsgApp, msgCommitNotice:
+	case raftpb.MsgApp, msgCommitNotice, msgCommitHint:
 		isValid = isValid && m.term != 0 && toNumber != 0 && m.index != 0 && m.logTerm != 0 && m.logTerm <= m.term
 	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
 		raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow:

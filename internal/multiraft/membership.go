@@ -73,7 +73,11 @@ func validateMembership(membership *pb.Membership) error {
 		Voters: membership.GetVoters(), OutgoingVoters: membership.GetOutgoingVoters(),
 	}))
 	isValid := len(membership.GetVoters()) > 0 && len(members) <= maxReplicaCount &&
-		voterCount+len(membership.Learners) == len(members) && len(membership.NextLearners) == 0
+		voterCount+len(membership.Learners) == len(members)
+	for _, demoted := range membership.NextLearners {
+		isValid = isValid && slices.Contains(membership.OutgoingVoters, demoted) &&
+			!slices.Contains(membership.Voters, demoted)
+	}
 	for _, set := range [][]kv.ReplicaID{membership.GetVoters(), membership.GetOutgoingVoters()} {
 		isValid = isValid && len(kv.ListReplicas(&pb.Membership{Voters: set})) == len(set)
 	}
@@ -140,7 +144,8 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
 		}
 		g.updateFollowers()
 		g.wake()
-	} else if g.leaderID != 0 && isRemovedFrom(membership, g.leaderID) {
+	} else if g.leaderID != 0 && (isRemovedFrom(membership, g.leaderID) ||
+		slices.Contains(membership.Learners, g.leaderID)) {
 		g.forgetLeader()
 	}
 	g.publishView()
@@ -188,14 +193,15 @@ func (g *Group) proposeMembership(next *pb.Membership, changes ...*raftpb.ConfCh
 func (g *Group) leaveJointMembership() {
 	if isJoint(g.membership) && g.canChangeMembership() && slices.Contains(g.membership.Voters, g.replicaID) {
 		next := g.membership.CloneVT()
-		next.OutgoingVoters = nil
+		next.Learners, next.OutgoingVoters, next.NextLearners = append(next.Learners, next.NextLearners...), nil, nil
 		g.proposeMembership(next)
 	}
 }
 
 // ChangeReplicas adds a voter on addNodeID and removes the replica on removeNodeID; either may be 0. The new replica
-// catches up as a learner first, and a swap uses joint consensus. The call is idempotent. To remove the leader, it
-// transfers leadership and returns ErrNotLeader, so that the caller repeats the call on the new leader.
+// catches up as a learner first, a swap uses joint consensus, and the old replica leaves as a learner. The call is
+// idempotent, and an interrupted one may leave a learner. To remove the leader, it transfers leadership and returns
+// ErrNotLeader, so that the caller repeats the call on the new leader.
 func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.NodeID) error {
 	if addNodeID != 0 && addNodeID == removeNodeID {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is both added and removed", addNodeID)
@@ -252,8 +258,17 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
 		next.Learners, next.Voters = deleteReplica(next.Learners, addID), append(next.Voters, addID)
 		changes = append(changes, newChange(raftpb.ConfChangeAddNode, addID))
 	}
-	if removeID != 0 {
-		next.Learners, next.Voters = deleteReplica(next.Learners, removeID), deleteReplica(next.Voters, removeID)
+	// A voter is demoted first. Replicas that have not learnt of that change still need its vote, which a learner gives.
+	// The later removal commits only through replicas that have learnt it.
+	if slices.Contains(next.Voters, removeID) {
+		if next.Voters = deleteReplica(next.Voters, removeID); len(changes) > 0 {
+			next.NextLearners = []kv.ReplicaID{removeID}
+		} else {
+			next.Learners = append(next.Learners, removeID)
+		}
+		changes = append(changes, newChange(raftpb.ConfChangeAddLearnerNode, removeID))
+	} else if removeID != 0 {
+		next.Learners = deleteReplica(next.Learners, removeID)
 		changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, removeID))
 	}
 	if len(changes) == 0 {

@@ -80,6 +80,34 @@ func TestChangeReplicasKeepsALiveQuorum(t *testing.T) {
 	})
 }
 
+// removeDemotedReplica waits until the group has completed, by itself, the interrupted demotion of nodeID. It then
+// removes that learner, as placement does.
+func (c *testCluster) removeDemotedReplica(groupID uint64, nodeID kv.NodeID) {
+	c.t.Helper()
+	c.waitUntil(5*time.Second, "the demotion", func() bool {
+		membership := c.findMachine(groupID, nodeID).getState().Membership
+		return !isJoint(membership) && slices.Contains(membership.Learners, kv.FindReplica(membership, nodeID))
+	})
+	checkNoError(c.t, c.changeReplicas(groupID, 0, nodeID))
+}
+
+func TestGroupSurvivesItsLeaderWhenOnlyTheOutgoingVoterKnowsThatAMoveEnded(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		leader.process.setStepHook(func(step string) {
+			if step == "membership" && isJoint(leader.state.Membership) {
+				c.network.BlockLink("node1", "node3")
+				c.network.BlockLink("node1", "node4")
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		_ = leader.group.ChangeReplicas(ctx, 4, 2) // The last step may or may not finish.
+		c.nodes[1].crash(simnet.CrashSilently)
+		checkNoError(t, c.waitForLeader(1, 5*time.Second).proposeValue("value"))
+	})
+}
+
 func TestRF5NewLeaderCompletesJointChange(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2, 3, 4, 5)
@@ -90,6 +118,7 @@ func TestRF5NewLeaderCompletesJointChange(t *testing.T) {
 		})
 		checkErrorIs(t, leader.group.ChangeReplicas(t.Context(), 6, 2), ErrNotLeader)
 		c.nodes[1].crash(simnet.CrashSilently)
+		c.removeDemotedReplica(1, 2)
 		c.waitForVoters(1, 1, 3, 4, 5, 6)
 	})
 }
@@ -107,6 +136,7 @@ func TestRemovedVoterOutlivesTheUnsyncedCommitOfItsRemoval(t *testing.T) {
 		c.nodes[1].crash(simnet.CrashSilently)
 		c.nodes[1].syncDelay.Store(0)
 		c.startNodes(1)
+		c.removeDemotedReplica(1, 2)
 		c.waitForVoters(1, 1)
 	})
 }

@@ -47,6 +47,9 @@ func (g *Group) handleMessage(m *message) {
 			g.forgetLeader()
 		}
 		return
+	case msgCommitHint:
+		g.applyCommitHint(m)
+		return
 	case msgCommitNotice:
 		if m.index > max(g.lastIndex, g.receivedIndex) {
 			return
@@ -68,6 +71,12 @@ func (g *Group) handleMessage(m *message) {
 		g.recordResponse(m)
 		needsReply = m.kind == raftpb.MsgHeartbeatResp || m.reject
 	case raftpb.MsgPreVote:
+		if g.stateMachine != nil && g.voters.selfMask == 0 {
+			// The candidate has not learnt of this replica's demotion. If this log is the longer one, neither can win.
+			hint := g.newMessage(msgCommitHint, m.from)
+			hint.index, hint.logTerm = g.appliedIndex, g.appliedTerm
+			g.loop.sendMessage(&hint)
+		}
 		if !g.admitPreVote(m) || g.isBelowVoteFloor(m.logTerm, m.index) {
 			return
 		}
@@ -85,6 +94,16 @@ func (g *Group) handleMessage(m *message) {
 	}
 	g.needsReply = g.needsReply || needsReply
 	g.stepRaft(m.convertToRaft())
+}
+
+// applyCommitHint raises the commit index of a replica without a leader, which package raft offers no call for.
+func (g *Group) applyCommitHint(m *message) {
+	g.handleReady()
+	if g.stateMachine != nil && g.leaderID == 0 && m.index > g.commit && m.logTerm <= g.term &&
+		g.containsEntry(m.index, m.logTerm) {
+		g.log.SetHardState(g.term, g.vote, m.index)
+		g.restartRaft()
+	}
 }
 
 func (g *Group) stepRaft(m *raftpb.Message) {

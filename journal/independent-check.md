@@ -77,7 +77,6 @@ Left open:
 - Batches that each combine several of the same 12 hot keys took 270 ms on average, and some took 3 s (96 callers, cores
   shared with other work). The answers were right.
 - A delete that shares a group at a hot key with another write is still refused on a full disk.
-- Reply queues are bounded for each connection and not in total, as `docs/guarantees.md` says.
 
 ## The audit can fail
 

@@ -39,3 +39,7 @@ Bypassing the loop opens a hole that ReadIndex does not have. If a leader announ
 stalls before it applies it, the followers can elect a leader of the new range and accept writes, while the old leader
 still confirms reads of those keys. Checking for unapplied entries on each call would make reads wait under load.
 Instead, a leader never announces a commit index above its applied index (`TestRF3FollowersDoNotSplitBeforeTheLeader`).
+
+## A lease
+A read lease was not built or measured. It could save at most one round trip of three, and the 1.4 µs above. It would also
+let a leader without a majority answer, which promise 5 forbids.

@@ -104,3 +104,15 @@ three faults wait until commits flow again.
 One run (seed 41) failed without a wrong answer: the audit's single `NewClient` attempt on the restored cluster got no
 reply within 3 s, at a load average of 105 on 32 cores. The cause was not found; 13,000 further connections took at most
 22 ms. No document promises that one attempt succeeds, so the audit now repeats it, as it does for its other clients.
+
+## Last runs
+
+`go test ./test/faults -run TestAudit -audit-rate 3000 -audit-worker-count 160`, on a machine that was busy with other work,
+so the clusters were offered more than they could serve. No run found a violation.
+
+| Commit | Runs | Calls | Commits | Reads | Node and network faults | Kills of the gateway or TiKV front end |
+| --- | --- | --: | --: | --: | --: | --: |
+| `4e357b3` | 3 of 8.5 min | 422,416 | 174,190 | 269,247 | 380 | 196 |
+| `8429d9c`, with the demotion of voters | 2 of 5.4 min | 414,788 | 173,784 | 272,923 | 190 | 83 |
+
+On separate machines the audit ran for 3 minutes, on an earlier commit.

@@ -47,3 +47,7 @@ needs a condition that fails on a deposed leader's stale read.
 ## Result
 After the fixes in [bugs.md](bugs.md), seeds 1201 to 3137 passed: 1,937 seeds with 26,056 faults, 1.5 million commits and
 17.2 million checked key reads. Unresolved batches left 18,791 key reads unchecked.
+
+## Two runs of 5,000 seeds
+At `78b6b75`, 3 seeds failed: two lost a range's quorum and one was a mistake of the checker (see `bugs.md`). At `8429d9c`,
+with those fixed, all 5,000 passed.

@@ -50,7 +50,8 @@ delays all of its batches by one attempt.
 The first comparison with PostgreSQL then gave 32,649 transfers/s at 199 µs: half of the cores were idle. The load meter
 capped the weight of one request, so a range that received a few large groups did not split, and one apply loop was the
 limit. Sampling requests in proportion to their keys fixed it. Up to 8 homes for a busy range were tried next and were
-slower: 43,154 and 44,291 transfers/s, against 46,574 and 47,847 with 2.
+slower: 43,154 and 44,291 transfers/s, against 46,574 and 47,847 with 2. Those runs lasted 5 s. The full
+comparison gave 38,460 against PostgreSQL's 15,159, a ratio of 2.54 after 2.45: a smaller gain than they had suggested.
 
 A read of the home key does not show the previous group's lock record, so a start timestamp that was fetched in advance
 would conflict with it. The executor remembers the last such commit timestamp.

@@ -78,6 +78,23 @@ Left open:
   shared with other work). The answers were right.
 - A delete that shares a group at a hot key with another write is still refused on a full disk.
 
+## Review of the demotion of voters
+
+Commit `8429d9c` was read against etcd raft 3.7.0 by a model that had not written it.
+
+- **Safe.** A commit hint names an entry that its sender has applied, and the receiver accepts it only if its log has
+  that index and term, so the prefix is committed by log matching. The sender learnt the index from a leader that had
+  applied it, which read confirmation relies on. Reloading Raft keeps the term and vote. Raft lets a learner vote, and
+  refuses a campaign while a committed change is unapplied.
+- **One outage.** An outgoing voter can win an election before it learns of its demotion. Raft then makes it step down
+  without a message, and followers that had already applied the demotion waited for their periodic audit, up to 31 s.
+  It now announces the step-down. Test: `TestLeaderThatAppliesItsOwnDemotionIsReplacedAtOnce`.
+- **The two changed tests are as strict as before.** Each still gives the group 5 s to finish the change unaided, and
+  only then removes the learner. Without the wait for a durable commit index,
+  `TestRemovedVoterOutlivesTheUnsyncedCommitOfItsRemoval` fails both before and after the commit. It covered only the
+  first of what are now two entries, so it now crashes the leader at four points and checks the recovered commit index.
+- **Left open.** A voter below its vote floor does not campaign, so it gets no hint for up to 13 s after its start.
+
 ## The audit can fail
 
 `TestCheckerReportsEachAnomaly` alters a valid history in 15 ways. Eight bugs were also planted in the product, one at a

@@ -144,6 +144,10 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
 		}
 		g.updateFollowers()
 		g.wake()
+		if g.voters.selfMask == 0 { // Raft has stepped down. Followers that applied the demotion earlier cannot tell.
+			g.handleReady()
+			g.announceStepDown()
+		}
 	} else if g.leaderID != 0 && (isRemovedFrom(membership, g.leaderID) ||
 		slices.Contains(membership.Learners, g.leaderID)) {
 		g.forgetLeader()

@@ -108,6 +108,33 @@ func TestGroupSurvivesItsLeaderWhenOnlyTheOutgoingVoterKnowsThatAMoveEnded(t *te
 	})
 }
 
+// The followers applied the demotion before the election, so applying it cannot tell them that their leader has left.
+func TestLeaderThatAppliesItsOwnDemotionIsReplacedAtOnce(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		time.Sleep(2 * auditTicks * tickInterval) // The group's periodic audit has passed, and cannot repair the views.
+		term, demotionIndex := leader.group.GetTerm(), leader.getState().Index+3
+		c.filterMessages(func(m *message) simnet.Action {
+			reportsDemotion := kv.GetNodeID(m.to) == 2 && m.term == term && m.commit >= demotionIndex
+			competesWithNode2 := m.kind == raftpb.MsgPreVote && kv.GetNodeID(m.from) != 2 && m.term == term+1
+			return simnet.Action{Drop: reportsDemotion || competesWithNode2}
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		leader.process.setStepHook(func(step string) {
+			if step == "membership" && isJoint(leader.state.Membership) {
+				cancel() // The removal of the learner is never proposed.
+			}
+		})
+		checkErrorIs(t, leader.group.ChangeReplicas(ctx, 4, 2), context.Canceled)
+		time.Sleep(10 * time.Millisecond)
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.waitUntil(2*time.Second, "the election of node_id=2", func() bool {
+			return c.findMachine(1, 2).getState().Term > term
+		})
+		checkNoError(t, c.waitForLeader(1, time.Second, 2).proposeValue("value"))
+	})
+}
+
 func TestRF5NewLeaderCompletesJointChange(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2, 3, 4, 5)
@@ -123,22 +150,49 @@ func TestRF5NewLeaderCompletesJointChange(t *testing.T) {
 	})
 }
 
+// A removal has two entries. The leader crashes after the sync of each entry, and after that of each commit index.
 func TestRemovedVoterOutlivesTheUnsyncedCommitOfItsRemoval(t *testing.T) {
-	runCluster(t, 2, func(t *testing.T, c *testCluster) {
-		leader := c.bootstrapGroup(1, 1, 2)
-		c.nodes[1].syncDelay.Store(int64(100 * time.Millisecond))
-		go func() { _ = leader.group.ChangeReplicas(t.Context(), 0, 2) }()
-		time.Sleep(150 * time.Millisecond) // The entry is synced, and its commit index is not.
-		if m := c.findMachine(1, 2); m != nil {
-			m.group.RemoveIfExcluded(leader.getState().Membership)
-		}
-		time.Sleep(time.Millisecond)
-		c.nodes[1].crash(simnet.CrashSilently)
-		c.nodes[1].syncDelay.Store(0)
-		c.startNodes(1)
-		c.removeDemotedReplica(1, 2)
-		c.waitForVoters(1, 1)
+	for crashDelay := 150 * time.Millisecond; crashDelay < 500*time.Millisecond; crashDelay += 100 * time.Millisecond {
+		t.Run(crashDelay.String(), func(t *testing.T) {
+			runCluster(t, 2, func(t *testing.T, c *testCluster) {
+				leader := c.bootstrapGroup(1, 1, 2)
+				c.nodes[1].syncDelay.Store(int64(100 * time.Millisecond))
+				go func() { _ = leader.group.ChangeReplicas(t.Context(), 0, 2) }()
+				time.Sleep(crashDelay)
+				if m := c.findMachine(1, 2); m != nil {
+					m.group.RemoveIfExcluded(leader.getState().Membership)
+				}
+				time.Sleep(time.Millisecond)
+				appliedIndex := leader.getState().Index
+				c.nodes[1].crash(simnet.CrashSilently)
+				c.nodes[1].syncDelay.Store(0)
+				if commit := recoverCommitIndex(t, leader.process, c.nodes[1].disk); commit < appliedIndex {
+					t.Errorf("recovered commit index is %d: expected at least applied_index=%d", commit, appliedIndex)
+				}
+				c.startNodes(1)
+				c.waitUntil(5*time.Second, "node_id=1 as the only voter", func() bool {
+					leader := c.findLeader(1)
+					return leader != nil && len(leader.getState().Membership.Voters) == 1
+				})
+				checkNoError(t, c.changeReplicas(1, 0, 2)) // Removes the learner, if it is left.
+				c.waitForVoters(1, 1)
+			})
+		})
+	}
+}
+
+// recoverCommitIndex returns the commit index of group 1 in the synced part of disk, which process has written.
+func recoverCommitIndex(t *testing.T, process *testProcess, disk *vfs.MemFS) uint64 {
+	t.Helper()
+	config := process.host.config
+	log, err := wal.Open(wal.Config{
+		FS: disk.CrashClone(vfs.CrashCloneCfg{}), Directory: config.Directory, ClusterID: config.ClusterID,
+		SegmentSize: config.LogSegmentSize,
 	})
+	checkNoError(t, err)
+	defer log.Close()
+	_, _, commit := log.GetGroup(1).GetHardState()
+	return commit
 }
 
 func TestRF5UnappliedChangePreventsCampaign(t *testing.T) {
@@ -336,13 +390,7 @@ func TestCommitIndexIsLoggedBeforeItsEntriesAreApplied(t *testing.T) {
 			}
 		}))
 		checkNoError(t, parent.proposeValue("split=2"))
-		config := follower.host.config
-		log, err := wal.Open(wal.Config{
-			FS: <-crashedDisks, Directory: config.Directory, ClusterID: config.ClusterID, SegmentSize: config.LogSegmentSize,
-		})
-		checkNoError(t, err)
-		defer log.Close()
-		if _, _, commit := log.GetGroup(1).GetHardState(); commit < parent.getState().Index {
+		if commit := recoverCommitIndex(t, follower, <-crashedDisks); commit < parent.getState().Index {
 			t.Errorf("recovered commit index is %d: expected the split's index %d", commit, parent.getState().Index)
 		}
 	})

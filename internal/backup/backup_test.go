@@ -284,7 +284,6 @@ func interruptRestore(t *testing.T, session *admin.Session, options backup.Optio
 }
 
 func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
-	// A file needs two transactions, so the interruption leaves a part of one.
 	options, expected := createBackup(t, func(t *testing.T, session *admin.Session) { loadRows(t, session.Client, 4200) })
 	otherOptions, _ := createBackup(t, loadFewRows)
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
@@ -297,6 +296,10 @@ func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
 		if names, err := refusedOptions.FS.List(directoryName); err != nil || len(names) > 0 {
 			t.Fatalf("the failed backup left %q, error %v: expected no file", names, err)
 		}
+
+		// An interruption can also leave the first rows of a file.
+		firstRows := []client.KeyValue{{Key: formatKey(4, 0), Value: make([]byte, 8)}}
+		requireSuccess(t, session.Client.LoadRows(t.Context(), firstRows, client.LoadOptions{}))
 
 		foreignKey := []byte("3/foreign")
 		_, err = session.Client.ExecuteBatch(t.Context(), client.SetValue(foreignKey, nil))

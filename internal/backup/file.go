@@ -7,16 +7,14 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
 )
 
-// A data file is a header line, then one S2 block. The block holds rows in ascending key order, each a key and a value
-// with varint lengths. A file is small enough to be verified and decoded in memory.
+// A data file is a header line, then one row block of package kv, compressed with S2. A file is small enough to be
+// verified and decoded in memory.
 const (
 	targetBlockSize = 16 << 20
 	maxBlockSize    = targetBlockSize + kv.MaxKeySize + kv.MaxValueSize + 2*binary.MaxVarintLen32
@@ -40,7 +38,7 @@ func (b *fileBuilder) addRow(row client.KeyValue) {
 	b.entry.LastKey = append(b.entry.LastKey[:0], row.Key...)
 	b.entry.RowCount++
 	b.entry.DataSize += int64(len(row.Key) + len(row.Value))
-	b.block = protowire.AppendBytes(protowire.AppendBytes(b.block, row.Key), row.Value)
+	b.block = kv.AppendRow(b.block, row.Key, row.Value)
 }
 
 // finishFile returns the entry and content of the file, and empties the builder. The next call overwrites content.
@@ -53,49 +51,58 @@ func (b *fileBuilder) finishFile(name string, header []byte) (entry fileEntry, c
 	return entry, content
 }
 
-// readRows returns the rows of file after checking them against the manifest.
-func (m *manifest) readRows(fs vfs.FS, directory string, file fileEntry) ([]client.KeyValue, error) {
-	path := fs.PathJoin(directory, file.Name)
-	content, err := readFile(fs, path, 2*maxBlockSize)
-	if err != nil {
-		return nil, err
-	}
-	if int64(len(content)) != file.FileSize {
-		return nil, fmt.Errorf("%w: %s has %d bytes: expected %d", ErrDamaged, path, len(content), file.FileSize)
-	}
-	if checksum := computeChecksum(content); checksum != file.Checksum {
-		return nil, fmt.Errorf("%w: %s has sha256 %s: expected %s", ErrDamaged, path, checksum, file.Checksum)
-	}
-	rows, err := decodeRows(content, m.formatFileHeader(), file)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
-	}
-	return rows, nil
+// fileReader verifies and decodes one file at a time, and reuses its buffers.
+type fileReader struct {
+	*Options
+	content, block []byte
+	rows           []client.KeyValue
+	rowCount       int
 }
 
-func decodeRows(content, header []byte, file fileEntry) ([]client.KeyValue, error) {
-	compressed, hasHeader := bytes.CutPrefix(content, header)
-	if size, err := s2.DecodedLen(compressed); !hasHeader || err != nil || size > maxBlockSize {
-		return nil, errors.New("the header or the block size is invalid")
+// readFile loads file and checks it against m.
+func (r *fileReader) readFile(m *manifest, file fileEntry) (err error) {
+	path := r.FS.PathJoin(r.Directory, file.Name)
+	if r.content, err = readFile(r.FS, path, 2*maxBlockSize, r.content); err != nil {
+		return err
 	}
-	block, err := s2.Decode(nil, compressed)
-	if err != nil {
-		return nil, err
+	if int64(len(r.content)) != file.FileSize {
+		return fmt.Errorf("%w: %s has %d bytes: expected %d", ErrDamaged, path, len(r.content), file.FileSize)
 	}
-	rows := make([]client.KeyValue, 0, min(max(file.RowCount, 0), int64(len(block)/3)))
-	var previousKey []byte
-	for len(block) > 0 {
-		key, keySize := protowire.ConsumeBytes(block)
-		value, valueSize := protowire.ConsumeBytes(block[max(keySize, 0):])
-		if keySize < 0 || valueSize < 0 || len(key) > kv.MaxKeySize || len(value) > kv.MaxValueSize ||
-			bytes.Compare(key, previousKey) <= 0 {
-			return nil, fmt.Errorf("row %d is truncated, too large or out of order", len(rows))
-		}
-		rows, previousKey, block = append(rows, client.KeyValue{Key: key, Value: value}), key, block[keySize+valueSize:]
+	if checksum := computeChecksum(r.content); checksum != file.Checksum {
+		return fmt.Errorf("%w: %s has sha256 %s: expected %s", ErrDamaged, path, checksum, file.Checksum)
 	}
-	if len(rows) == 0 || int64(len(rows)) != file.RowCount || !bytes.Equal(rows[0].Key, file.FirstKey) ||
-		!bytes.Equal(previousKey, file.LastKey) {
-		return nil, fmt.Errorf("its %d rows differ from row_count, first_key or last_key in the manifest", len(rows))
+	if err := r.decodeBlock(m.formatFileHeader(), file); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	return rows, nil
+	return nil
+}
+
+func (r *fileReader) decodeBlock(header []byte, file fileEntry) error {
+	compressed, hasHeader := bytes.CutPrefix(r.content, header)
+	size, err := s2.DecodedLen(compressed)
+	if !hasHeader || err != nil || size > maxBlockSize {
+		return errors.New("the header or the block size is invalid")
+	}
+	if r.block, err = s2.Decode(slices.Grow(r.block[:0], size), compressed); err != nil {
+		return err
+	}
+	summary, err := kv.ValidateRowBlock(r.block)
+	if r.rowCount = summary.RowCount; err != nil {
+		return fmt.Errorf("row %d: %v", summary.RowCount, err)
+	}
+	if int64(summary.RowCount) != file.RowCount || !bytes.Equal(summary.FirstKey, file.FirstKey) ||
+		!bytes.Equal(summary.LastKey, file.LastKey) {
+		return fmt.Errorf("its %d rows differ from row_count, first_key or last_key in the manifest", summary.RowCount)
+	}
+	return nil
+}
+
+// listRows returns the rows of the file that readFile has accepted. The next readFile overwrites them.
+func (r *fileReader) listRows() []client.KeyValue {
+	r.rows = slices.Grow(r.rows[:0], r.rowCount)[:r.rowCount]
+	block := r.block
+	for index := range r.rows {
+		r.rows[index].Key, r.rows[index].Value, block = kv.CutRow(block)
+	}
+	return r.rows
 }

@@ -17,6 +17,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -90,7 +91,7 @@ func writeManifest(fs vfs.FS, directory string, m *manifest) error {
 
 func readManifest(fs vfs.FS, directory string) (*manifest, error) {
 	path := fs.PathJoin(directory, manifestName)
-	content, err := readFile(fs, path, maxManifestSize)
+	content, err := readFile(fs, path, maxManifestSize, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +126,8 @@ func writeFile(fs vfs.FS, path string, content []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// readFile reports a file that is absent or exceeds maxSize as ErrDamaged.
-func readFile(fs vfs.FS, path string, maxSize int64) ([]byte, error) {
+// readFile reports a file that is absent or exceeds maxSize as ErrDamaged. It reuses the memory of buffer.
+func readFile(fs vfs.FS, path string, maxSize int64, buffer []byte) ([]byte, error) {
 	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s is absent", ErrDamaged, path)
@@ -141,7 +142,7 @@ func readFile(fs vfs.FS, path string, maxSize int64) ([]byte, error) {
 	if information.Size() > maxSize {
 		return nil, fmt.Errorf("%w: %s has %d bytes: expected at most %d", ErrDamaged, path, information.Size(), maxSize)
 	}
-	content := make([]byte, information.Size())
+	content := slices.Grow(buffer[:0], int(information.Size()))[:information.Size()]
 	if _, err := io.ReadFull(file, content); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
@@ -18,12 +19,6 @@ import (
 
 // MarkerKey has a value while a restore is unfinished. The value names the backup and the run that owns the restore.
 const MarkerKey = "\x00perkv/unfinished-restore"
-
-// A transaction of a restore fits in one prewrite request.
-const (
-	maxTransactionSize     = 1 << 20
-	maxTransactionRowCount = 4096
-)
 
 // ErrNotEmpty reports that the cluster holds data that is not from the backup.
 var ErrNotEmpty = errors.New("cluster is not empty")
@@ -48,9 +43,12 @@ func VerifyBackup(ctx context.Context, options Options) (Summary, error) {
 
 func verifyFiles(ctx context.Context, m *manifest, options Options) error {
 	addProgress := options.newProgressCounter(PhaseVerify, m.summarizeFiles().DataSize)
+	readers := sync.Pool{New: func() any { return &fileReader{Options: &options} }}
 	concurrency := cmp.Or(options.Concurrency, min(runtime.GOMAXPROCS(0), maxDefaultWorkers))
 	return runInParallel(ctx, concurrency, len(m.Files), func(_ context.Context, index int) error {
-		_, err := m.readRows(options.FS, options.Directory, m.Files[index])
+		reader := readers.Get().(*fileReader)
+		defer readers.Put(reader)
+		err := reader.readFile(m, m.Files[index])
 		addProgress(m.Files[index].DataSize)
 		return err
 	})
@@ -140,10 +138,10 @@ func (j *restoreJob) claimCluster(ctx context.Context, transaction *client.Trans
 	return transaction.SetValue([]byte(MarkerKey), []byte(j.marker))
 }
 
-// checkOwnership fences a run that another has replaced. The read needs no lock: if the marker changes after it, any
-// later write to a row of the transaction is a write conflict.
-func (j *restoreJob) checkOwnership(ctx context.Context, transaction *client.Transaction) error {
-	marker, _, err := transaction.GetValue(ctx, []byte(MarkerKey))
+// checkOwnership fences a run that another has replaced. The read needs no lock: if the marker changes after snapshot,
+// a load at snapshot skips every key that is written later.
+func (j *restoreJob) checkOwnership(ctx context.Context, snapshot *client.Snapshot) error {
+	marker, _, err := snapshot.GetValue(ctx, []byte(MarkerKey))
 	if err == nil && string(marker) != j.marker {
 		return errors.New("another process has taken over this restore")
 	}
@@ -174,9 +172,12 @@ func (j *restoreJob) loadFiles(ctx context.Context, rangeSize int64) error {
 	}
 	j.addProgress = j.newProgressCounter(PhaseRestore, totalSize)
 	firstIndexes = append(firstIndexes, len(files))
+	readers := sync.Pool{New: func() any { return &fileReader{Options: &j.Options} }}
 	return runInParallel(ctx, j.Concurrency, len(firstIndexes)-1, func(ctx context.Context, groupIndex int) error {
+		reader := readers.Get().(*fileReader)
+		defer readers.Put(reader)
 		for index := firstIndexes[groupIndex]; index < firstIndexes[groupIndex+1]; index++ {
-			if err := j.loadFile(ctx, index); err != nil {
+			if err := j.loadFile(ctx, reader, index); err != nil {
 				return err
 			}
 		}
@@ -193,37 +194,32 @@ func (j *restoreJob) splitRanges(ctx context.Context, keys [][]byte) error {
 	return err
 }
 
-func (j *restoreJob) loadFile(ctx context.Context, index int) error {
-	rows, err := j.manifest.readRows(j.FS, j.Directory, j.manifest.Files[index])
-	if err == nil && j.isResumed {
+func (j *restoreJob) loadFile(ctx context.Context, reader *fileReader, index int) error {
+	err := reader.readFile(j.manifest, j.manifest.Files[index])
+	if err != nil {
+		return err
+	}
+	rows := reader.listRows()
+	if j.isResumed {
 		rows, err = j.skipLoadedRows(ctx, index, rows)
 	}
-	for err == nil && len(rows) > 0 {
-		count, size := measureTransaction(rows)
-		err = j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) error {
-			for _, row := range rows[:count] {
-				if err := transaction.SetValue(row.Key, row.Value); err != nil {
-					return err
-				}
+	if err == nil && len(rows) > 0 {
+		err = j.retryStep(ctx, func(ctx context.Context) error {
+			snapshot, err := j.session.Client.OpenSnapshot(ctx)
+			if err != nil {
+				return err
 			}
-			return j.checkOwnership(ctx, transaction)
+			defer snapshot.Close()
+			if err := j.checkOwnership(ctx, snapshot); err != nil {
+				return err
+			}
+			return j.session.Client.LoadRows(ctx, rows, client.LoadOptions{Snapshot: snapshot})
 		})
-		if rows = rows[count:]; err == nil {
-			j.addProgress(int64(size))
-		}
+	}
+	if err == nil {
+		j.addProgress(j.manifest.Files[index].DataSize)
 	}
 	return err
-}
-
-func measureTransaction(rows []client.KeyValue) (count, size int) {
-	for _, row := range rows[:min(len(rows), maxTransactionRowCount)] {
-		rowSize := len(row.Key) + len(row.Value)
-		if count > 0 && size+rowSize > maxTransactionSize {
-			break
-		}
-		count, size = count+1, size+rowSize
-	}
-	return count, size
 }
 
 // skipLoadedRows returns the rows of the file at index that an earlier run has not loaded. A file is loaded in order,
@@ -245,7 +241,6 @@ func (j *restoreJob) skipLoadedRows(ctx context.Context, index int, rows []clien
 		return nil, err
 	}
 	defer snapshot.Close()
-	var skippedSize int64
 	err = j.scanSpan(ctx, snapshot, startKey, endKey, func(row client.KeyValue) error {
 		if string(row.Key) == MarkerKey {
 			return nil
@@ -254,9 +249,8 @@ func (j *restoreJob) skipLoadedRows(ctx context.Context, index int, rows []clien
 			return fmt.Errorf("%w: the data at or before key %.64q differs from the backup: restore into a new cluster",
 				ErrNotEmpty, row.Key)
 		}
-		rows, skippedSize = rows[1:], skippedSize+int64(len(row.Key)+len(row.Value))
+		rows = rows[1:]
 		return nil
 	})
-	j.addProgress(skippedSize)
 	return rows, err
 }

@@ -151,9 +151,7 @@ func (s *SnapshotSink) beginTable(lower []byte) error {
 	// Syncing in steps keeps one large sync from delaying those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	s.paths, s.tableLower = append(s.paths, path), lower
-	options := e.options.MakeWriterOptions(len(e.options.Levels)-1, e.db.TableFormat())
-	options.DisableValueBlocks = true // As in newPebbleOptions.
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	s.writer = e.newTableWriter(objstorageprovider.NewFileWritable(file))
 	return nil
 }
 

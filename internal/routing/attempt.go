@@ -37,7 +37,8 @@ func (r *Router) selectPeer(
 		return nil, 0, metaclient.ErrClosed
 	case endpoint == nil:
 		return nil, 0, kv.NewError(pb.Code_CODE_NOT_SENT, "the address of store %d is unknown", target.id)
-	case isBackground(request), method == transport.MethodPrewrite && request.SizeVT() > bulkPrewriteSize:
+	case isBackground(request), method == transport.MethodLoadRows,
+		method == transport.MethodPrewrite && request.SizeVT() > bulkPrewriteSize:
 		return r.pool.GetPeer(endpoint.address, transport.LaneBulk), backgroundTimeout, nil
 	}
 	switch method {

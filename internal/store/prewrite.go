@@ -87,8 +87,13 @@ func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {
 // Requests that remove locks are never refused.
 func (s *store) admitPrewrite(request *pb.PrewriteRequest) error {
 	isGrowing := func(mutation *pb.Mutation) bool { return mutation.Kind != pb.MutationKind_MUTATION_KIND_DELETE }
+	return s.admitWrite(slices.ContainsFunc(request.Mutations, isGrowing))
+}
+
+// admitWrite is the check of admitPrewrite, for a write that needs disk space if isGrowing is set.
+func (s *store) admitWrite(isGrowing bool) error {
 	switch lockSize := s.engine.GetLockSize(); {
-	case s.isDiskFull.Load() && slices.ContainsFunc(request.Mutations, isGrowing):
+	case isGrowing && s.isDiskFull.Load():
 		return s.newDiskFullError()
 	case s.engine.IsBacklogged():
 		return kv.NewError(pb.Code_CODE_OVERLOADED, "store %s is behind on flushes and compactions: retry later",

@@ -42,7 +42,8 @@ type rangeView struct {
 	descriptor       *pb.RangeDescriptor
 	leadership       multiraft.Leadership
 	leadershipChange time.Time
-	splitDone        chan struct{} // Not nil while a split is proposed and not applied.
+	splitDone        chan struct{} // Not nil while requests are suspended, for a split or a bulk load.
+	resumeTime       time.Time     // When the last suspension ended.
 }
 
 func (s *store) newReplica(columns *mvcc.Range) *replica {

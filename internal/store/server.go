@@ -7,7 +7,7 @@
 //  2. An answer that replicates nothing is sent only after a quorum has confirmed, later than the request's arrival,
 //     that the replica still leads.
 //  3. An answer is discarded if the replica's view (term, bounds, data) changed while it was computed.
-//  4. No request is served between the proposal of a split and its application.
+//  4. No request is served between the proposal of a split and its application, or during an ingestion.
 package store
 
 import (

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
@@ -57,8 +58,14 @@ func (v *rangeView) splitRange(keys [][]byte) error {
 
 	// Followers can apply the split, elect a leader for a new range and accept writes there before this replica has
 	// applied it, so requests wait from now on.
+	return v.suspendRequests(func() error { return v.proposeMessage(commandSplit, command) })
+}
+
+// suspendRequests invalidates the running requests of the replica, and makes new ones wait until run has returned.
+// It returns errViewChanged if they are already suspended.
+func (r *replica) suspendRequests(run func() error) error {
 	splitDone, isOwner := make(chan struct{}), false
-	v.updateView(func(view *rangeView) {
+	r.updateView(func(view *rangeView) {
 		if isOwner = view.splitDone == nil; isOwner {
 			view.splitDone = splitDone
 		}
@@ -67,8 +74,8 @@ func (v *rangeView) splitRange(keys [][]byte) error {
 		return errViewChanged
 	}
 	defer close(splitDone)
-	defer v.updateView(func(view *rangeView) { view.splitDone = nil })
-	return v.proposeMessage(commandSplit, command)
+	defer r.updateView(func(view *rangeView) { view.splitDone, view.resumeTime = nil, time.Now() })
+	return run()
 }
 
 func (r *replica) applySplit(command *pb.SplitCommand) error {

@@ -17,6 +17,8 @@ const (
 	commandEffects  byte = 1 // mvcc.Effects.
 	commandSplit    byte = 2 // pb.SplitCommand.
 	commandChecksum byte = 3 // pb.ChecksumCommand.
+	commandBarrier  byte = 8 // Empty. It raises the range version.
+	commandIngest   byte = 9 // The result of mvcc.Range.EvaluateIngestion.
 )
 
 // errViewChanged reports that an operation had no effect, or that its result is void, because the replica's view
@@ -98,6 +100,12 @@ func (r *replica) applyRangeCommand(kind byte, payload []byte) error {
 		}
 		r.startChecksum(command)
 		return nil
+	case commandBarrier:
+		r.applyBarrier()
+		return nil
+	case commandIngest:
+		r.requestSizeEstimate()
+		return r.columns.ApplyIngestion(payload)
 	}
 	return errors.New("unknown command kind: the log was written by a newer version")
 }

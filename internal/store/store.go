@@ -156,6 +156,7 @@ func (s *store) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodCheckStatus, s.serveCheckStatus)
 	transport.HandleFunc(s.listener, transport.MethodKeepAlive, s.serveKeepAlive)
 	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
+	transport.HandleFunc(s.listener, transport.MethodLoadRows, s.serveLoadRows)
 	transport.HandleFunc(s.listener, transport.MethodSplitRange, s.serveSplitRange)
 	transport.HandleFunc(s.listener, transport.MethodChangeReplicas, s.serveChangeReplicas)
 	transport.HandleFunc(s.listener, transport.MethodTransferLeader, s.serveTransferLeader)

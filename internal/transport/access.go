@@ -19,7 +19,7 @@ func getRequiredRole(method Method) security.Role {
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
-		MethodScatterRanges:
+		MethodScatterRanges, MethodLoadRows:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange:

@@ -19,6 +19,7 @@ const (
 	MethodTransferLeader Method = 12 // TransferLeaderRequest, Empty.
 	MethodCheckRange     Method = 13 // CheckRangeRequest, CheckRangeResponse.
 	MethodGetChecksum    Method = 14 // GetChecksumRequest, ReplicaChecksum.
+	MethodLoadRows       Method = 20 // LoadRowsRequest, Empty.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
 	MethodGetMetaPositions Method = 31 // Empty, LogPositions: what the store remembers of the meta members' logs.

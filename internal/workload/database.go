@@ -15,6 +15,7 @@ type database interface {
 	// ResolveCommit decides the commit that failed with unknownErr, an ErrCommitUnknown.
 	ResolveCommit(ctx context.Context, unknownErr error) (commitTS client.Timestamp, isCommitted bool, err error)
 	SplitRanges(ctx context.Context, keys [][]byte) error
+	LoadRows(ctx context.Context, rows []client.KeyValue, options client.LoadOptions) error
 }
 
 type snapshot interface {

@@ -19,7 +19,7 @@ import (
 const (
 	datasetKey           = "bench/wallet"
 	datasetVersion       = 1
-	walletsPerLoadChunk  = 4000
+	walletsPerLoadChunk  = 100_000
 	bulkWorkerCount      = 16
 	bulkTimeout          = time.Minute // Limit on a time without progress while loading or verifying.
 	bulkRetryDelay       = 200 * time.Millisecond
@@ -152,31 +152,22 @@ func splitWalletRanges(ctx context.Context, database database, config Config) er
 }
 
 // loadChunk creates the absent wallets of [startID, endID), which lies within one chunk. The present wallets of a
-// chunk are always a prefix of it. A concurrent run that creates the same wallets causes a write conflict.
+// chunk are always a prefix of it, so the last one shows whether a concurrent run has loaded them all.
 func loadChunk(ctx context.Context, database database, startID, endID, initialBalance int64) error {
 	if startID >= endID {
 		return nil
 	}
-	keys, balance := newBalanceKeys(startID, endID), encodeBalance(initialBalance)
-	_, err := database.RunTransaction(ctx, func(transaction transaction) error {
-		present, err := transaction.GetValues(ctx, [][]byte{newBalanceKey(startID), newBalanceKey(endID - 1)})
-		if err != nil || present[string(keys[len(keys)-1])] != nil {
-			return err
-		}
-		if len(present) > 0 {
-			if present, err = transaction.GetValues(ctx, keys); err != nil {
-				return err
-			}
-		}
-		for _, key := range keys {
-			if present[string(key)] != nil {
-				continue
-			}
-			if err := transaction.SetValue(key, balance); err != nil {
-				return err
-			}
-		}
-		return nil
+	var isLoaded bool
+	_, err := database.RunTransaction(ctx, func(transaction transaction) (err error) {
+		_, isLoaded, err = transaction.GetValue(ctx, newBalanceKey(endID-1))
+		return err
 	})
-	return err
+	if isLoaded || err != nil {
+		return err
+	}
+	rows, balance := make([]client.KeyValue, endID-startID), encodeBalance(initialBalance)
+	for index, key := range newBalanceKeys(startID, endID) {
+		rows[index] = client.KeyValue{Key: key, Value: balance}
+	}
+	return database.LoadRows(ctx, rows, client.LoadOptions{FillCache: true})
 }

@@ -103,6 +103,18 @@ func (d *memoryDatabase) SplitRanges(_ context.Context, keys [][]byte) error {
 	return nil
 }
 
+func (d *memoryDatabase) LoadRows(_ context.Context, rows []client.KeyValue, _ client.LoadOptions) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.ts++
+	for _, row := range rows {
+		if _, isFound := d.rows.Get(string(row.Key)); !isFound {
+			d.applyWrites(row)
+		}
+	}
+	return nil
+}
+
 func (v *memoryView) runHook(method string) {
 	if v.beforeRead != nil {
 		v.beforeRead(method, v)

@@ -169,15 +169,17 @@ func TestInterruptedLoadResumes(t *testing.T) {
 		errInjected := errors.New("injected failure")
 		database := &memoryDatabase{beforeTransaction: func(context.Context) error {
 			if transactionCount.Add(1) == 3 {
+				time.Sleep(time.Second) // The other chunk is loaded first.
 				return errInjected
 			}
 			return nil
 		}}
 		config := newTestConfig()
+		config.WalletCount = walletsPerLoadChunk + 1000
 		if _, err := runOnDatabase(t.Context(), database, config); !errors.Is(err, errInjected) {
 			t.Fatalf("error is %v: expected the injected one", err)
 		}
-		if rowCount := database.rows.Len(); rowCount <= 1 || rowCount > 5000 {
+		if rowCount := database.rows.Len(); rowCount <= 1 || int64(rowCount) > config.WalletCount {
 			t.Fatalf("row count is %d: expected a partial load", rowCount)
 		}
 		requireNoViolation(t, runTestWorkload(t, database, config))

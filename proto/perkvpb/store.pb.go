@@ -1257,6 +1257,68 @@ func (x *ResolveBatchResponse) GetSequence() uint32 {
 	return 0
 }
 
+// LoadRowsRequest writes each row whose key has no value at read_ts and no later version. It takes no locks: the leader
+// suspends the range's requests meanwhile. It may commit the rows in several parts, so a failure proves nothing.
+type LoadRowsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`                                // Strictly ascending keys, each followed by its value, both with uvarint lengths.
+	FillsCache    bool                   `protobuf:"varint,3,opt,name=fills_cache,json=fillsCache,proto3" json:"fills_cache,omitempty"` // Small rows enter the version cache, as those of a transaction do.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRowsRequest) Reset() {
+	*x = LoadRowsRequest{}
+	mi := &file_perkvpb_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRowsRequest) ProtoMessage() {}
+
+func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRowsRequest.ProtoReflect.Descriptor instead.
+func (*LoadRowsRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LoadRowsRequest) GetReadTs() uint64 {
+	if x != nil {
+		return x.ReadTs
+	}
+	return 0
+}
+
+func (x *LoadRowsRequest) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *LoadRowsRequest) GetFillsCache() bool {
+	if x != nil {
+		return x.FillsCache
+	}
+	return false
+}
+
 // SplitRangeRequest makes each key the start of a range. Keys that already are one are skipped.
 type SplitRangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1267,7 +1329,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[17]
+	mi := &file_perkvpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1341,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[17]
+	mi := &file_perkvpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1354,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRangeRequest) GetKeys() [][]byte {
@@ -1314,7 +1376,7 @@ type ChangeReplicasRequest struct {
 
 func (x *ChangeReplicasRequest) Reset() {
 	*x = ChangeReplicasRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[18]
+	mi := &file_perkvpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1388,7 @@ func (x *ChangeReplicasRequest) String() string {
 func (*ChangeReplicasRequest) ProtoMessage() {}
 
 func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[18]
+	mi := &file_perkvpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1401,7 @@ func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ChangeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeReplicasRequest) GetKey() []byte {
@@ -1373,7 +1435,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[19]
+	mi := &file_perkvpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1447,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[19]
+	mi := &file_perkvpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1460,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeaderRequest) GetKey() []byte {
@@ -1425,7 +1487,7 @@ type CheckRangeRequest struct {
 
 func (x *CheckRangeRequest) Reset() {
 	*x = CheckRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[20]
+	mi := &file_perkvpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1499,7 @@ func (x *CheckRangeRequest) String() string {
 func (*CheckRangeRequest) ProtoMessage() {}
 
 func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[20]
+	mi := &file_perkvpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1512,7 @@ func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRangeRequest.ProtoReflect.Descriptor instead.
 func (*CheckRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{20}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckRangeRequest) GetKey() []byte {
@@ -1471,7 +1533,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_perkvpb_store_proto_msgTypes[21]
+	mi := &file_perkvpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1545,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[21]
+	mi := &file_perkvpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1558,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint32 {
@@ -1531,7 +1593,7 @@ type CheckRangeResponse struct {
 
 func (x *CheckRangeResponse) Reset() {
 	*x = CheckRangeResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[22]
+	mi := &file_perkvpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1605,7 @@ func (x *CheckRangeResponse) String() string {
 func (*CheckRangeResponse) ProtoMessage() {}
 
 func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[22]
+	mi := &file_perkvpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1618,7 @@ func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRangeResponse.ProtoReflect.Descriptor instead.
 func (*CheckRangeResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckRangeResponse) GetRange() *RangeDescriptor {
@@ -1590,7 +1652,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[23]
+	mi := &file_perkvpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1664,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[23]
+	mi := &file_perkvpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1677,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetChecksumRequest) GetRangeId() uint64 {
@@ -1725,7 +1787,12 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\bbatch_id\x18\x02 \x01(\x04R\abatchId\"O\n" +
 	"\x14ResolveBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\rR\bsequence\"'\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"_\n" +
+	"\x0fLoadRowsRequest\x12\x17\n" +
+	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1f\n" +
+	"\vfills_cache\x18\x03 \x01(\bR\n" +
+	"fillsCache\"'\n" +
 	"\x11SplitRangeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"o\n" +
 	"\x15ChangeReplicasRequest\x12\x10\n" +
@@ -1772,7 +1839,7 @@ func file_perkvpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_perkvpb_store_proto_goTypes = []any{
 	(MutationKind)(0),             // 0: perkv.cluster.MutationKind
 	(TransactionState)(0),         // 1: perkv.cluster.TransactionState
@@ -1793,22 +1860,23 @@ var file_perkvpb_store_proto_goTypes = []any{
 	(*KeepAliveRequest)(nil),      // 16: perkv.cluster.KeepAliveRequest
 	(*ResolveBatchRequest)(nil),   // 17: perkv.cluster.ResolveBatchRequest
 	(*ResolveBatchResponse)(nil),  // 18: perkv.cluster.ResolveBatchResponse
-	(*SplitRangeRequest)(nil),     // 19: perkv.cluster.SplitRangeRequest
-	(*ChangeReplicasRequest)(nil), // 20: perkv.cluster.ChangeReplicasRequest
-	(*TransferLeaderRequest)(nil), // 21: perkv.cluster.TransferLeaderRequest
-	(*CheckRangeRequest)(nil),     // 22: perkv.cluster.CheckRangeRequest
-	(*ReplicaChecksum)(nil),       // 23: perkv.cluster.ReplicaChecksum
-	(*CheckRangeResponse)(nil),    // 24: perkv.cluster.CheckRangeResponse
-	(*GetChecksumRequest)(nil),    // 25: perkv.cluster.GetChecksumRequest
-	(*RangeDescriptor)(nil),       // 26: perkv.cluster.RangeDescriptor
+	(*LoadRowsRequest)(nil),       // 19: perkv.cluster.LoadRowsRequest
+	(*SplitRangeRequest)(nil),     // 20: perkv.cluster.SplitRangeRequest
+	(*ChangeReplicasRequest)(nil), // 21: perkv.cluster.ChangeReplicasRequest
+	(*TransferLeaderRequest)(nil), // 22: perkv.cluster.TransferLeaderRequest
+	(*CheckRangeRequest)(nil),     // 23: perkv.cluster.CheckRangeRequest
+	(*ReplicaChecksum)(nil),       // 24: perkv.cluster.ReplicaChecksum
+	(*CheckRangeResponse)(nil),    // 25: perkv.cluster.CheckRangeResponse
+	(*GetChecksumRequest)(nil),    // 26: perkv.cluster.GetChecksumRequest
+	(*RangeDescriptor)(nil),       // 27: perkv.cluster.RangeDescriptor
 }
 var file_perkvpb_store_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
 	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
 	12, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
 	1,  // 3: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
-	26, // 4: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
-	23, // 5: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
+	27, // 4: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
+	24, // 5: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1828,7 +1896,7 @@ func file_perkvpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_proto_rawDesc), len(file_perkvpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

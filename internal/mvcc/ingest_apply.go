@@ -1,0 +1,217 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+const (
+	ingestionFormatVersion = 1
+	// minIngestedSize is the uncompressed size below which records go to the memtable, because the syncs of a file would
+	// take longer.
+	minIngestedSize = 256 << 10
+)
+
+// ingestion is the replicated form of a bulk load: Pebble tables with new versions that share one commit timestamp.
+type ingestion struct {
+	commitTS              kv.Timestamp
+	versions              versionTotals
+	fillsCache            bool
+	lastPrefix            []byte // Of the last record of writeTable.
+	writeTable, dataTable []byte // dataTable is empty without long values.
+}
+
+func (i *ingestion) appendTo(buffer []byte) []byte {
+	fillsCache := byte(0)
+	if i.fillsCache {
+		fillsCache = 1
+	}
+	buffer = append(buffer, ingestionFormatVersion, fillsCache)
+	buffer = appendUint64s(buffer, i.commitTS, uint64(i.versions.size), uint64(i.versions.count))
+	return appendBytes(appendBytes(appendBytes(buffer, i.lastPrefix), i.writeTable), i.dataTable)
+}
+
+func decodeIngestion(encoded []byte) (*ingestion, error) {
+	d := decoder{data: encoded}
+	if version := d.readByte(); version != ingestionFormatVersion {
+		return nil, fmt.Errorf("ingestion format version is %d: this binary supports version %d",
+			version, ingestionFormatVersion)
+	}
+	return &ingestion{
+		fillsCache: d.readByte() != 0, commitTS: d.readUint64(),
+		versions:   versionTotals{int64(d.readUint64()), int64(d.readUint64())},
+		lastPrefix: d.readBytes(), writeTable: d.readBytes(), dataTable: d.readBytes(),
+	}, d.getError("ingestion")
+}
+
+func (i *ingestion) listTables() [][]byte {
+	if len(i.dataTable) == 0 {
+		return [][]byte{i.writeTable}
+	}
+	return [][]byte{i.dataTable, i.writeTable}
+}
+
+// ApplyIngestion applies the result of EvaluateIngestion, under the rules of Apply. Replaying it is idempotent.
+// It publishes in the same order as Apply: Pebble, the version cache, publishedCommitTS.
+func (r *Range) ApplyIngestion(encoded []byte) error {
+	decoded, err := decodeIngestion(encoded)
+	if err != nil {
+		return err
+	}
+	isIngested, err := r.engine.ingestTables(decoded)
+	if err != nil {
+		return err
+	}
+	a, batch := &r.applier, r.getPendingBatch()
+	for _, table := range decoded.listTables() {
+		if isIngested {
+			break
+		}
+		if err := r.engine.visitTable(table, func(recordKey, value []byte) error {
+			setKey(batch, recordKey, value)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	a.versions, a.recordCount = decoded.versions, decoded.versions.count
+	a.maxCommitTS, a.oldestVersionTS, a.oldestGarbageTS = decoded.commitTS, decoded.commitTS, decoded.commitTS
+	if err := r.commitPendingBatch(); err != nil {
+		return err
+	}
+	*a = applier{}
+	if err := r.updateCaches(decoded); err != nil {
+		return err
+	}
+	raiseAtomic(&r.publishedCommitTS, decoded.commitTS)
+	return nil
+}
+
+// updateCaches tells the version cache and the recent-write table, which may both hold proof that a key is absent.
+func (r *Range) updateCaches(decoded *ingestion) error {
+	var key []byte
+	var record commitRecord
+	return r.engine.visitTable(decoded.writeTable, func(recordKey, value []byte) error {
+		prefix, commitTS := splitRecordKey(recordKey)
+		if err := record.decode(value, commitTS); err != nil {
+			return err
+		}
+		key = appendUserKey(key[:0], prefix)
+		keyHash := hashKey(key)
+		r.engine.recentVersions.addRecord(keyHash, commitTS)
+		r.engine.cache.updateVersion(&cacheKey{key, keyHash, r.generation}, &version{record.shortValue, commitTS, true},
+			record.kind == kindLongPut || !decoded.fillsCache)
+		return nil
+	})
+}
+
+var errVisitStopped = errors.New("visit of a table was stopped")
+
+// ingestTables adds the tables to Pebble as files. It returns false if their records must go to the memtable instead:
+// they are small, the disk is full, or their span has versions, so that Pebble might first flush the whole memtable.
+func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
+	if decoded.versions.size < minIngestedSize {
+		return false, nil
+	}
+	if hasVersions, err := e.hasVersionsInSpan(decoded); hasVersions || err != nil {
+		return false, err
+	}
+	var paths []string
+	for _, table := range decoded.listTables() {
+		path := e.config.FS.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%d.sst", e.lastSnapshotNumber.Add(1)))
+		if paths = append(paths, path); err == nil {
+			err = writeTableFile(e.config.FS, path, table)
+		}
+	}
+	if err == nil {
+		err = e.db.Ingest(e.lifetime, paths)
+	}
+	if err == nil {
+		return true, e.health.getFailure()
+	}
+	for _, path := range paths {
+		_ = e.config.FS.Remove(path) // OpenEngine deletes any that remain.
+	}
+	if fsutil.IsOutOfSpace(err) {
+		return false, e.health.getFailure()
+	}
+	return false, classifyError(err)
+}
+
+func (e *Engine) hasVersionsInSpan(decoded *ingestion) (_ bool, err error) {
+	options := pebble.IterOptions{UpperBound: appendSuffix(bytes.Clone(decoded.lastPrefix), 0)}
+	if err := e.visitTable(decoded.writeTable, func(recordKey, _ []byte) error {
+		prefix, _ := splitRecordKey(recordKey)
+		options.LowerBound = bytes.Clone(prefix)
+		return errVisitStopped
+	}); !errors.Is(err, errVisitStopped) {
+		return false, err
+	}
+	iterator, err := e.db.NewIter(&options)
+	if err != nil {
+		return false, classifyError(err)
+	}
+	defer closeIterator(iterator, &err)
+	return iterator.First(), nil
+}
+
+func writeTableFile(fs vfs.FS, path string, table []byte) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(table, 0); err == nil { // Unlike Write, it may not modify its argument.
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// visitTable calls visit with each record of table, until that returns an error.
+func (e *Engine) visitTable(table []byte, visit func(recordKey, value []byte) error) (err error) {
+	reader, err := sstable.NewReader(e.lifetime, &tableReader{table}, e.options.MakeReaderOptions())
+	if err != nil {
+		return classifyError(err)
+	}
+	defer reader.Close()
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return classifyError(err)
+	}
+	defer func() { err = errors.Join(err, classifyError(iterator.Close())) }()
+	for record := iterator.First(); record != nil; record = iterator.Next() {
+		if err := visit(record.K.UserKey, record.InPlaceValue()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tableReader implements objstorage.Readable for a table in memory.
+type tableReader struct{ data []byte }
+
+func (t *tableReader) ReadAt(_ context.Context, buffer []byte, offset int64) error {
+	if offset < 0 || offset+int64(len(buffer)) > t.Size() {
+		return fmt.Errorf("%w: read of %d bytes at offset=%d of an ingested table of %d bytes",
+			ErrCorrupt, len(buffer), offset, t.Size())
+	}
+	copy(buffer, t.data[offset:])
+	return nil
+}
+
+func (t *tableReader) Close() error { return nil }
+
+func (t *tableReader) Size() int64 { return int64(len(t.data)) }
+
+func (t *tableReader) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+	return new(objstorage.MakeNoopReadHandle(t))
+}

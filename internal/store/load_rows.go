@@ -1,0 +1,128 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A bulk load commits rows without locks. In their place, the leader excludes every other request of the range:
+//
+//  1. It suspends requests. Those that are running find that their view has changed, and start again.
+//  2. It replicates a barrier, which raises the range version. Every write that was evaluated earlier is then either
+//     applied or certain to be rejected, and a quorum has confirmed the leadership.
+//  3. It fetches a start and a commit timestamp, and evaluates the rows.
+//  4. It replicates the resulting tables in the barrier's term, and resumes requests once it has applied them.
+//
+// A read at or above the commit timestamp therefore starts after step 1. It waits for step 4, or goes to a later
+// leader, which serves only after the tables are applied or can no longer commit. So no snapshot changes.
+
+// minServingTime is added to one commit's time to give the minimum time between two ingestions into a range, so that
+// concurrent loads cannot starve its other requests.
+const minServingTime = 2 * time.Millisecond
+
+// rowLoad is the progress of one request.
+type rowLoad struct {
+	request *pb.LoadRowsRequest
+	rows    []byte // Those that are not loaded yet.
+	lastKey []byte
+	lock    *mvcc.Lock // Set with errLockFound.
+}
+
+func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, _ *pb.Empty) error {
+	summary, err := kv.ValidateRowBlock(request.Rows)
+	if err != nil {
+		return err
+	}
+	load := rowLoad{request: request, rows: request.Rows, lastKey: summary.LastKey}
+	for len(load.rows) > 0 {
+		firstKey, _, _ := kv.CutRow(load.rows)
+		view, err := s.findLeader(ctx, firstKey, load.lastKey)
+		if err != nil {
+			return err
+		}
+		if err := s.admitWrite(true); err != nil {
+			return err
+		}
+		if delay := minServingTime + s.GetExpectedLockTime() - time.Since(view.resumeTime); delay > 0 {
+			if retry.Sleep(ctx, delay) != nil {
+				return s.newInterruptedError()
+			}
+			continue
+		}
+		err = view.suspendRequests(func() error { return view.ingestRows(&load) })
+		if errors.Is(err, errLockFound) {
+			// The load holds no lock, so it may wait for a transaction of any age.
+			err = view.settleLockForWrite(ctx, load.lock, load.listLockedKeys(view), math.MaxUint64,
+				time.Now().Add(defaultPrewriteWait))
+		}
+		if err != nil && !errors.Is(err, errViewChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// listLockedKeys returns keys that the transaction of l.lock has locked in the range, so that they settle together.
+func (l *rowLoad) listLockedKeys(view *rangeView) (keys [][]byte) {
+	isSelected := func(lock *mvcc.Lock) bool { return lock.StartTS == l.lock.StartTS }
+	for _, lock := range view.columns.ListLocks(sweepPageKeyCount, isSelected) {
+		keys = append(keys, lock.Key)
+	}
+	return keys
+}
+
+// ingestRows runs steps 2 to 4 for a prefix of load.rows. The barrier is rejected unless v has the current bounds.
+func (v *rangeView) ingestRows(load *rowLoad) error {
+	if err := v.proposeCommand(v.newCommand(commandBarrier, 0)); err != nil {
+		return err
+	}
+	s, current := v.store, v.view.Load()
+	if !current.leadership.IsServing || current.leadership.Term != v.leadership.Term {
+		return errViewChanged
+	}
+	options := mvcc.IngestionOptions{ReadTS: load.request.ReadTs, FillsCache: load.request.FillsCache}
+	for _, timestamp := range []*kv.Timestamp{&options.StartTS, &options.CommitTS} {
+		var err error
+		if *timestamp, err = s.meta.GetTimestamp(s.getCallContext()); err != nil {
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot fetch a timestamp: %v", s.nodeID, err)
+		}
+	}
+	if options.ReadTS > options.StartTS {
+		return kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "read_ts=%d is ahead of the oracle, which is at %d",
+			options.ReadTS, options.StartTS)
+	}
+	effects := &mvcc.Effects{Data: current.newCommand(commandIngest, 0)}
+	headerSize := len(effects.Data)
+	remainder, lock, err := current.columns.EvaluateIngestion(effects, load.rows, options)
+	switch {
+	case !current.isCurrent():
+		return errViewChanged
+	case err != nil:
+		return s.checkEngineError(err)
+	case lock != nil:
+		load.lock = lock
+		return errLockFound
+	}
+	// Garbage collection may have removed a delete that would have excluded a row.
+	if err = s.checkSafePoint(options.ReadTS); err == nil && len(effects.Data) > headerSize {
+		err = current.proposeCommand(effects.Data)
+	}
+	if err == nil {
+		load.rows = remainder
+	}
+	return err
+}
+
+func (r *replica) applyBarrier() {
+	r.updateView(func(view *rangeView) {
+		view.descriptor = view.descriptor.CloneVT()
+		view.descriptor.Version++
+	})
+}

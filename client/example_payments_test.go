@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 var (
 	errInsufficientFunds = errors.New("insufficient funds")
+	errIDInUse           = errors.New("transfer id is in use")
 	errUnknownPayee      = errors.New("unknown payee")
 )
 
@@ -29,8 +31,9 @@ func getLedgerKey(wallet, transferID string) []byte {
 }
 
 func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
+	entry := fmt.Append(nil, -t.amount, " to ", t.payee)
 	_, err := db.ExecuteBatch(ctx,
-		client.InsertValue(getLedgerKey(t.payer, t.id), fmt.Append(nil, -t.amount)),
+		client.InsertValue(getLedgerKey(t.payer, t.id), entry),
 		client.AddInt64WithMinimum(getBalanceKey(t.payer), -t.amount, 0),
 		client.RequireKey(getBalanceKey(t.payee)),
 		client.AddInt64(getBalanceKey(t.payee), t.amount),
@@ -38,6 +41,9 @@ func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
 	if failed, ok := errors.AsType[*client.OperationError](err); ok {
 		switch failed.Index {
 		case 0:
+			if !bytes.Equal(failed.Value, entry) {
+				return errIDInUse // By a cancellation record or by another transfer.
+			}
 			return nil // An earlier call with this id has paid.
 		case 1:
 			return errInsufficientFunds
@@ -102,6 +108,9 @@ func ExampleClient_ExecuteBatch() {
 	fmt.Println(executeTransfer(ctx, db, transfer{"t1", "ada", "grace", 70}))
 	fmt.Println(executeTransfer(ctx, db, transfer{"t2", "ada", "grace", 70}))
 	fmt.Println(executeTransfer(ctx, db, transfer{"t3", "ada", "grcae", 10}))
+	_, err := db.ExecuteBatch(ctx, client.InsertValue(getLedgerKey("ada", "t4"), []byte("cancelled")))
+	exitOnError(err)
+	fmt.Println(executeTransfer(ctx, db, transfer{"t4", "ada", "grace", 10}))
 	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
 	exitOnError(err)
 	fmt.Println("grace has", binary.BigEndian.Uint64(result.Values[0]))
@@ -110,6 +119,7 @@ func ExampleClient_ExecuteBatch() {
 	// <nil>
 	// insufficient funds
 	// unknown payee
+	// transfer id is in use
 	// grace has 70
 }
 

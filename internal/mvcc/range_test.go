@@ -163,11 +163,11 @@ func TestConcurrentReadsSeeWholeSnapshots(t *testing.T) {
 		readers.Go(func() {
 			for readTS := uint64(0); readTS < lastTS && !t.Failed(); {
 				readTS = lockedTS.Load()
-				var got pb.GetResponse
+				var fetched pb.GetResponse
 				var scanned pb.ScanResponse
-				_, getErr := f.GetValues(keys, ReadOptions{ReadTS: readTS}, &got)
+				_, getErr := f.GetValues(keys, ReadOptions{ReadTS: readTS}, &fetched)
 				_, scanErr := f.Scan(&pb.ScanRequest{}, ReadOptions{ReadTS: readTS}, &scanned)
-				for _, value := range append(got.Values, scanned.Values...) {
+				for _, value := range append(fetched.Values, scanned.Values...) {
 					if string(value) != fmt.Sprint(readTS) || getErr != nil || scanErr != nil {
 						t.Errorf("read at %d returned %q (%v, %v)", readTS, value, getErr, scanErr)
 					}

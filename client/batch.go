@@ -105,8 +105,13 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize {
 		return c.executeBatchLocally(ctx, request.Operations)
 	}
+	if err := c.startCall(ctx, true); err != nil {
+		return BatchResult{}, err
+	}
 	response.Values = make([][]byte, 0, len(operations))
-	if err = c.batchSender.SendBatch(ctx, request, response); err == nil {
+	err = c.batchSender.SendBatch(ctx, request, response)
+	c.limiter.FinishCall()
+	if err == nil {
 		return decodeBatchResponse(request.Operations, response)
 	}
 	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {

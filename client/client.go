@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/limiter"
 )
 
 // Timestamp is Unix milliseconds << 18, plus a counter.
@@ -43,6 +45,7 @@ type Client struct {
 	ownsConnection bool
 	holder         *snapshotHolder
 	batchSender    *batch.Sender
+	limiter        *limiter.Limiter
 	isClosed       atomic.Bool
 	closeOnce      sync.Once
 }
@@ -56,7 +59,7 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	}
 	return &Client{
 		connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta),
-		batchSender: batch.NewSender(ctx, opened),
+		batchSender: batch.NewSender(ctx, opened), limiter: limiter.NewLimiter(opened.Router),
 	}, nil
 }
 
@@ -65,6 +68,7 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		c.isClosed.Store(true)
+		c.limiter.Close()
 		c.holder.stopUpdates()
 		if c.ownsConnection {
 			c.connection.Close()
@@ -78,6 +82,23 @@ func (c *Client) checkOpen() error {
 		return newError(ErrClosed, "the client is closed")
 	}
 	return nil
+}
+
+// errRefused is allocated once, because an overloaded client returns it for most calls.
+var errRefused = convertError(limiter.ErrRefused)
+
+// startCall counts a call as in flight. New work may first wait or be refused. After a nil error the caller must call
+// limiter.FinishCall.
+func (c *Client) startCall(ctx context.Context, isNewWork bool) error {
+	if !isNewWork {
+		c.limiter.StartCall()
+		return nil
+	}
+	err := c.limiter.AdmitCall(ctx)
+	if errors.Is(err, limiter.ErrRefused) {
+		return errRefused
+	}
+	return convertError(err)
 }
 
 // SplitRanges makes each key the start of a range and spreads the new ranges over the stores, so that a bulk load uses

@@ -29,7 +29,7 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 	defer func() { writer.ReleaseKeys(committed) }()
 	for attemptCount := 0; ; attemptCount++ {
 		startTime := time.Now()
-		transaction, err := c.BeginTransaction(ctx)
+		transaction, err := c.beginTransaction(ctx, attemptCount == 0)
 		if err != nil {
 			return 0, err
 		}

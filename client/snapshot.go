@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
@@ -31,30 +32,33 @@ type Reader interface {
 
 // Snapshot reads the database as of one timestamp. It takes no locks and is safe for concurrent use.
 type Snapshot struct {
-	client *Client
-	hold   holdEntry
+	client        *Client
+	hold          holdEntry
+	isTransaction bool
+	hasRead       atomic.Bool
 }
 
 // OpenSnapshot returns a snapshot that shows every transaction that was acknowledged before this call.
 func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
-	snapshot := &Snapshot{}
-	if err := c.initializeSnapshot(ctx, snapshot); err != nil {
+	ts, err := c.fetchStartTimestamp(ctx, true)
+	if err != nil {
 		return nil, err
 	}
+	snapshot := &Snapshot{client: c}
+	c.holder.addEntry(&snapshot.hold, ts)
 	return snapshot, nil
 }
 
-func (c *Client) initializeSnapshot(ctx context.Context, snapshot *Snapshot) error {
+func (c *Client) fetchStartTimestamp(ctx context.Context, isNewWork bool) (kv.Timestamp, error) {
 	if err := c.checkOpen(); err != nil {
-		return err
+		return 0, err
 	}
+	if err := c.startCall(ctx, isNewWork); err != nil {
+		return 0, err
+	}
+	defer c.limiter.FinishCall()
 	ts, err := c.connection.Meta.GetTimestamp(ctx)
-	if err != nil {
-		return convertError(err)
-	}
-	snapshot.client = c
-	c.holder.addEntry(&snapshot.hold, ts)
-	return nil
+	return ts, convertError(err)
 }
 
 // OpenSnapshotAt returns the snapshot at ts. A ts below the GC safe point yields ErrSnapshotTooOld, and one ahead of
@@ -86,6 +90,13 @@ func (s *Snapshot) checkOpen() error {
 	return s.client.checkOpen()
 }
 
+// startRead is startCall for a read. A snapshot was admitted together with its first read, and a transaction with all
+// of its reads. A bulk read is never new work, because the stores already throttle it.
+func (s *Snapshot) startRead(ctx context.Context, isBulk bool) error {
+	isFirst := !s.hasRead.Load() && !s.hasRead.Swap(true)
+	return s.client.startCall(ctx, !isFirst && !s.isTransaction && !isBulk)
+}
+
 // GetValue implements Reader.
 func (s *Snapshot) GetValue(ctx context.Context, key []byte) (value []byte, found bool, err error) {
 	if err := s.checkOpen(); err != nil {
@@ -94,6 +105,10 @@ func (s *Snapshot) GetValue(ctx context.Context, key []byte) (value []byte, foun
 	if err := kv.ValidateKey(key); err != nil {
 		return nil, false, convertError(err)
 	}
+	if err := s.startRead(ctx, false); err != nil {
+		return nil, false, err
+	}
+	defer s.client.limiter.FinishCall()
 	value, found, err = s.client.connection.Coordinator.GetValue(ctx, s.hold.ts, key)
 	return value, found, convertError(err)
 }
@@ -106,6 +121,10 @@ func (s *Snapshot) GetValues(ctx context.Context, keys [][]byte) (map[string][]b
 	if err := validateKeys(keys); err != nil {
 		return nil, err
 	}
+	if err := s.startRead(ctx, coordinator.IsBulkRead(len(keys))); err != nil {
+		return nil, err
+	}
+	defer s.client.limiter.FinishCall()
 	values := make(map[string][]byte, len(keys))
 	err := s.client.connection.Coordinator.GetValues(ctx, s.hold.ts, keys, func(key, value []byte) {
 		values[string(key)] = value
@@ -145,7 +164,20 @@ func (s *Snapshot) scanRows(
 	scan := coordinator.Scan{
 		ReadTS: s.hold.ts, StartKey: start, EndKey: end, Limit: options.Limit, IsReverse: options.Reverse,
 	}
+	if err := s.startRead(ctx, false); err != nil {
+		yield(KeyValue{}, err)
+		return
+	}
+	isInFlight := true // Until the first page, because yield runs the application's code.
+	finishRead := func() {
+		if isInFlight {
+			isInFlight = false
+			s.client.limiter.FinishCall()
+		}
+	}
+	defer finishRead()
 	for page, err := range s.client.connection.Coordinator.ScanPages(ctx, scan) {
+		finishRead()
 		if err = convertError(err); err == nil {
 			err = s.checkOpen()
 		}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
@@ -19,8 +18,7 @@ type Transaction struct {
 	reservationOwner uint64
 	contendedKey     []byte // Of the previous attempt's conflict.
 	hasToken         bool   // GetCommitToken has fixed the primary.
-	hasRead          atomic.Bool
-	insertError      error // A failed InsertValue, which Commit repeats.
+	insertError      error  // A failed InsertValue, which Commit repeats.
 
 	hasOutcome  bool      // Commit was called.
 	commitTime  time.Time // When Commit was first called.
@@ -31,10 +29,16 @@ type Transaction struct {
 // BeginTransaction starts a transaction that sees every transaction that was acknowledged before this call.
 // The caller must end it with Commit or Rollback.
 func (c *Client) BeginTransaction(ctx context.Context) (*Transaction, error) {
-	transaction := &Transaction{}
-	if err := c.initializeSnapshot(ctx, &transaction.snapshot); err != nil {
+	return c.beginTransaction(ctx, true)
+}
+
+func (c *Client) beginTransaction(ctx context.Context, isNewWork bool) (*Transaction, error) {
+	ts, err := c.fetchStartTimestamp(ctx, isNewWork)
+	if err != nil {
 		return nil, err
 	}
+	transaction := &Transaction{snapshot: Snapshot{client: c, isTransaction: true}}
+	c.holder.addEntry(&transaction.snapshot.hold, ts)
 	return transaction, nil
 }
 
@@ -123,9 +127,11 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	if t.contendedKey != nil && !t.hasToken {
 		t.buffer.selectPrimary(t.contendedKey) // Its lock then ends with the commit, not two round trips later.
 	}
+	t.snapshot.client.limiter.StartCall()
+	defer t.snapshot.client.limiter.FinishCall()
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
-		ReservationOwner: t.reservationOwner, IsFirstStep: !t.hasRead.Load() && t.attemptCount == 0,
+		ReservationOwner: t.reservationOwner, IsFirstStep: !t.snapshot.hasRead.Load() && t.attemptCount == 0,
 	})
 	if err != nil {
 		token, _ := t.GetCommitToken() // The buffer is not empty.

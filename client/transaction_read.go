@@ -17,7 +17,6 @@ func (t *Transaction) GetTimestamp() Timestamp { return t.snapshot.GetTimestamp(
 func (t *Transaction) GetValue(ctx context.Context, key []byte) (value []byte, found bool, err error) {
 	write := t.buffer.findWrite(key)
 	if write == nil {
-		t.hasRead.Store(true)
 		return t.snapshot.GetValue(ctx, key)
 	}
 	if err := t.snapshot.checkOpen(); err != nil || write.Kind == pb.MutationKind_MUTATION_KIND_DELETE {
@@ -38,7 +37,6 @@ func (t *Transaction) GetValues(ctx context.Context, keys [][]byte) (map[string]
 			return write != nil
 		})
 	}
-	t.hasRead.Store(true)
 	values, err := t.snapshot.GetValues(ctx, keys)
 	if err != nil {
 		return nil, err
@@ -65,7 +63,6 @@ func (t *Transaction) ScanRange(
 		if options.Limit > 0 { // Each delete can hide one stored row.
 			storedOptions.Limit = min(options.Limit, math.MaxInt-deleteCount) + deleteCount
 		}
-		t.hasRead.Store(true)
 		t.snapshot.scanRows(ctx, start, end, storedOptions, merger.mergeRow)
 		for len(merger.writes) > 0 && !merger.isFinished {
 			merger.emitNextWrite()

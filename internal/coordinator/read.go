@@ -19,6 +19,9 @@ const (
 	foregroundPageCount = 8
 )
 
+// IsBulkRead reports whether a GetValues of keyCount keys is a bulk read.
+func IsBulkRead(keyCount int) bool { return keyCount > foregroundKeyCount }
+
 // GetValue reads key at readTS.
 func (c *Coordinator) GetValue(ctx context.Context, readTS kv.Timestamp, key []byte) ([]byte, bool, error) {
 	// One allocation holds both messages and the backing arrays of their repeated fields.
@@ -59,7 +62,7 @@ func validateGetResponse(response *pb.GetResponse, keyCount int) error {
 func (c *Coordinator) GetValues(
 	ctx context.Context, readTS kv.Timestamp, keys [][]byte, visit func(key, value []byte),
 ) error {
-	isBackground := len(keys) > foregroundKeyCount
+	isBackground := IsBulkRead(len(keys))
 	return sendByRange(ctx, c.router, sortKeys(keys), rangeOperation[[]byte]{
 		isRead:       true,
 		describeItem: describeKey,

@@ -62,8 +62,14 @@ func IsTransient(err error) bool {
 // AcquireOverloadRetry takes one retry from the budget for new work that a store refused with CODE_OVERLOADED.
 // A bounded number of callers wait for the refill, which slows a closed loop down instead of failing its calls.
 func (r *Router) AcquireOverloadRetry(ctx context.Context) bool {
+	r.refusalCount.Add(1)
 	defer r.overloadWaiterCount.Add(-1)
 	return r.overloadWaiterCount.Add(1) <= maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
+}
+
+// GetOverloadCounts returns the number of calls of AcquireOverloadRetry so far, and of those that wait.
+func (r *Router) GetOverloadCounts() (refusalCount, waiterCount int64) {
+	return r.refusalCount.Load(), int64(r.overloadWaiterCount.Load())
 }
 
 // isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores

@@ -45,6 +45,7 @@ type Router struct {
 	refreshQueue        chan *Route
 	overloadBudget      *rate.Limiter
 	overloadWaiterCount atomic.Int32
+	refusalCount        atomic.Int64
 
 	lifetime   context.Context
 	cancel     context.CancelFunc

@@ -15,6 +15,9 @@ const (
 	// and their latency includes the delay.
 	minPacingInterval = 200 * time.Microsecond
 	arrivalQueueSize  = 1024
+	// spareWorkerCount bounds the idle workers beyond one for each busy worker. Those that a burst has started would
+	// otherwise lengthen every garbage collection, which scans their stacks.
+	spareWorkerCount = 1024
 	// failureDelay keeps a closed-loop client from spinning on an error that is returned at once.
 	failureDelay = 10 * time.Millisecond
 )
@@ -103,13 +106,13 @@ func (r *runner) runOpenLoop(
 	ctx context.Context, rate float64, maxWorkerCount int, runOperation func(*worker, time.Duration) error,
 ) {
 	arrivals := make(chan time.Duration, arrivalQueueSize)
-	var pendingCount atomic.Int64 // Arrivals that are queued or running.
+	var pendingCount, workerCount atomic.Int64 // pendingCount counts the arrivals that are queued or running.
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer close(arrivals)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	now, workerCount := time.Duration(0), 0
+	now, workerIndex := time.Duration(0), 0
 	for index := 0; ctx.Err() == nil; index++ {
 		arrival := time.Duration(float64(index) / rate * float64(time.Second))
 		if arrival >= r.recorder.measureEnd {
@@ -127,14 +130,18 @@ func (r *runner) runOpenLoop(
 			}
 			now = r.recorder.getElapsed()
 		}
-		if pendingCount.Add(1) > int64(workerCount) && workerCount < maxWorkerCount {
-			w := r.newWorker(ctx, workerCount)
-			workerCount++
+		if pendingCount.Add(1) > workerCount.Load() && workerCount.Load() < int64(maxWorkerCount) {
+			w := r.newWorker(ctx, workerIndex)
+			workerIndex++
+			workerCount.Add(1)
 			group.Go(func() {
 				defer w.releaseContext()
 				for arrival := range arrivals {
 					_ = runOperation(w, arrival) // It records its own failure.
-					pendingCount.Add(-1)
+					neededCount, count := 2*pendingCount.Add(-1)+spareWorkerCount, workerCount.Load()
+					if count > neededCount && workerCount.CompareAndSwap(count, count-1) {
+						return
+					}
 				}
 			})
 		}

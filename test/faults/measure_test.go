@@ -2,10 +2,12 @@ package faults
 
 import (
 	"flag"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
+	goprocess "github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -19,11 +21,15 @@ var (
 
 const measuredRangeCount = 20
 
+// setHeapHeadroom makes the load generator collect its heap as `perkv bench` does.
+var setHeapHeadroom = sync.OnceFunc(func() { goprocess.SetHeapHeadroom(1 << 30) })
+
 // startMeasuredCluster skips t unless -measure is set. The cluster has the default settings.
 func startMeasuredCluster(t *testing.T, hasProxies bool) *cluster {
 	if !*isMeasuring {
 		t.Skip("set -measure to compare speeds with their targets")
 	}
+	setHeapHeadroom()
 	return startCluster(t, clusterConfig{
 		storeCount: *storeCount, memoryLimit: *memoryLimit, maxProcs: *maxProcs, cpuList: *serverCPUs, hasProxies: hasProxies,
 	})

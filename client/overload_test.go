@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/limiter"
+)
+
+// overloadedLimit is the limit of a client whose calls are refused and never finish.
+const overloadedLimit = 512
+
+// refusingCluster reports another refusal at every query.
+type refusingCluster struct{ refusalCount atomic.Int64 }
+
+func (c *refusingCluster) GetOverloadCounts() (refusalCount, waiterCount int64) {
+	return c.refusalCount.Add(1), 0
+}
+
+// limitClient leaves f.client room for one call, and returns its limiter.
+func (f *fixture) limitClient() *limiter.Limiter {
+	replacement := limiter.NewLimiter(&refusingCluster{})
+	f.client.ReplaceLimiter(replacement)
+	for range overloadedLimit + 1 {
+		replacement.StartCall()
+	}
+	time.Sleep(time.Second)
+	replacement.FinishCall()
+	replacement.FinishCall()
+	return replacement
+}
+
+func TestOverloadedClientDelaysOnlyNewWork(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.commitWrites("old", "a", "z")
+		callLimiter := f.limitClient()
+		transaction := f.beginWrites(f.client, "new", "a")
+		snapshot, err := f.client.OpenSnapshot(f.ctx)
+		f.requireSuccess(err)
+		defer snapshot.Close()
+		callLimiter.StartCall() // No room remains.
+
+		f.requireReaderValues(snapshot, "old", "a")
+		_, _, readError := snapshot.GetValue(f.newDeadline(time.Second), []byte("a"))
+		_, openError := f.client.OpenSnapshot(f.newDeadline(time.Second))
+		_, beginError := f.client.BeginTransaction(f.newDeadline(time.Second))
+		_, batchError := f.client.ExecuteBatch(f.newDeadline(time.Second), client.SetValue([]byte("b"), []byte("batch")))
+		for _, err := range []error{readError, openError, beginError, batchError} {
+			f.requireError(err, client.ErrOverloaded, context.DeadlineExceeded)
+		}
+		f.requireValues("", "b")
+
+		f.requireReaderValues(transaction, "old", "z", "z")
+		_, err = transaction.Commit(f.ctx)
+		f.requireSuccess(err)
+		f.requireValues("new", "a")
+	})
+}
+
+// With room for one call, a call that stayed counted would block the next one.
+func TestCallsAreNotCountedWhileTheApplicationRuns(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		f.commitWrites("1", "a", "i", "z")
+		f.limitClient()
+		ctx, batchCount := f.newDeadline(10*time.Second), 0
+		executeBatch := func() {
+			_, err := f.client.ExecuteBatch(ctx, client.AddInt64([]byte("\x00count"), 1))
+			f.requireSuccess(err)
+			batchCount++
+		}
+		_, err := f.client.RunTransaction(ctx, func(transaction *client.Transaction) error {
+			for _, err := range transaction.ScanRange(ctx, []byte("a"), nil, client.ScanOptions{}) {
+				f.requireSuccess(err)
+				executeBatch()
+			}
+			for range transaction.ScanRange(ctx, []byte("a"), []byte("a"), client.ScanOptions{}) {
+				f.Error("the empty span has a row")
+			}
+			_, err := transaction.GetValues(ctx, [][]byte{[]byte("a"), []byte("z")})
+			f.requireSuccess(err)
+			return incrementCounter(ctx, transaction, "a")
+		})
+		f.requireSuccess(err)
+		if executeBatch(); batchCount != 4 {
+			f.Errorf("batch_count=%d: expected one for each of 3 rows, and one more", batchCount)
+		}
+		f.requireValues("2", "a")
+	})
+}

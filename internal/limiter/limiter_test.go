@@ -1,0 +1,228 @@
+package limiter
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type fakeCluster struct {
+	refusalCount, waiterCount atomic.Int64
+	isRefusing                atomic.Bool // Every query finds another refusal.
+}
+
+func (c *fakeCluster) GetOverloadCounts() (refusalCount, waiterCount int64) {
+	if c.isRefusing.Load() {
+		c.refusalCount.Add(1)
+	}
+	return c.refusalCount.Load(), c.waiterCount.Load()
+}
+
+// runWithFullLimiter runs test with one call more in flight than the limit, under continuing refusals.
+func runWithFullLimiter(t *testing.T, test func(*testing.T, *Limiter, *fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		cluster.isRefusing.Store(true)
+		l := NewLimiter(cluster)
+		defer l.Close()
+		for range minLimit + 1 {
+			l.StartCall()
+		}
+		time.Sleep(2 * controlInterval)
+		test(t, l, cluster)
+	})
+}
+
+// startWaiters returns the indexes of the calls that have been admitted, in order.
+func startWaiters(t *testing.T, l *Limiter, waiterCount int) <-chan int {
+	admitted := make(chan int, waiterCount)
+	for index := range waiterCount {
+		go func() {
+			if l.AdmitCall(context.WithoutCancel(t.Context())) == nil {
+				admitted <- index
+			}
+		}()
+		synctest.Wait()
+	}
+	return admitted
+}
+
+func TestStalledCallsCauseNoLimitWithoutOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLimiter(&fakeCluster{})
+		defer l.Close()
+		for range 100 {
+			if admitted := startWaiters(t, l, 100); len(admitted) != 100 {
+				t.Fatalf("admitted_count=%d: expected 100", len(admitted))
+			}
+			time.Sleep(controlInterval)
+		}
+	})
+}
+
+func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
+	l := NewLimiter(&fakeCluster{})
+	defer l.Close()
+	allocationCount := testing.AllocsPerRun(100, func() {
+		if l.AdmitCall(t.Context()) == nil {
+			l.FinishCall()
+		}
+	})
+	if allocationCount != 0 || l.isControlling.Load() {
+		t.Errorf("allocation_count=%g is_controlling=%t: expected neither", allocationCount, l.isControlling.Load())
+	}
+}
+
+func TestWaitersStartInOrderAsCallsFinish(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ *fakeCluster) {
+		admitted := startWaiters(t, l, 3)
+		l.FinishCall() // The calls in flight now equal the limit.
+		for expected := range 3 {
+			if synctest.Wait(); len(admitted) != 0 {
+				t.Fatalf("waiter %d started above the limit", <-admitted)
+			}
+			if l.FinishCall(); <-admitted != expected {
+				t.Fatalf("expected waiter %d to start", expected)
+			}
+		}
+	})
+}
+
+func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ *fakeCluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := l.AdmitCall(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("err=%v: expected the context's error", err)
+		}
+		if l.waiterCount.Load() != 0 || l.getInFlightCount() != minLimit+1 {
+			t.Errorf("waiter_count=%d in_flight_count=%d: expected no change", l.waiterCount.Load(), l.getInFlightCount())
+		}
+	})
+}
+
+func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ *fakeCluster) {
+		const expected = standingWaiterCount + 100
+		if startWaiters(t, l, expected); l.waiterCount.Load() != expected {
+			t.Fatalf("waiter_count=%d: expected %d", l.waiterCount.Load(), expected)
+		}
+		time.Sleep(burstTime + 2*controlInterval)
+		if err := l.AdmitCall(t.Context()); !errors.Is(err, ErrRefused) {
+			t.Errorf("err=%v: expected ErrRefused", err)
+		}
+	})
+}
+
+func TestLimitEndsAfterTheOverload(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, cluster *fakeCluster) {
+		admitted := startWaiters(t, l, 1000)
+		cluster.isRefusing.Store(false)
+		time.Sleep((releaseIntervals + 2) * controlInterval)
+		if len(admitted) != 1000 || l.limit.Load() != noLimit {
+			t.Errorf("admitted_count=%d limit=%d: expected 1000 and no limit", len(admitted), l.limit.Load())
+		}
+	})
+}
+
+func TestCallsThatWaitForARetryDelayNoOtherCall(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, cluster *fakeCluster) {
+		admitted := startWaiters(t, l, 100)
+		cluster.waiterCount.Store(minLimit)
+		if time.Sleep(controlInterval); len(admitted) != 100 {
+			t.Errorf("admitted_count=%d: expected 100", len(admitted))
+		}
+	})
+}
+
+func TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish(t *testing.T) {
+	for finishedCount, expected := range map[int64]float64{5000: 8000, 10: 0} {
+		var state controlState
+		state.updateState(loadSample{
+			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: 10_000, finishedCount: finishedCount,
+		})
+		if state.limit != expected {
+			t.Errorf("finished_count=%d: limit=%g: expected %g", finishedCount, state.limit, expected)
+		}
+	}
+}
+
+// TestOverloadKeepsThroughputAndRecovers offers three times the capacity of a model store that serves its queue in
+// order, including the calls that have timed out, and that reports a refusal while the queue is long.
+func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
+	const (
+		capacity, surgeSeconds, recoverySeconds = 10_000, 10, 5
+		timeout, refusalDelay, tick             = 500 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond
+	)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		l := NewLimiter(cluster)
+		defer l.Close()
+		var mutex sync.Mutex
+		var idleTime time.Time
+		var latencies []time.Duration // Of the calls that met their deadline.
+		runCall := func() {
+			arrivalTime := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			if l.AdmitCall(ctx) != nil {
+				return
+			}
+			defer l.FinishCall()
+			mutex.Lock()
+			delay := max(time.Until(idleTime), 0) + time.Second/capacity
+			if delay > refusalDelay {
+				mutex.Unlock()
+				cluster.refusalCount.Add(1)
+				return
+			}
+			idleTime = time.Now().Add(delay)
+			mutex.Unlock()
+			time.Sleep(delay)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if ctx.Err() == nil {
+				latencies = append(latencies, time.Since(arrivalTime))
+			}
+		}
+		offerLoad := func(rate int, duration time.Duration) []time.Duration {
+			var calls sync.WaitGroup
+			latencies = nil
+			for range duration / tick {
+				for range rate / int(time.Second/tick) {
+					calls.Go(runCall)
+				}
+				time.Sleep(tick)
+			}
+			calls.Wait()
+			return latencies
+		}
+
+		successCount := len(offerLoad(3*capacity, surgeSeconds*time.Second))
+		if successCount < 0.9*capacity*surgeSeconds || cluster.refusalCount.Load() > int64(successCount/4) {
+			t.Errorf("success_count=%d store_refusal_count=%d: expected 90%% of %d, and the client to refuse the excess",
+				successCount, cluster.refusalCount.Load(), capacity*surgeSeconds)
+		}
+		if recovered := offerLoad(capacity/2, recoverySeconds*time.Second); len(recovered) != capacity/2*recoverySeconds ||
+			slices.Max(recovered) > tick {
+			t.Errorf("success_count=%d after the surge: expected every call to succeed within %v", len(recovered), tick)
+		}
+	})
+}
+
+func BenchmarkCallWithoutOverload(b *testing.B) {
+	l := NewLimiter(&fakeCluster{})
+	defer l.Close()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if l.AdmitCall(context.Background()) == nil {
+				l.FinishCall()
+			}
+		}
+	})
+}

@@ -76,8 +76,8 @@ func TestCallsAreNotCountedWhileTheApplicationRuns(t *testing.T) {
 				f.requireSuccess(err)
 				executeBatch()
 			}
-			for range transaction.ScanRange(ctx, []byte("a"), []byte("a"), client.ScanOptions{}) {
-				f.Error("the empty span has a row")
+			for row, err := range transaction.ScanRange(ctx, []byte("a"), []byte("a"), client.ScanOptions{}) {
+				f.Errorf("the empty span yields key=%q err=%v", row.Key, err)
 			}
 			_, err := transaction.GetValues(ctx, [][]byte{[]byte("a"), []byte("z")})
 			f.requireSuccess(err)

@@ -179,6 +179,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 			if delay > refusalDelay {
 				mutex.Unlock()
 				cluster.refusalCount.Add(1)
+				time.Sleep(refusalDelay) // The backoff of its retries.
 				return
 			}
 			idleTime = time.Now().Add(delay)

@@ -84,7 +84,7 @@ func (c *Coordinator) newCommitState(transaction *Transaction) *commitState {
 	state.Prewrite = Prewrite{
 		StartTS: transaction.StartTS, PrimaryKey: transaction.Mutations[0].Key, LockTTL: lockTTL,
 		BatchIDs: transaction.BatchIDs, ReservationOwner: transaction.ReservationOwner,
-		IsFirstStep: transaction.IsFirstStep,
+		IsFirstStep: transaction.IsFirstStep, IsLeaderTimed: true,
 	}
 	state.keepAlive.primaryKey, state.keepAlive.startTS = state.PrimaryKey, state.StartTS
 	state.keepAlive.interval = lockTTL / 3

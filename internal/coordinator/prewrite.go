@@ -23,6 +23,7 @@ type Prewrite struct {
 	BatchIDs         []kv.Timestamp
 	ReservationOwner uint64
 	IsFirstStep      bool
+	IsLeaderTimed    bool
 }
 
 // prewriteState records what the requests of a Prewrite did.
@@ -60,7 +61,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 	}{request: pb.PrewriteRequest{
 		StartTs: s.StartTS, PrimaryKey: s.PrimaryKey, Mutations: mutations, ReservationOwner: s.ReservationOwner,
 		LockTtlMs: convertToMilliseconds(s.LockTTL), MaxWaitMs: convertToMilliseconds(s.MaxWait),
-		IsFirstStep: s.IsFirstStep && len(s.locked) == 0,
+		IsFirstStep: s.IsFirstStep && len(s.locked) == 0, IsLeaderTimed: s.IsLeaderTimed,
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
 	if findMutation(mutations, s.PrimaryKey) >= 0 {

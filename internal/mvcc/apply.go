@@ -9,10 +9,11 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 )
 
-// applier holds the writes that Apply has not published yet, and buffers that it reuses.
+// applier holds the writes that are not published yet, and buffers that it reuses.
 type applier struct {
 	batch      *pebble.Batch // Nil if empty. Prewrites of short values write nothing to Pebble.
-	releases   []lockRelease
+	updates    []cacheUpdate
+	releases   []*Lock
 	key, value []byte
 
 	versions                   versionTotals
@@ -22,20 +23,28 @@ type applier struct {
 	oldestVersionTS, oldestGarbageTS kv.Timestamp
 }
 
-type lockRelease struct {
-	lock     *Lock
-	commitTS kv.Timestamp // 0 for a rollback.
+// cacheUpdate holds the arguments of versionCache.updateVersion.
+type cacheUpdate struct {
+	key     cacheKey
+	written version
+	isLong  bool
 }
 
 // Apply applies encoded effects in order. It retains no reference to them. Replaying them is idempotent, provided that
 // the lock column is the one that they were first applied to.
 func (r *Range) Apply(effects [][]byte) error {
+	if err := r.FinishDeferredEffects(); err != nil {
+		return err
+	}
 	now := time.Now()
 	for _, encoded := range effects {
 		d := decoder{data: encoded}
 		for len(d.data) > 0 {
-			if err := r.applyEffect(&d, now); err != nil {
-				return err
+			header := d.readEffectHeader()
+			for effect := (keyEffect{}); d.readKeyEffect(&header, &effect); {
+				if err := r.applyToTable(&effect, now); err != nil {
+					return err
+				}
 			}
 		}
 		if err := d.getError("effect"); err != nil {
@@ -45,33 +54,68 @@ func (r *Range) Apply(effects [][]byte) error {
 	return r.publishWrites()
 }
 
-func (r *Range) applyEffect(d *decoder, now time.Time) error {
-	header := d.readEffectHeader()
-	for key := d.readBytes(); len(key) > 0; key = d.readBytes() {
-		if header.operation == operationPrewrite {
-			if lock, longValue := d.readLock(&header, key, now); !d.isMalformed {
-				if err := r.applyLock(lock, longValue); err != nil {
-					return err
-				}
+// applyToTable applies effect to the lock column.
+func (r *Range) applyToTable(effect *keyEffect, now time.Time) error {
+	var current, prewritten *Lock
+	if effect.header.operation == operationPrewrite {
+		prewritten = effect.newLock(now)
+	}
+	if prewritten == nil || r.locks.filter.getCounter(prewritten.keyHash).Load() != 0 {
+		current = r.locks.findLock(effect.key)
+	}
+	if current != nil && current.isReleased {
+		// Readers may ignore a new lock, so they must first see the previous one's version.
+		if current = nil; prewritten != nil {
+			if err := r.publishWrites(); err != nil {
+				return err
 			}
-			continue
-		}
-		// A request that names a key twice has two effects on it, and the second finds no lock.
-		lock := r.locks.getLockAsWriter(key)
-		if lock != nil && (lock.StartTS != header.startTS || lock.isReleased) {
-			lock = nil
-		}
-		switch {
-		case header.operation == operationRollback:
-			r.applyRollback(key, header.startTS, lock)
-		case lock == nil:
-		case header.operation == operationCommit:
-			r.applyCommit(lock, header.timestamp)
-		case header.timestamp > lock.MinCommitTS:
-			r.locks.setLock(lock.clonePushed(header.timestamp))
 		}
 	}
-	return nil
+	next, err := r.applyKeyEffect(effect, current, prewritten)
+	r.replaceLock(current, next)
+	return err
+}
+
+// replaceLock changes a key's lock from current to next, of which either may be nil.
+func (r *Range) replaceLock(current, next *Lock) {
+	switch next {
+	case current:
+	case nil:
+		current.isReleased, r.applier.releases = true, append(r.applier.releases, current)
+	default:
+		r.locks.setLock(next)
+	}
+}
+
+// applyKeyEffect writes the records of effect, whose key has the lock current or nil, and returns the key's next lock.
+// prewritten is the lock of a prewrite.
+func (r *Range) applyKeyEffect(effect *keyEffect, current, prewritten *Lock) (next *Lock, err error) {
+	header := effect.header
+	switch hasOwnLock := current != nil && current.StartTS == header.startTS; {
+	case header.operation == operationPrewrite && current == nil:
+		if a := &r.applier; effect.longValue != nil {
+			a.key = appendRecordKey(a.key[:0], columnData, effect.key, header.startTS)
+			setKey(r.getPendingBatch(), a.key, effect.longValue)
+		}
+		return prewritten, nil
+	case header.operation == operationPrewrite && !hasOwnLock:
+		return current, fmt.Errorf("invariant 1 violated: key=%q start_ts=%d: expected no lock, found start_ts=%d",
+			effect.key, header.startTS, current.StartTS)
+	case header.operation == operationRollback && hasOwnLock:
+		r.addRollback(effect.key, header.startTS, current)
+		return nil, nil
+	case header.operation == operationRollback:
+		r.addRollback(effect.key, header.startTS, nil)
+	case !hasOwnLock: // A request that names a key twice has two effects on it, and the second finds no lock.
+	case header.operation == operationCommit:
+		r.addCommit(current, header.timestamp)
+		return nil, nil
+	case header.operation == operationPush && header.timestamp > current.MinCommitTS:
+		next = current.clone()
+		next.MinCommitTS = header.timestamp
+		return next, nil
+	}
+	return current, nil
 }
 
 func (r *Range) getPendingBatch() *pebble.Batch {
@@ -82,32 +126,7 @@ func (r *Range) getPendingBatch() *pebble.Batch {
 	return a.batch
 }
 
-func (r *Range) applyLock(lock *Lock, longValue []byte) error {
-	var previous *Lock
-	if r.locks.filter.getCounter(lock.keyHash).Load() != 0 {
-		previous = r.locks.getLockAsWriter(lock.Key)
-	}
-	switch {
-	case previous == nil:
-	case previous.isReleased: // Readers may ignore the new lock, so they must first see the previous one's version.
-		if err := r.publishWrites(); err != nil {
-			return err
-		}
-	case previous.StartTS == lock.StartTS:
-		return nil
-	default:
-		return fmt.Errorf("invariant 1 violated: key=%q start_ts=%d: expected no lock, found start_ts=%d",
-			lock.Key, lock.StartTS, previous.StartTS)
-	}
-	if a := &r.applier; longValue != nil {
-		a.key = appendRecordKey(a.key[:0], columnData, lock.Key, lock.StartTS)
-		setKey(r.getPendingBatch(), a.key, longValue)
-	}
-	r.locks.setLock(lock)
-	return nil
-}
-
-func (r *Range) applyCommit(lock *Lock, commitTS kv.Timestamp) {
+func (r *Range) addCommit(lock *Lock, commitTS kv.Timestamp) {
 	a, batch := &r.applier, r.getPendingBatch()
 	a.value = appendCommitRecord(a.value[:0], lock, commitTS)
 	if lock.storedKind == kindLock {
@@ -118,29 +137,28 @@ func (r *Range) applyCommit(lock *Lock, commitTS kv.Timestamp) {
 		r.engine.recentVersions.addRecord(lock.keyHash, commitTS)
 		a.versions.addVersion(a.key, a.value, uint64(lock.longValueSize))
 		a.oldestVersionTS = min(a.oldestVersionTS, commitTS)
+		a.updates = append(a.updates, cacheUpdate{
+			cacheKey{lock.Key, lock.keyHash, r.generation}, version{lock.shortValue, commitTS, lock.storedKind != kindDelete},
+			lock.storedKind == kindLongPut,
+		})
 	}
 	setKey(batch, a.key, a.value)
 	a.recordCount++
 	a.maxCommitTS, a.oldestGarbageTS = max(a.maxCommitTS, commitTS), min(a.oldestGarbageTS, commitTS)
-	lock.isReleased, a.releases = true, append(a.releases, lockRelease{lock, commitTS})
 }
 
-// applyRollback writes the rollback record, and releases lock if it is not nil.
-func (r *Range) applyRollback(key []byte, startTS kv.Timestamp, lock *Lock) {
+// addRollback writes the rollback record, and deletes the long value of lock if that is not nil.
+func (r *Range) addRollback(key []byte, startTS kv.Timestamp, lock *Lock) {
 	a, batch := &r.applier, r.getPendingBatch()
 	a.key = appendRecordKey(a.key[:0], columnRollback, key, startTS)
 	setKey(batch, a.key, nil)
 	r.engine.recentRollbacks.addRecord(hashRollback(hashKey(key), startTS), startTS)
 	a.recordCount++
 	a.maxRollbackTS, a.oldestGarbageTS = max(a.maxRollbackTS, startTS), min(a.oldestGarbageTS, startTS)
-	if lock == nil {
-		return
-	}
-	if lock.storedKind == kindLongPut {
+	if lock != nil && lock.storedKind == kindLongPut {
 		a.key[0] = columnData
 		deleteLongValue(batch, a.key, uint64(lock.longValueSize))
 	}
-	lock.isReleased, a.releases = true, append(a.releases, lockRelease{lock, 0})
 }
 
 // publishWrites makes the pending writes visible, in the order that readers rely on: Pebble, the version cache, the
@@ -154,19 +172,24 @@ func (r *Range) publishWrites() error {
 	if err := r.commitPendingBatch(); err != nil {
 		return err
 	}
-	for _, release := range a.releases {
-		if lock := release.lock; release.commitTS != 0 && lock.storedKind != kindLock {
-			r.engine.cache.updateVersion(&cacheKey{lock.Key, lock.keyHash, r.generation},
-				&version{lock.shortValue, release.commitTS, lock.storedKind != kindDelete}, lock.storedKind == kindLongPut)
-		}
-		r.locks.removeLock(release.lock)
+	for index := range a.updates {
+		update := &a.updates[index]
+		r.engine.cache.updateVersion(&update.key, &update.written, update.isLong)
+	}
+	for _, lock := range a.releases {
+		r.locks.removeLock(lock)
 	}
 	raiseAtomic(&r.publishedCommitTS, a.maxCommitTS)
-	if clear(a.releases); cap(a.releases) > 1024 {
-		a.releases = nil
-	}
-	*a = applier{releases: a.releases[:0], key: a.key, value: a.value}
+	*a = applier{updates: resetBuffer(a.updates), releases: resetBuffer(a.releases), key: a.key, value: a.value}
 	return nil
+}
+
+// resetBuffer empties elements for reuse, unless an idle range would then retain too much.
+func resetBuffer[T any](elements []T) []T {
+	if clear(elements); cap(elements) > 1024 {
+		return nil
+	}
+	return elements[:0]
 }
 
 func (r *Range) commitPendingBatch() error {

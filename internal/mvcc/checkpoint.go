@@ -61,12 +61,13 @@ func encodeLockPages(tree *lockTree) iter.Seq[[]byte] {
 			lock, header := entry.lock, &writer.header
 			if isFull := len(writer.data) >= lockPageSize; isFull || !writer.hasKeys || len(lock.BatchIDs) > 0 ||
 				lock.StartTS != header.startTS || lock.MinCommitTS != header.timestamp || lock.ttlMS != header.ttlMS ||
-				!bytes.Equal(lock.PrimaryKey, header.primaryKey) {
+				lock.IsLeaderTimed != header.isLeaderTimed || !bytes.Equal(lock.PrimaryKey, header.primaryKey) {
 				if writer.finish(&page); isFull {
 					isStopped, page.Data = !yield(page.Data), page.Data[:0]
 				}
 				writer = newEffectWriter(&page, operationPrewrite, lock.StartTS, lock.MinCommitTS)
 				header.ttlMS, header.primaryKey, header.batchIDs = lock.ttlMS, lock.PrimaryKey, lock.BatchIDs
+				header.isLeaderTimed = lock.IsLeaderTimed
 			}
 			writer.addLock(lock)
 			return !isStopped
@@ -85,9 +86,8 @@ func decodeLockPage(locks []*Lock, page []byte) ([]*Lock, error) {
 		if header.operation != operationPrewrite {
 			d.reject()
 		}
-		for key := d.readBytes(); len(key) > 0; key = d.readBytes() {
-			lock, _ := d.readLock(&header, key, now)
-			locks = append(locks, lock)
+		for effect := (keyEffect{}); d.readKeyEffect(&header, &effect); {
+			locks = append(locks, effect.newLock(now))
 		}
 	}
 	return locks, d.getError("lock page")
@@ -95,6 +95,13 @@ func decodeLockPage(locks []*Lock, page []byte) ([]*Lock, error) {
 
 // WriteCheckpoint atomically writes state and the lock column. The next Flush makes them durable.
 func (r *Range) WriteCheckpoint(state *pb.RangeState) error {
+	if r.deferCheckpoint(state) {
+		return nil
+	}
+	return r.commitCheckpoint(state)
+}
+
+func (r *Range) commitCheckpoint(state *pb.RangeState) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.span == nil {

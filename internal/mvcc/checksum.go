@@ -12,6 +12,9 @@ import (
 // OpenChecksum captures the range. The returned function, which must be called once, hashes the locks and the records
 // that garbage collection at safePoint keeps. It fails if the engine's safe point was above safePoint.
 func (r *Range) OpenChecksum(safePoint kv.Timestamp) func(context.Context) (uint64, error) {
+	if err := r.FinishDeferredEffects(); err != nil {
+		return func(context.Context) (uint64, error) { return 0, err }
+	}
 	captured, captureErr := r.captureOpenRange()
 	locks, engineSafePoint := r.locks.cloneTree(), r.engine.GetSafePoint()
 	return func(ctx context.Context) (_ uint64, err error) {

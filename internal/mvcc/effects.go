@@ -22,6 +22,9 @@ const (
 	operationRollback
 	operationPush
 
+	// flagLeaderTimed is added to operationPrewrite.
+	flagLeaderTimed = 0x80
+
 	// kindLongPutWithValue is a kindLongPut that carries the value, where a checkpoint has only its size.
 	kindLongPutWithValue = kindLock + 1
 )
@@ -33,13 +36,18 @@ type effectHeader struct {
 	timestamp kv.Timestamp // The commit timestamp or MinCommitTS. Equal to startTS in a rollback.
 
 	// Only in a prewrite.
-	ttlMS      uint32
-	primaryKey []byte
-	batchIDs   []kv.Timestamp
+	isLeaderTimed bool
+	ttlMS         uint32
+	primaryKey    []byte
+	batchIDs      []kv.Timestamp
 }
 
 func (h *effectHeader) appendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(appendUint64s(append(buffer, h.operation), h.startTS), h.timestamp-h.startTS)
+	operation := h.operation
+	if h.isLeaderTimed {
+		operation |= flagLeaderTimed
+	}
+	buffer = binary.AppendUvarint(appendUint64s(append(buffer, operation), h.startTS), h.timestamp-h.startTS)
 	if h.operation == operationPrewrite {
 		buffer = binary.AppendUvarint(buffer, uint64(h.ttlMS))
 		buffer = appendTimestampList(appendBytes(buffer, h.primaryKey), h.batchIDs)
@@ -51,6 +59,9 @@ func (h *effectHeader) appendTo(buffer []byte) []byte {
 func (d *decoder) readEffectHeader() effectHeader {
 	header := effectHeader{operation: d.readByte(), startTS: d.readUint64()}
 	header.timestamp = header.startTS + d.readUvarint()
+	if header.operation == operationPrewrite|flagLeaderTimed {
+		header.operation, header.isLeaderTimed = operationPrewrite, true
+	}
 	if header.operation == operationPrewrite {
 		header.ttlMS = uint32(d.readUvarint())
 		header.primaryKey = bytes.Clone(d.readBytes())
@@ -63,35 +74,66 @@ func (d *decoder) readEffectHeader() effectHeader {
 	return header
 }
 
-// readLock decodes the rest of a prewrite's element. The lock owns its memory, so it pins no log entry; longValue
-// aliases the decoder's data.
-func (d *decoder) readLock(header *effectHeader, key []byte, now time.Time) (lock *Lock, longValue []byte) {
-	lock = &Lock{
-		Lock:       percolator.Lock{PrimaryKey: header.primaryKey, StartTS: header.startTS, MinCommitTS: header.timestamp},
-		storedKind: d.readByte(), ttlMS: header.ttlMS, keyHash: hashKey(key), appliedAt: now,
+// keyEffect is the part of an effect that concerns one key. Its slices alias the encoded effect.
+type keyEffect struct {
+	header *effectHeader
+	key    []byte
+
+	// Only in a prewrite.
+	kind                  recordKind
+	longValueSize         uint32
+	shortValue, longValue []byte // longValue is nil in a checkpoint.
+}
+
+// readKeyEffect decodes the next key of an effect with header. It returns false at the end of the effect.
+func (d *decoder) readKeyEffect(header *effectHeader, effect *keyEffect) bool {
+	*effect = keyEffect{header: header, key: d.readBytes()}
+	if len(effect.key) == 0 || header.operation != operationPrewrite {
+		return len(effect.key) > 0
 	}
-	var shortValue []byte
-	switch lock.storedKind {
+	switch effect.kind = d.readByte(); effect.kind {
 	case kindShortPut:
-		shortValue = d.readBytes()
+		effect.shortValue = d.readBytes()
 	case kindLongPut:
-		lock.longValueSize = uint32(d.readUvarint())
+		effect.longValueSize = uint32(d.readUvarint())
 	case kindLongPutWithValue:
-		longValue = d.readBytes()
-		lock.storedKind, lock.longValueSize = kindLongPut, uint32(len(longValue))
+		effect.longValue = d.readBytes()
+		effect.kind, effect.longValueSize = kindLongPut, uint32(len(effect.longValue))
+	case kindDelete, kindLock:
+	default:
+		d.reject()
+	}
+	return !d.isMalformed
+}
+
+// fillLock overwrites lock with that of a prewrite. The lock aliases the encoded effect.
+func (e *keyEffect) fillLock(lock *Lock, now time.Time) {
+	header := e.header
+	*lock = Lock{
+		Lock: percolator.Lock{
+			Key: e.key, PrimaryKey: header.primaryKey, StartTS: header.startTS, MinCommitTS: header.timestamp,
+			IsLeaderTimed: header.isLeaderTimed,
+		},
+		shortValue: e.shortValue, keyHash: hashKey(e.key), longValueSize: e.longValueSize, storedKind: e.kind,
+		ttlMS: header.ttlMS, appliedAt: now,
+	}
+	switch e.kind {
 	case kindDelete:
 		lock.Kind = pb.MutationKind_MUTATION_KIND_DELETE
 	case kindLock:
 		lock.Kind = pb.MutationKind_MUTATION_KIND_LOCK
-	default:
-		d.reject()
 	}
-	memory := append(append(make([]byte, 0, len(key)+len(shortValue)), key...), shortValue...)
-	lock.Key, lock.shortValue = memory[:len(key):len(key)], memory[len(key):]
-	if len(header.batchIDs) > 0 && bytes.Equal(key, header.primaryKey) {
+	if len(header.batchIDs) > 0 && bytes.Equal(e.key, header.primaryKey) {
 		lock.BatchIDs = header.batchIDs
 	}
-	return lock, longValue
+}
+
+// newLock returns the lock of a prewrite. It owns its memory, so it pins no log entry.
+func (e *keyEffect) newLock(now time.Time) *Lock {
+	lock := new(Lock)
+	e.fillLock(lock, now)
+	lock.copyBytes()
+	return lock
 }
 
 // effectWriter appends one effect. It leaves Effects unchanged unless finish follows at least one key.

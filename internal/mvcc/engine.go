@@ -70,6 +70,9 @@ type Engine struct {
 	lockFilter                                         lockFilter
 	readerPool                                         sync.Pool // Of *pointReader.
 
+	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
+	deferredCheckpoints sync.Map     // The keys are the done channels of those that are not written yet.
+
 	safePoint          atomic.Uint64
 	safePointMutex     sync.Mutex
 	persistedSafePoint kv.Timestamp // Guarded by safePointMutex.
@@ -214,6 +217,9 @@ func (e *Engine) Close() error {
 
 // Flush makes every earlier write durable. It returns ErrDiskFull instead of waiting for disk space.
 func (e *Engine) Flush() error {
+	if err := e.awaitDeferredCheckpoints(); err != nil {
+		return err
+	}
 	// While an earlier flush is failing, another would only add a memtable to the queue, and stall writes.
 	if previous := e.lastFlush.Load(); previous != nil {
 		if err := e.health.waitForFlush(*previous); err != nil {

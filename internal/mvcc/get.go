@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -24,13 +25,20 @@ type ReadOptions struct {
 	BypassCache    bool // Do not fill the version cache.
 }
 
-// isBlockedBy reports whether lock, which may be nil, must be resolved before its key is read.
-func (o *ReadOptions) isBlockedBy(lock *Lock) bool {
+// isBlockedBy reports whether lock, which may be nil, must be resolved before its key is read. getLock looks a key up
+// in the lock's range.
+func (o *ReadOptions) isBlockedBy(lock *Lock, getLock func(key []byte) *Lock) bool {
 	if lock == nil || !lock.CanChangeSnapshot(o.ReadTS) {
 		return false
 	}
-	_, isIgnored := o.IgnoredStartTS[lock.StartTS]
-	return !isIgnored
+	if _, isIgnored := o.IgnoredStartTS[lock.StartTS]; isIgnored || !lock.IsLeaderTimed {
+		return !isIgnored
+	}
+	primary := lock
+	if !bytes.Equal(lock.Key, lock.PrimaryKey) {
+		primary = getLock(lock.PrimaryKey)
+	}
+	return primary == nil || primary.StartTS != lock.StartTS || !primary.CommitsAfter(o.ReadTS)
 }
 
 // cacheMiss is a key that has to be read from Pebble.
@@ -75,7 +83,7 @@ func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptio
 	reader.misses = reader.misses[:0]
 	for index, key := range keys {
 		keyHash := hashKey(key)
-		if lock := r.locks.getLock(key, keyHash); options.isBlockedBy(lock) {
+		if lock := r.locks.getLock(key, keyHash); options.isBlockedBy(lock, r.GetLock) {
 			blockingLock, keys = lock, keys[:index]
 			break
 		}
@@ -130,7 +138,7 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 // GetCachedValue reads key without touching Pebble. isHit is false if that is not possible, or a lock interferes.
 func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp) (value []byte, found, isHit bool) {
 	keyHash := hashKey(key)
-	if lock := r.locks.getLock(key, keyHash); lock != nil && lock.CanChangeSnapshot(readTS) {
+	if options := (ReadOptions{ReadTS: readTS}); options.isBlockedBy(r.locks.getLock(key, keyHash), r.GetLock) {
 		return nil, false, false
 	}
 	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &byteArena{})

@@ -64,6 +64,9 @@ func (i *ingestion) listTables() [][]byte {
 // ApplyIngestion applies the result of EvaluateIngestion, under the rules of Apply. Replaying it is idempotent.
 // It publishes in the same order as Apply: Pebble, the version cache, publishedCommitTS.
 func (r *Range) ApplyIngestion(encoded []byte) error {
+	if err := r.FinishDeferredEffects(); err != nil {
+		return err
+	}
 	decoded, err := decodeIngestion(encoded)
 	if err != nil {
 		return err

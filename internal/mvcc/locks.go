@@ -29,6 +29,10 @@ type Lock struct {
 	keptAliveAt  atomic.Int64 // Nanoseconds after appliedAt.
 	keepAliveTTL atomic.Int64
 
+	// commitTS is local to the leader of a leader-timed primary: 0 before a commit begins, then pendingCommitTS, then the
+	// timestamp of the latest attempt.
+	commitTS atomic.Uint64
+
 	removed chan struct{} // Created by WatchLock. Guarded by the mutex of the table that holds the lock.
 }
 
@@ -47,14 +51,21 @@ func (l *Lock) KeepAlive(ttl time.Duration) {
 	raiseAtomic(&l.keepAliveTTL, int64(ttl))
 }
 
-// clonePushed returns the lock that replaces l when its MinCommitTS rises.
-func (l *Lock) clonePushed(minCommitTS uint64) *Lock {
-	pushed := &Lock{Lock: l.Lock, shortValue: l.shortValue, keyHash: l.keyHash, longValueSize: l.longValueSize,
+// clone returns a copy of l that is in no table.
+func (l *Lock) clone() *Lock {
+	cloned := &Lock{Lock: l.Lock, shortValue: l.shortValue, keyHash: l.keyHash, longValueSize: l.longValueSize,
 		ttlMS: l.ttlMS, storedKind: l.storedKind, appliedAt: l.appliedAt}
-	pushed.MinCommitTS = minCommitTS
-	pushed.keptAliveAt.Store(l.keptAliveAt.Load())
-	pushed.keepAliveTTL.Store(l.keepAliveTTL.Load())
-	return pushed
+	cloned.keptAliveAt.Store(l.keptAliveAt.Load())
+	cloned.keepAliveTTL.Store(l.keepAliveTTL.Load())
+	cloned.commitTS.Store(l.commitTS.Load())
+	return cloned
+}
+
+// copyBytes gives l its own copy of the key and the short value.
+func (l *Lock) copyBytes() {
+	keySize := len(l.Key)
+	memory := append(append(make([]byte, 0, keySize+len(l.shortValue)), l.Key...), l.shortValue...)
+	l.Key, l.shortValue = memory[:keySize:keySize], memory[keySize:]
 }
 
 func (l *Lock) getMemorySize() int64 {
@@ -132,7 +143,8 @@ func (t *lockTable) getLock(key []byte, keyHash uint64) *Lock {
 	return entry.lock
 }
 
-func (t *lockTable) getLockAsWriter(key []byte) *Lock {
+// findLock is getLock for the writer, or for a caller that holds the mutex.
+func (t *lockTable) findLock(key []byte) *Lock {
 	entry, _ := t.tree.Get(newLockEntry(key, nil))
 	return entry.lock
 }
@@ -142,11 +154,12 @@ func (t *lockTable) setLock(lock *Lock) {
 	t.mutex.Lock()
 	if previous, isReplaced := t.tree.Set(newLockEntry(lock.Key, lock)); isReplaced {
 		previous.lock.notifyWatchers()
+		t.unreportedSize -= previous.lock.getMemorySize()
 	} else {
 		t.filter.getCounter(lock.keyHash).Add(1)
-		t.unreportedSize += lock.getMemorySize()
 	}
 	t.mutex.Unlock()
+	t.unreportedSize += lock.getMemorySize()
 	t.isModified = true
 }
 
@@ -218,7 +231,8 @@ func (r *Range) ListLocks(limit int, isSelected func(*Lock) bool) []*Lock {
 	return locks
 }
 
-// WatchLock returns a channel that is closed once lock is removed, replaced, or moved by a split or Destroy.
+// WatchLock returns a channel that is closed once lock is removed, replaced, given its commit timestamp, or moved by a
+// split or Destroy.
 func (r *Range) WatchLock(lock *Lock) <-chan struct{} {
 	r.locks.mutex.Lock()
 	defer r.locks.mutex.Unlock()

@@ -157,7 +157,7 @@ func (m *modelMachine) drawTransaction(t *rapid.T) *pb.PrewriteRequest {
 
 func (m *modelMachine) propose(t *rapid.T, replica *testReplica, entry logEntry) {
 	m.logs[replica.getRangeID()] = append(m.logs[replica.getRangeID()], entry)
-	m.leader.applyLog(t, m.logs, replica.getRangeID(), 1)
+	m.leader.applyLog(t, m.logs, replica.getRangeID(), 1, false)
 }
 
 func (m *modelMachine) beginTransaction(t *rapid.T) {
@@ -365,7 +365,7 @@ func (m *modelMachine) splitRange(t *rapid.T) {
 
 func (m *modelMachine) advanceFollower(t *rapid.T) {
 	for _, rangeID := range m.follower.listRangeIDs() {
-		m.follower.applyLog(t, m.logs, rangeID, rapid.IntRange(0, 40).Draw(t, "entryCount"))
+		m.follower.applyLog(t, m.logs, rangeID, rapid.IntRange(0, 40).Draw(t, "entryCount"), rapid.Bool().Draw(t, "isDeferred"))
 	}
 }
 

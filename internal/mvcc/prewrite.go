@@ -25,6 +25,7 @@ func (r *Range) EvaluatePrewrite(effects *Effects, request *pb.PrewriteRequest, 
 	writer := newEffectWriter(effects, operationPrewrite, startTS, max(minCommitTS, startTS+1))
 	writer.data = slices.Grow(writer.data, effectSize)
 	writer.header.ttlMS, writer.header.primaryKey = request.LockTtlMs, request.PrimaryKey
+	writer.header.isLeaderTimed = request.IsLeaderTimed
 	if hasPrimary {
 		writer.header.batchIDs = request.BatchIds
 	}

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -17,7 +17,8 @@ import (
 //
 // Reads are safe for concurrent use. The Evaluate methods are too, if the caller holds the latches of the keys until
 // the effects are applied. The caller checks range bounds, leadership and the safe point, for a read also afterwards.
-// Apply, WriteCheckpoint, Split, OpenSnapshot, OpenChecksum and Destroy must not run concurrently with each other.
+// Apply, DeferEffects, WriteCheckpoint, Split, OpenSnapshot, OpenChecksum and Destroy must not run concurrently
+// with each other.
 type Range struct {
 	engine      *Engine
 	loadedState *pb.RangeState
@@ -27,12 +28,13 @@ type Range struct {
 
 	locks         lockTable
 	applier       applier
+	deferred      deferredEffects
 	lockPageCount int // In the last checkpoint.
 	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
 	publishedCommitTS atomic.Uint64
 
 	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
-	mutex      sync.Mutex
+	mutex      syncutil.IOMutex
 	span       *pb.KeySpan // Replaced by a split, and nil once the range is destroyed or replaced.
 	statistics rangeStatistics
 	garbage    garbageSchedule
@@ -68,7 +70,7 @@ func (e *Engine) newRange(state *pb.RangeState, statistics rangeStatistics) *Ran
 		engine: e, loadedState: state, generation: e.lastGeneration.Add(1),
 		commitFloor: statistics.maxCommitTS, rollbackFloor: statistics.maxRollbackTS,
 		locks: lockTable{filter: &e.lockFilter, tree: newLockTree()},
-		span:  getSpan(state), statistics: statistics,
+		mutex: syncutil.NewIOMutex(), span: getSpan(state), statistics: statistics,
 	}
 	r.publishedCommitTS.Store(statistics.maxCommitTS)
 	return r
@@ -99,6 +101,9 @@ func (r *Range) newClosedError() error {
 // Split narrows the range to left, moves the other locks to one new range for each element of right, and checkpoints
 // all of them atomically. right is in key order.
 func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, error) {
+	if err := r.FinishDeferredEffects(); err != nil {
+		return nil, err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.checkPartition(append([]*pb.RangeState{left}, right...)); err != nil {
@@ -156,6 +161,9 @@ func (r *Range) swapSpan(span *pb.KeySpan) *pb.KeySpan {
 
 // Destroy atomically deletes the range's checkpoint, locks and versions. The next Flush makes that durable.
 func (r *Range) Destroy() error {
+	if err := r.FinishDeferredEffects(); err != nil {
+		return err
+	}
 	span := r.swapSpan(nil)
 	if span == nil {
 		return nil

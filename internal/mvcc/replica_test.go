@@ -81,8 +81,12 @@ func (n *testNode) crash(t failer, unsyncedPercent int, seed uint64) {
 }
 
 // applyLog applies up to maxCount entries of one range, consecutive effects in one call.
-func (n *testNode) applyLog(t failer, logs rangeLogs, rangeID kv.RangeID, maxCount int) {
+func (n *testNode) applyLog(t failer, logs rangeLogs, rangeID kv.RangeID, maxCount int, isDeferred bool) {
 	replica := n.replicas[rangeID]
+	apply := replica.Apply
+	if isDeferred {
+		apply = replica.DeferEffects
+	}
 	entries := logs[rangeID][replica.state.AppliedIndex:]
 	var pending [][]byte
 	for _, entry := range entries[:min(maxCount, len(entries))] {
@@ -90,7 +94,7 @@ func (n *testNode) applyLog(t failer, logs rangeLogs, rangeID kv.RangeID, maxCou
 			pending = append(pending, entry.effects)
 			continue
 		}
-		requireNoError(t, replica.Apply(pending))
+		requireNoError(t, apply(pending))
 		pending = nil
 		right := newState(entry.rightID, entry.splitKey, string(replica.state.Range.EndKey), 0)
 		replica.state = newState(rangeID, string(replica.state.Range.StartKey), entry.splitKey, replica.state.AppliedIndex)
@@ -98,7 +102,7 @@ func (n *testNode) applyLog(t failer, logs rangeLogs, rangeID kv.RangeID, maxCou
 		requireNoError(t, err)
 		n.addReplica(parts[0])
 	}
-	requireNoError(t, replica.Apply(pending))
+	requireNoError(t, apply(pending))
 }
 
 // copyRange installs source's snapshot, unless it overlaps another range of the node.
@@ -122,7 +126,8 @@ func (n *testNode) catchUp(t failer, logs rangeLogs, leader *testNode) {
 	rangeIDs := slices.Sorted(maps.Keys(logs)) // A split's right range has a higher id than its left range.
 	for _, rangeID := range rangeIDs {
 		if n.replicas[rangeID] != nil {
-			n.applyLog(t, logs, rangeID, len(logs[rangeID]))
+			n.applyLog(t, logs, rangeID, len(logs[rangeID]), true)
+			requireNoError(t, n.replicas[rangeID].FinishDeferredEffects()) // As before it serves.
 		}
 	}
 	for _, rangeID := range rangeIDs {

@@ -72,7 +72,7 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 			return request.IsReverse // The pivot of a reverse scan is its exclusive bound.
 		case request.IsReverse && bytes.Compare(entry.key, request.StartKey) < 0:
 			return false
-		case options.isBlockedBy(entry.lock):
+		case options.isBlockedBy(entry.lock, r.locks.findLock):
 			locks = append(locks, entry.lock)
 		case remainingCount == 0, remainingRunCount == 0:
 			stopKey = entry.key

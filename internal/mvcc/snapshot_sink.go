@@ -215,6 +215,9 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 	s.isFinished = false
 	var replacedSpan *pb.KeySpan
 	if replaced != nil {
+		if err := replaced.FinishDeferredEffects(); err != nil {
+			return nil, err
+		}
 		replacedSpan = replaced.swapSpan(nil)
 	}
 	if err := s.ingestTables(replaced, replacedSpan); err != nil {

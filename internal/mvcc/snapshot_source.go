@@ -35,6 +35,9 @@ type SnapshotSource struct {
 
 // OpenSnapshot captures the range, whose applied state is state.
 func (r *Range) OpenSnapshot(state *pb.RangeState) (*SnapshotSource, error) {
+	if err := r.FinishDeferredEffects(); err != nil {
+		return nil, err
+	}
 	captured, err := r.captureOpenRange()
 	if err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ type Lock struct {
 	StartTS, MinCommitTS kv.Timestamp
 	BatchIDs             []kv.Timestamp // Only on a primary.
 	Kind                 pb.MutationKind
+	// IsLeaderTimed promises that the commit timestamp is one that the primary's leader fetches while it serves the commit.
+	IsLeaderTimed bool
 }
 
 // CanChangeSnapshot reports whether the lock's transaction may commit a version that a read at readTS sees.

@@ -93,6 +93,9 @@ func ResolveKey(state *KeyState, commitTS kv.Timestamp) (Action, error) {
 		return ActionRollback, nil
 	case commitTS <= state.StartTS:
 		return ActionNone, newCommitOrderError(state, commitTS, state.StartTS+1)
+	case state.Lock.IsLeaderTimed && bytes.Equal(state.Key, state.Lock.PrimaryKey):
+		return ActionNone, newKeyError(pb.Code_CODE_INVALID_ARGUMENT, state, commitTS, "invalid commit timestamp",
+			" commit_ts=%d: the primary is undecided, and only its leader selects the timestamp", commitTS)
 	case commitTS < state.Lock.MinCommitTS && bytes.Equal(state.Key, state.Lock.PrimaryKey):
 		// The primary is undecided, so commitTS is not a recorded outcome, and a reader relies on the push.
 		return ActionNone, newCommitOrderError(state, commitTS, state.Lock.MinCommitTS)

@@ -54,6 +54,12 @@ func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
 	return guard
 }
 
+func (t *latchTable) isLatched(key []byte) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.newest[xxhash.Sum64(key)] != nil
+}
+
 func (t *latchTable) releaseLatches(guard *latchGuard) {
 	const largeRequestKeyCount = 1024
 	t.mutex.Lock()

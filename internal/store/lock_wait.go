@@ -9,7 +9,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// waitForRelease reports whether lock was removed or replaced within timeout.
+// waitForRelease reports whether lock was removed, replaced or given its commit timestamp within timeout.
 func (v *rangeView) waitForRelease(ctx context.Context, lock *mvcc.Lock, timeout time.Duration) bool {
 	if v.columns.GetLock(lock.Key) != lock {
 		return true
@@ -38,6 +38,16 @@ func (s *store) getExpectedWait(lock *mvcc.Lock) time.Duration {
 // The caller has confirmed the view's leadership, and discards the set if the view changes.
 func (v *rangeView) settleLocksForRead(ctx context.Context, locks []*mvcc.Lock, options mvcc.ReadOptions) error {
 	first := locks[0]
+	// The primary of a leader-timed lock answers without a write, which is sooner than the lock is released. A latch on
+	// the key is most likely its resolution. A failed look-up is repeated below.
+	if first.IsLeaderTimed && !kv.ContainsKey(v.descriptor, first.PrimaryKey) && !v.latches.isLatched(first.Key) &&
+		v.store.getExpectedWait(first) > 0 {
+		status, err := v.store.getStatus(first, statusQuery{readTS: options.ReadTS})
+		if err == nil && (status.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED || status.CommitTs > options.ReadTS) {
+			options.IgnoredStartTS[first.StartTS] = struct{}{}
+			return nil
+		}
+	}
 	if v.waitForRelease(ctx, first, v.store.getExpectedWait(first)) {
 		// A successor was applied after the read arrived, so its commit timestamp is fetched after ReadTS was.
 		// Ignoring it keeps a reader of a hot key from waiting for one transaction after another.

@@ -79,7 +79,11 @@ func (r *replica) applyEffects() error {
 	if len(r.effects) == 0 {
 		return nil
 	}
-	err := r.columns.Apply(r.effects)
+	apply := r.columns.DeferEffects
+	if r.view.Load().leadership.IsServing {
+		apply = r.columns.Apply
+	}
+	err := apply(r.effects)
 	clear(r.effects)
 	r.effects = r.effects[:0]
 	return err
@@ -123,6 +127,10 @@ func (r *replica) ApplyMembership(index, term uint64, membership *pb.Membership)
 // SetLeadership implements multiraft.StateMachine.
 func (r *replica) SetLeadership(leadership multiraft.Leadership) {
 	if leadership.IsServing {
+		if err := r.columns.FinishDeferredEffects(); err != nil {
+			r.store.stop(err)
+			return
+		}
 		// Keep-alives are not replicated, so a new leader restarts every TTL.
 		r.columns.ListLocks(1, func(lock *mvcc.Lock) bool {
 			lock.KeepAlive(0)

@@ -77,12 +77,16 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 		case hasOwnLock && request.IsExternal && !bytes.Equal(lock.Key, lock.PrimaryKey):
 			response.PrimaryKey = bytes.Clone(lock.PrimaryKey)
 			return nil
+		case hasOwnLock && request.IsExternal && lock.IsLeaderTimed:
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+				"commit_ts=%d: start_ts=%d belongs to another coordinator, whose commit timestamp the leader selects",
+				commitTS, request.StartTs)
 		case hasOwnLock && request.IsExternal && commitTS < lock.MinCommitTS:
 			response.MinCommitTs = lock.MinCommitTS
 			return nil
-		case hasOwnLock && commitTS < lock.MinCommitTS:
+		case hasOwnLock && (lock.IsLeaderTimed || commitTS < lock.MinCommitTS):
 			// No reader can push the lock while it is latched, so this timestamp stays valid.
-			if commitTS, err = s.fetchCommitTS(lock); err != nil {
+			if commitTS, err = view.columns.SelectCommitTS(lock, s.fetchCommitTS); err != nil {
 				return err
 			}
 		}
@@ -164,6 +168,9 @@ func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksR
 }
 
 func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) error {
+	if isAnswered, err := s.checkUncommitted(ctx, request, response); isAnswered || err != nil {
+		return err
+	}
 	if request.ReadTs != 0 { // A push past the oracle would prevent the commit.
 		if err := s.meta.ValidateTimestamp(s.getCallContext(), request.ReadTs); kv.HasCode(err, pb.Code_CODE_FUTURE_TIMESTAMP) {
 			return err
@@ -179,6 +186,34 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
 		request.StartTs < s.getSafePoint()
 	return err
+}
+
+// checkUncommitted answers a reader without a latch or a push, if the transaction is live, leader-timed, and cannot
+// commit at or before request.ReadTs.
+func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) (
+	isAnswered bool, err error,
+) {
+	view := s.replicas.findByKey(request.PrimaryKey)
+	if request.ReadTs == 0 || request.ForceRollback || view == nil || !view.isReady() {
+		return false, nil
+	}
+	lock := view.columns.GetLock(request.PrimaryKey)
+	if lock == nil || lock.StartTS != request.StartTs {
+		return false, nil
+	}
+	if lock.IsFetchingCommitTS() {
+		view.waitForRelease(ctx, lock, s.statistics.getExpectedLockTime())
+	}
+	remainingTTL := lock.GetRemainingTTL()
+	if remainingTTL <= 0 || !lock.CommitsAfter(request.ReadTs) {
+		return false, nil
+	}
+	if err := view.confirmLeadership(); err != nil {
+		return false, err
+	}
+	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, request.ReadTs+1
+	response.RemainingTtlMs = mvcc.ConvertTTL(remainingTTL)
+	return view.isCurrent(), nil
 }
 
 // serveKeepAlive changes only a timer, so it needs no latch and no confirmation.

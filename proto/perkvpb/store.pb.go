@@ -501,8 +501,11 @@ type PrewriteRequest struct {
 	ReservationOwner uint64   `protobuf:"varint,6,opt,name=reservation_owner,json=reservationOwner,proto3" json:"reservation_owner,omitempty"` // Owner of the reservations that this request consumes, or 0.
 	MaxWaitMs        uint32   `protobuf:"varint,7,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`                    // Limit on the wait for foreign locks. 0 selects the store's default.
 	IsFirstStep      bool     `protobuf:"varint,8,opt,name=is_first_step,json=isFirstStep,proto3" json:"is_first_step,omitempty"`              // No store has admitted the transaction yet, so an overloaded one may refuse it.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only the primary's leader fetches the commit timestamp, when it serves the commit. Until then readers ignore the
+	// locks without a wait or a push. All prewrites of a transaction must agree.
+	IsLeaderTimed bool `protobuf:"varint,9,opt,name=is_leader_timed,json=isLeaderTimed,proto3" json:"is_leader_timed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -591,6 +594,13 @@ func (x *PrewriteRequest) GetIsFirstStep() bool {
 	return false
 }
 
+func (x *PrewriteRequest) GetIsLeaderTimed() bool {
+	if x != nil {
+		return x.IsLeaderTimed
+	}
+	return false
+}
+
 type PrewriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Not 0 if the transaction has already committed.
@@ -636,7 +646,8 @@ func (x *PrewriteResponse) GetCommitTs() uint64 {
 }
 
 // CommitRequest decides a transaction. keys[0] is the primary; the other keys commit in the same log entry.
-// The leader fetches the commit timestamp itself if commit_ts is 0 or a reader has invalidated it.
+// The leader fetches the commit timestamp itself if commit_ts is 0, a reader has invalidated it, or the lock is
+// leader-timed.
 // CODE_ROLLED_BACK means that the transaction never commits.
 type CommitRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1728,7 +1739,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xb2\x02\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xda\x02\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1738,7 +1749,8 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\tbatch_ids\x18\x05 \x03(\x06R\bbatchIds\x12+\n" +
 	"\x11reservation_owner\x18\x06 \x01(\x04R\x10reservationOwner\x12\x1e\n" +
 	"\vmax_wait_ms\x18\a \x01(\rR\tmaxWaitMs\x12\"\n" +
-	"\ris_first_step\x18\b \x01(\bR\visFirstStep\"/\n" +
+	"\ris_first_step\x18\b \x01(\bR\visFirstStep\x12&\n" +
+	"\x0fis_leader_timed\x18\t \x01(\bR\risLeaderTimed\"/\n" +
 	"\x10PrewriteResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"|\n" +
 	"\rCommitRequest\x12\x19\n" +

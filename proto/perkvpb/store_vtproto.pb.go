@@ -189,6 +189,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.ReservationOwner = m.ReservationOwner
 	r.MaxWaitMs = m.MaxWaitMs
 	r.IsFirstStep = m.IsFirstStep
+	r.IsLeaderTimed = m.IsLeaderTimed
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -871,6 +872,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		return false
 	}
 	if this.IsFirstStep != that.IsFirstStep {
+		return false
+	}
+	if this.IsLeaderTimed != that.IsLeaderTimed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1762,6 +1766,16 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLeaderTimed {
+		i--
+		if m.IsLeaderTimed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsFirstStep {
 		i--
@@ -2955,6 +2969,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitMs))
 	}
 	if m.IsFirstStep {
+		n += 2
+	}
+	if m.IsLeaderTimed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4432,6 +4449,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFirstStep = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderTimed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderTimed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7684,6 +7721,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFirstStep = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderTimed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderTimed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,21 +3,12 @@ package workload
 import (
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/retry"
 )
 
 const (
-	// minPacingInterval bounds the timers of an open loop. The operations that become due meanwhile start together,
-	// and their latency includes the delay.
-	minPacingInterval = 200 * time.Microsecond
-	arrivalQueueSize  = 1024
-	// spareWorkerCount bounds the idle workers beyond one for each busy worker. Those that a burst has started would
-	// otherwise lengthen every garbage collection, which scans their stacks.
-	spareWorkerCount = 1024
 	// failureDelay keeps a closed-loop client from spinning on an error that is returned at once.
 	failureDelay = 10 * time.Millisecond
 )
@@ -97,54 +88,5 @@ func (r *runner) runClosedLoopClient(ctx context.Context, index int) {
 		if err != nil {
 			_ = retry.Sleep(ctx, failureDelay)
 		}
-	}
-}
-
-// runOpenLoop schedules rate evenly spaced arrivals per second. It starts a worker when an arrival finds none idle, up
-// to maxWorkerCount. An arrival time depends only on the arrival's index, so a full queue hides no latency.
-func (r *runner) runOpenLoop(
-	ctx context.Context, rate float64, maxWorkerCount int, runOperation func(*worker, time.Duration) error,
-) {
-	arrivals := make(chan time.Duration, arrivalQueueSize)
-	var pendingCount, workerCount atomic.Int64 // pendingCount counts the arrivals that are queued or running.
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer close(arrivals)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	now, workerIndex := time.Duration(0), 0
-	for index := 0; ctx.Err() == nil; index++ {
-		arrival := time.Duration(float64(index) / rate * float64(time.Second))
-		if arrival >= r.recorder.measureEnd {
-			return
-		}
-		if arrival > now {
-			now = r.recorder.getElapsed()
-		}
-		if arrival > now {
-			timer.Reset(max(arrival-now, minPacingInterval))
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
-				return
-			}
-			now = r.recorder.getElapsed()
-		}
-		if pendingCount.Add(1) > workerCount.Load() && workerCount.Load() < int64(maxWorkerCount) {
-			w := r.newWorker(ctx, workerIndex)
-			workerIndex++
-			workerCount.Add(1)
-			group.Go(func() {
-				defer w.releaseContext()
-				for arrival := range arrivals {
-					_ = runOperation(w, arrival) // It records its own failure.
-					neededCount, count := 2*pendingCount.Add(-1)+spareWorkerCount, workerCount.Load()
-					if count > neededCount && workerCount.CompareAndSwap(count, count-1) {
-						return
-					}
-				}
-			})
-		}
-		arrivals <- arrival
 	}
 }

@@ -11,10 +11,14 @@ import (
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/workload"
 )
 
-const maxBulkConcurrency = 1024
+const (
+	maxBulkConcurrency = 1024
+	bulkHeapSize       = 1 << 30 // Page faults on its buffers otherwise take most of the time of a short job.
+)
 
 // bulkFlags is embedded in backup and restore.
 type bulkFlags struct {
@@ -32,6 +36,7 @@ func (f *bulkFlags) runJob(directory, verb string, run func(backup.Options) (bac
 	if f.RetryTimeout <= 0 {
 		return fmt.Errorf("--retry-timeout is %s: expected a positive duration", f.RetryTimeout)
 	}
+	process.AdviseHugePages(bulkHeapSize)
 	progress, startTime := newProgressPrinter(), time.Now()
 	summary, err := run(backup.Options{
 		FS: vfs.Default, Directory: directory, Concurrency: f.Concurrency, RetryTimeout: f.RetryTimeout,

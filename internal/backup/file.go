@@ -38,6 +38,9 @@ func (b *fileBuilder) addRow(row client.KeyValue) {
 	b.entry.LastKey = append(b.entry.LastKey[:0], row.Key...)
 	b.entry.RowCount++
 	b.entry.DataSize += int64(len(row.Key) + len(row.Value))
+	if size := len(b.block) + len(row.Key) + len(row.Value); size > max(cap(b.block), targetBlockSize/64) {
+		b.block = slices.Grow(b.block, maxBlockSize-len(b.block)) // Growth in small steps would copy it five times.
+	}
 	b.block = kv.AppendRow(b.block, row.Key, row.Value)
 }
 

@@ -138,7 +138,7 @@ func (r *Range) addCommit(lock *Lock, commitTS kv.Timestamp) {
 		a.versions.addVersion(a.key, a.value, uint64(lock.longValueSize))
 		a.oldestVersionTS = min(a.oldestVersionTS, commitTS)
 		a.updates = append(a.updates, cacheUpdate{
-			cacheKey{lock.Key, lock.keyHash, r.generation}, version{lock.shortValue, commitTS, lock.storedKind != kindDelete},
+			cacheKey{lock.Key, lock.keyHash, r.generation.Load()}, version{lock.shortValue, commitTS, lock.storedKind != kindDelete},
 			lock.storedKind == kindLongPut,
 		})
 	}

@@ -43,7 +43,7 @@ func (r *Range) loadState(reader *pointReader, key []byte, startTS, conflictTS k
 	if state.IsRolledBack, err = r.hasRollback(reader, key, state.keyHash, startTS); err != nil {
 		return state, err
 	}
-	mayConflict := r.engine.recentVersions.getUpperBound(state.keyHash, r.commitFloor) > conflictTS
+	mayConflict := r.engine.recentVersions.getUpperBound(state.keyHash, r.commitFloor.Load()) > conflictTS
 	if mayConflict || needsValue {
 		if err := r.loadLatestVersion(reader, &state); err != nil {
 			return state, err
@@ -53,7 +53,7 @@ func (r *Range) loadState(reader *pointReader, key []byte, startTS, conflictTS k
 		// The caller checks only startTS against the safe point. A delete after conflictTS may have been collected.
 		state.LatestVersionTS = min(r.engine.GetSafePoint(), r.publishedCommitTS.Load())
 	}
-	if state.OwnCommitTS == 0 && r.engine.recentLockRecords.getUpperBound(state.keyHash, r.commitFloor) > startTS {
+	if state.OwnCommitTS == 0 && r.engine.recentLockRecords.getUpperBound(state.keyHash, r.commitFloor.Load()) > startTS {
 		if err := reader.findCommitRecord(columnLockRecord, key, maxTimestamp); err != nil {
 			return state, err
 		}
@@ -64,7 +64,7 @@ func (r *Range) loadState(reader *pointReader, key []byte, startTS, conflictTS k
 }
 
 func (r *Range) loadLatestVersion(reader *pointReader, state *keyState) (err error) {
-	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{state.Key, state.keyHash, r.generation}, nil)
+	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{state.Key, state.keyHash, r.generation.Load()}, nil)
 	if isHit && newest.commitTS <= state.StartTS {
 		state.LatestVersionTS, state.HasValue = newest.commitTS, newest.hasValue
 		return nil

@@ -87,7 +87,7 @@ func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptio
 			blockingLock, keys = lock, keys[:index]
 			break
 		}
-		newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &page.arena)
+		newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &page.arena)
 		if !isHit || newest.commitTS > options.ReadTS {
 			reader.misses = append(reader.misses, cacheMiss{index, keyHash, fillToken, !isHit && !options.BypassCache})
 		}
@@ -125,7 +125,7 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 		}
 		newest := &reader.record
 		if newest.kind != kindLongPut {
-			r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation},
+			r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation.Load()},
 				&version{newest.shortValue, newest.commitTS, newest.hasValue()}, miss.fillToken)
 		}
 		if newest.commitTS <= readTS {
@@ -141,7 +141,7 @@ func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp) (value []byte, f
 	if options := (ReadOptions{ReadTS: readTS}); options.isBlockedBy(r.locks.getLock(key, keyHash), r.GetLock) {
 		return nil, false, false
 	}
-	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &byteArena{})
+	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &byteArena{})
 	if !isHit || newest.commitTS > readTS {
 		return nil, false, false
 	}
@@ -167,7 +167,7 @@ func (r *Range) GetLatestValue(key []byte) (LatestValue, *Lock, error) {
 		return LatestValue{}, lock, nil
 	}
 	var arena byteArena
-	newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation}, &arena)
+	newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &arena)
 	if !isHit {
 		reader := r.engine.acquireReader()
 		defer reader.release()

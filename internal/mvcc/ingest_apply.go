@@ -93,15 +93,32 @@ func (r *Range) ApplyIngestion(encoded []byte) error {
 		return err
 	}
 	*a = applier{}
-	if err := r.updateCaches(decoded); err != nil {
+	raiseAtomic(&r.commitFloor, decoded.commitTS) // The recent-write table does not see these versions.
+	if isIngested && !decoded.fillsCache {
+		r.invalidateCache()
+	} else if err := r.updateCache(decoded); err != nil {
 		return err
 	}
 	raiseAtomic(&r.publishedCommitTS, decoded.commitTS)
 	return nil
 }
 
-// updateCaches tells the version cache and the recent-write table, which may both hold proof that a key is absent.
-func (r *Range) updateCaches(decoded *ingestion) error {
+// invalidateCache drops the range's entries from the version cache, which may record that a new key is absent. It first
+// refuses the fills that may have read Pebble too early, so that none of them gets the new generation.
+func (r *Range) invalidateCache() {
+	for index := range r.engine.cache.shards {
+		shard := &r.engine.cache.shards[index]
+		shard.mutex.Lock()
+		for counterIndex := range shard.writeCounters {
+			shard.writeCounters[counterIndex]++
+		}
+		shard.mutex.Unlock()
+	}
+	r.generation.Store(r.engine.lastGeneration.Add(1))
+}
+
+// updateCache replaces or removes the entry of each new version in the version cache.
+func (r *Range) updateCache(decoded *ingestion) error {
 	var key []byte
 	var record commitRecord
 	return r.engine.visitTable(decoded.writeTable, func(recordKey, value []byte) error {
@@ -110,10 +127,8 @@ func (r *Range) updateCaches(decoded *ingestion) error {
 			return err
 		}
 		key = appendUserKey(key[:0], prefix)
-		keyHash := hashKey(key)
-		r.engine.recentVersions.addRecord(keyHash, commitTS)
-		r.engine.cache.updateVersion(&cacheKey{key, keyHash, r.generation}, &version{record.shortValue, commitTS, true},
-			record.kind == kindLongPut || !decoded.fillsCache)
+		r.engine.cache.updateVersion(&cacheKey{key, hashKey(key), r.generation.Load()},
+			&version{record.shortValue, commitTS, true}, record.kind == kindLongPut || !decoded.fillsCache)
 		return nil
 	})
 }

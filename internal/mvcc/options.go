@@ -56,8 +56,9 @@ func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebb
 	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
 	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(memoryLimit/minMemoryLimit))
 	// Old versions are short, so moving their values to separate blocks would save nothing and cost a block read.
-	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	// A table ends with its column: one that spanned a bulk load in another column would make a compaction rewrite it.
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, []byte{startKey[0] + 1}, nil
 	}
 	// Without the write-ahead log, an ingestion that is queued as a memtable is not durable when it returns.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

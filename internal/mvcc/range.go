@@ -22,9 +22,10 @@ import (
 type Range struct {
 	engine      *Engine
 	loadedState *pb.RangeState
-	generation  uint32 // Of its entries in the version cache.
+	generation  atomic.Uint32 // Of its entries in the version cache.
 	// The records that the recent-write tables have not seen are at or below these timestamps.
-	commitFloor, rollbackFloor kv.Timestamp
+	commitFloor   atomic.Uint64 // An ingestion raises it.
+	rollbackFloor kv.Timestamp
 
 	locks         lockTable
 	applier       applier
@@ -67,11 +68,12 @@ func (t *versionTotals) subtractTotals(other versionTotals) {
 
 func (e *Engine) newRange(state *pb.RangeState, statistics rangeStatistics) *Range {
 	r := &Range{
-		engine: e, loadedState: state, generation: e.lastGeneration.Add(1),
-		commitFloor: statistics.maxCommitTS, rollbackFloor: statistics.maxRollbackTS,
+		engine: e, loadedState: state, rollbackFloor: statistics.maxRollbackTS,
 		locks: lockTable{filter: &e.lockFilter, tree: newLockTree()},
 		mutex: syncutil.NewIOMutex(), span: getSpan(state), statistics: statistics,
 	}
+	r.generation.Store(e.lastGeneration.Add(1))
+	r.commitFloor.Store(statistics.maxCommitTS)
 	r.publishedCommitTS.Store(statistics.maxCommitTS)
 	return r
 }
@@ -119,7 +121,9 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 	ranges := make([]*Range, len(right))
 	for index, state := range slices.Backward(right) {
 		part := r.engine.newRange(state, r.statistics)
-		part.generation, part.commitFloor, part.rollbackFloor = r.generation, r.commitFloor, r.rollbackFloor
+		part.generation.Store(r.generation.Load())
+		part.commitFloor.Store(r.commitFloor.Load())
+		part.rollbackFloor = r.rollbackFloor
 		part.garbage.intervals = slices.Clone(r.garbage.intervals)
 		for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
 			part.locks.setLock(lock)

@@ -177,7 +177,7 @@ func TestConcurrentReadsSeeWholeSnapshots(t *testing.T) {
 					t.Errorf("the version at %d is not the newest at read_ts=%d", latest.CommitTS, latest.ReadTS)
 				}
 				// A long value evicts the entry, so that fills keep racing with writes.
-				f.engine.cache.updateVersion(&cacheKey{key, hashKey(key), f.generation}, &version{}, true)
+				f.engine.cache.updateVersion(&cacheKey{key, hashKey(key), f.generation.Load()}, &version{}, true)
 			}
 		})
 	}

@@ -8,21 +8,21 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/process"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
 var (
-	endpointsFlag   = flag.String("endpoints", "", "Meta members of the cluster that BenchmarkTransfer writes to.")
-	gatewayFlag     = flag.String("gateway-address", "", "Gateway of that cluster.")
+	directoryFlag   = flag.String("cluster-directory", "", "Local cluster that BenchmarkTransfer writes to.")
 	concurrencyFlag = flag.Int("concurrency", 256, "Transfers in flight.")
 	valueSizeFlag   = flag.Int("value-size", 64, "Bytes of a ledger entry.")
 )
@@ -58,10 +58,10 @@ func newNativeTransfer(database *client.Client) transferFunction {
 	}
 }
 
-func newGatewayTransfer(newHTTPClient func() *http.Client, option connect.ClientOption) transferFunction {
+func newGatewayTransfer(address string, newHTTPClient func() *http.Client, option connect.ClientOption) transferFunction {
 	var clients []pb.GatewayClient
 	for range connectionCount {
-		clients = append(clients, pb.NewGatewayClient(newHTTPClient(), "http://"+*gatewayFlag, option))
+		clients = append(clients, pb.NewGatewayClient(newHTTPClient(), "http://"+address, option))
 	}
 	return func(ctx context.Context, workerIndex int, keys [][]byte) error {
 		for gatewayClient := clients[workerIndex%connectionCount]; ; {
@@ -83,11 +83,13 @@ func newGatewayTransfer(newHTTPClient func() *http.Client, option connect.Client
 
 // BenchmarkTransfer compares interactive transfers through the Go client and through a gateway, on a running cluster.
 func BenchmarkTransfer(b *testing.B) {
-	if *endpointsFlag == "" || *gatewayFlag == "" {
-		b.Skip("requires -endpoints and -gateway-address")
+	if *directoryFlag == "" {
+		b.Skip("requires -cluster-directory")
 	}
+	cluster, err := localcluster.Load(*directoryFlag)
+	requireSuccess(b, err)
 	process.SetHeapHeadroom(128 << 20)
-	database, err := client.NewClient(b.Context(), client.Config{Endpoints: strings.Split(*endpointsFlag, ",")})
+	database, err := client.NewClient(b.Context(), client.Config{Endpoints: cluster.Endpoints})
 	requireSuccess(b, err)
 	defer database.Close()
 	var splitKeys [][]byte
@@ -95,12 +97,12 @@ func BenchmarkTransfer(b *testing.B) {
 		splitKeys = append(splitKeys, formatWalletKey(index))
 	}
 	requireSuccess(b, database.SplitRanges(b.Context(), splitKeys))
-	b.Run("native", func(b *testing.B) { runTransfers(b, newNativeTransfer(database)) })
+	b.Run("native", func(b *testing.B) { runTransfers(b, cluster, newNativeTransfer(database)) })
 	b.Run("grpc", func(b *testing.B) {
-		runTransfers(b, newGatewayTransfer(func() *http.Client { return newHTTP2Client(nil) }, connect.WithGRPC()))
+		runTransfers(b, cluster, newGatewayTransfer(cluster.GatewayAddress, func() *http.Client { return newHTTP2Client(nil) }, connect.WithGRPC()))
 	})
 	b.Run("json", func(b *testing.B) {
-		runTransfers(b, newGatewayTransfer(func() *http.Client {
+		runTransfers(b, cluster, newGatewayTransfer(cluster.GatewayAddress, func() *http.Client {
 			return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *concurrencyFlag}}
 		}, connect.WithProtoJSON()))
 	})
@@ -125,10 +127,21 @@ func BenchmarkTransfer(b *testing.B) {
 
 func formatWalletKey(index int) []byte { return fmt.Appendf(nil, "gateway-benchmark/%06d", index) }
 
-func runTransfers(b *testing.B, transfer transferFunction) {
+// sampleCPUTimes returns the CPU time of each party, by the name of its metric.
+func sampleCPUTimes(b *testing.B, cluster *localcluster.Cluster) map[string]time.Duration {
+	nodeTime, err := localcluster.SumCPUTimes(cluster.Nodes...)
+	requireSuccess(b, err)
+	gatewayTime, err := localcluster.SumCPUTimes(cluster.FindService(localcluster.RoleGateway))
+	requireSuccess(b, err)
+	return map[string]time.Duration{
+		"nodes-us/op": nodeTime, "gateway-us/op": gatewayTime, "caller-us/op": process.GetCPUTime(),
+	}
+}
+
+func runTransfers(b *testing.B, cluster *localcluster.Cluster, transfer transferFunction) {
 	var startedCount atomic.Int64
 	var workers sync.WaitGroup
-	startCPUTime := process.GetCPUTime()
+	startTimes := sampleCPUTimes(b, cluster)
 	for workerIndex := range *concurrencyFlag {
 		workers.Go(func() {
 			for startedCount.Add(1) <= int64(b.N) {
@@ -144,5 +157,7 @@ func runTransfers(b *testing.B, transfer transferFunction) {
 	}
 	workers.Wait()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "transfers/s")
-	b.ReportMetric(float64((process.GetCPUTime()-startCPUTime).Microseconds())/float64(b.N), "caller-cpu-us/op")
+	for name, endTime := range sampleCPUTimes(b, cluster) {
+		b.ReportMetric(float64((endTime-startTimes[name]).Microseconds())/float64(b.N), name)
+	}
 }

@@ -5,11 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
-	"os"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,17 +27,9 @@ var (
 
 const rateWalletCount = 1_000_000
 
-// getCPUTime returns the CPU time of processes. It requires Linux.
-func (f *fixture) getCPUTime(processes ...*localcluster.Node) (total time.Duration) {
-	for _, node := range processes {
-		content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.PID))
-		f.requireSuccess(err)
-		for _, field := range strings.Fields(string(content))[13:15] {
-			tickCount, err := strconv.Atoi(field)
-			f.requireSuccess(err)
-			total += time.Duration(tickCount) * 10 * time.Millisecond
-		}
-	}
+func (f *fixture) getCPUTime(processes ...*localcluster.Node) time.Duration {
+	total, err := localcluster.SumCPUTimes(processes...)
+	f.requireSuccess(err)
 	return total
 }
 

@@ -104,3 +104,42 @@ With one hot wallet at a simulated 3.5 ms, the read p99 was 48 ms, against 20 ms
 limit of 11 examined at most 75 locks, and a group locks about 90 new ledger keys in front of the visible ones. The page
 ended among them, and the next request met the next group's locks. Adjacent locks of one transaction now count once: the
 p99 fell to 36 ms. The likely remainder is the wait for one group's commit.
+
+## A hot payer and hot payees on a slow network
+
+On 60 stores the merchant mix collapsed at 80,000/s ([scale.md](scale.md)). `test/hotkeys` reproduces that in virtual time.
+It runs only the transfers of the cashback wallet and of the 40 busiest merchants, at their absolute rates (8,655/s), on 8
+stores with a round trip of 3.5 ms. One store, a different one every 400 ms, has an extra one-way delay of up to D. A group
+waits for its slowest range, so it holds its keys for a time L of about 18 ms without that delay, 160 ms with D = 40 ms,
+and 300 ms with D = 80 ms.
+
+```sh
+go test ./test/hotkeys -v -merchant-count 40 -warmup 2s -duration 5s -slow-delay 80ms
+```
+
+The busiest merchant's cycle is 3 L: its own group, then the cashback wallet's reservation while that wallet's previous group
+runs, then the group that pays the merchant. Every limit had been sized for a cycle of one L. The table gives the busiest
+merchant's p50 / p99 in ms. Each row adds one change and is one run; runs of one variant differ by up to a factor of 2 in p99.
+
+| Variant | D = 40 ms | D = 80 ms |
+| --- | --- | --- |
+| Before | 901 / 3,304 | 4,838 / 8,296, with timeouts |
+| Groups of 4,096 batches instead of 1,024 | 317 / 737 | 2,193 / 5,359 |
+| The prewrite timeout follows the home's latency, and a group keeps waiting for its home key | 418 / 859 | 3,128 / 5,963 |
+| A TTL of up to 1.25 s, and an older writer revokes a hotter home after 3/4 of it instead of 1/4 | 382 / 765 | 683 / 1,166 |
+| No window of members | 380 / 710 | 732 / 2,794 |
+| An aborted group releases the keys of members that do not retry on its store | | 690 / 2,184 |
+
+- The timeout alone gained nothing: it removed 139 of 147 timeouts, and those groups then aborted on lost reservations.
+- Revocation fed itself. Every member of a backlog is older than the holders that it meets, so one backlog aborted other
+  homes' groups and gave them a backlog too.
+- The long TTL had failed before because aborted groups left their reservations. The worst case was a leader transfer of the
+  home key: the members retried on the new leader, under another owner, and waited for their own old reservations.
+- The window, which shrank groups after an abort, was removed. With 1,000 merchants (17,097/s, D = 50 ms) the p99 of all
+  transfers was 1,609 ms with it and 975 ms without, and the cashback wallet's 2,315 and 730 ms. At twice the rate
+  (D = 40 ms) it was 740 and 806 ms.
+- Without a slow store nothing changed: p99 87 ms for all of these transfers and 93 ms for the busiest merchant.
+
+Two ideas were not built. Dropping only the conflicting member changes the value and the ids in the primary's lock, so it
+needs a second prewrite under one start timestamp, which a delayed duplicate of the first could undo. Sending a cashback
+payment to the merchant's group makes about 30 homes queue for the cashback wallet, a cycle of 30 L.

@@ -14,8 +14,9 @@ import (
 const (
 	// minReservationTTL plus a few lock times covers the wait for the running group and the prewrite of the next.
 	minReservationTTL = 32 * time.Millisecond
-	// maxReservationTTL bounds the delay that the reservations of a stalled group or a failed store cause.
-	maxReservationTTL = 750 * time.Millisecond
+	// maxReservationTTL bounds the delay that the reservations of a stalled group or a failed store cause. It
+	// exceeds retryTimeout, so that a slow home keeps its reservations for as long as their members live.
+	maxReservationTTL = 1250 * time.Millisecond
 )
 
 var (

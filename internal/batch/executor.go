@@ -28,8 +28,8 @@ import (
 
 const (
 	// maxBatchCount bounds the batches that wait for other stores, which the local admission control does not refuse.
-	maxBatchCount     = 8192
-	maxHomeBatchCount = 4096
+	maxBatchCount     = 16384
+	maxHomeBatchCount = 2 * maxGroupBatchCount
 	// retryTimeout is the age at which a batch starts no further attempt and joins no group. Its client then retries
 	// with a new id. It is below the client's timeout, because an id that its client has rolled back aborts a group.
 	retryTimeout   = time.Second
@@ -146,14 +146,6 @@ func (e *Executor) runAttempt(m *member) error {
 	if m.isQueued {
 		e.Host.AddQueuedBatches(1)
 		defer e.Host.AddQueuedBatches(-1)
-	}
-	if h == nil {
-		if <-m.signals; !m.isAdmitted {
-			return nil
-		}
-		if h, unread, err = e.joinHome(m); err != nil {
-			return err
-		}
 	}
 	e.Meta.StartPrefetch() // The start timestamp arrives together with the values.
 	h.fetchClaims(unread, m.priority, m.request.MayRedirect)

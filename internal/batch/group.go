@@ -2,6 +2,7 @@ package batch
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
@@ -10,11 +11,16 @@ import (
 )
 
 const (
-	maxGroupBatchCount = 1024
-	maxGroupKeyCount   = 8192
+	// A key that alternates with a hotter one commits a group every few hundred milliseconds on a slow network.
+	maxGroupBatchCount = 4096
+	maxGroupKeyCount   = 16384
 	// minPrewriteTimeout plus a few lock times bounds the delay that an unreachable range causes at a contended home.
 	minPrewriteTimeout = 200 * time.Millisecond
+	// maxPrewriteExtension bounds the addition to that timeout at a home whose groups are slow.
+	maxPrewriteExtension = 500 * time.Millisecond
 )
+
+var errQueueDelay = errors.New("earlier batches have occupied the home key")
 
 // cell is one key of a group.
 type cell struct {
@@ -22,7 +28,7 @@ type cell struct {
 	claim     *claim          // Nil for the home key.
 	read      *pb.ReservedKey // Nil if the key is not reserved.
 	value     Value           // After the members that have been evaluated.
-	isUsed    bool            // By a member that succeeded.
+	isUsed    bool            // By a member that succeeded or, after a failure of the group, that retries.
 	isWritten bool
 }
 
@@ -42,14 +48,10 @@ type group struct {
 
 // runGroup commits the members that are ready. The caller is the goroutine of leader, which is ready.
 func (h *home) runGroup(leader *member) {
-	ctx := h.Host.GetCallContext()
-	exchange := h.newExchange(leader.priority, false)
-	exchange.request.Keys = append(exchange.request.Keys, h.key)
-	err := checkReservation(&exchange.response, 1, h.Host.ReserveKeys(ctx, &exchange.request, &exchange.response))
-
+	read, err := h.reserveHomeKey(leader)
 	g := h.collectGroup()
 	if err == nil {
-		g.cells[0].setRead(exchange.response.Keys[0])
+		g.cells[0].setRead(read)
 		g.evaluateMembers()
 		err = g.commitMembers(h.Host.GetCallContext())
 	}
@@ -58,8 +60,23 @@ func (h *home) runGroup(leader *member) {
 			m.setFailure(err)
 		}
 	}
-	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()/2))
+	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()*7/8))
 	g.finishGroup(err)
+}
+
+// reserveHomeKey waits for the home key until leader expires. A failure makes every ready member reserve its keys again.
+func (h *home) reserveHomeKey(leader *member) (*pb.ReservedKey, error) {
+	for {
+		exchange := h.newExchange(leader.priority, false)
+		exchange.request.Keys = append(exchange.request.Keys, h.key)
+		err := h.Host.ReserveKeys(h.Host.GetCallContext(), &exchange.request, &exchange.response)
+		switch err = checkReservation(&exchange.response, 1, err); {
+		case err == nil:
+			return exchange.response.Keys[0], nil
+		case !errors.Is(err, errKeyBusy) || leader.isExpired(time.Now()):
+			return nil, err
+		}
+	}
 }
 
 func (c *cell) setRead(read *pb.ReservedKey) { c.read, c.value = read, Value{read.Value, read.Found} }
@@ -205,7 +222,8 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 	}
 	if g.isContended {
 		timeout := minPrewriteTimeout + 4*g.Host.GetExpectedLockTime()
-		transaction.PrewriteTimeout = timeout << min(transaction.AttemptCount, 3)
+		extension := min(2*time.Duration(g.recentLatency.Load()), maxPrewriteExtension)
+		transaction.PrewriteTimeout = max(timeout+extension, timeout<<min(transaction.AttemptCount, 3))
 	}
 	if transaction.StartTS, err = g.Meta.GetPrefetchedTimestamp(ctx, newestTS); err != nil {
 		return 0, err
@@ -219,26 +237,38 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 	return commitTS, err
 }
 
-// finishGroup answers the members and starts the next group. err is the failure of the whole group, or nil.
-func (g *group) finishGroup(err error) {
-	// After an abort the members retry at once and find their reservations; the others expire.
-	keepsReservations := err != nil && g.members[0].retryCause != nil
-	isUnconsumed := func(c *cell) bool { return c.read != nil && (!c.isUsed || err != nil) && !keepsReservations }
-	// This precedes the next requests for the keys, which have the same owner.
-	var unconsumedKeys [][]byte
-	for index := range g.cells {
-		if c := &g.cells[index]; isUnconsumed(c) {
-			unconsumedKeys = append(unconsumedKeys, c.mutation.Key)
+// listUnneededKeys returns the reserved keys that no commit has consumed and that no member retries with. A retry on
+// another store has another owner, and would wait for the TTL of these reservations.
+func (g *group) listUnneededKeys(err error) (keys [][]byte) {
+	if err != nil {
+		for index := range g.cells {
+			g.cells[index].isUsed = false
+		}
+		isLeader, now := g.Host.IsLeader(g.key), time.Now()
+		for _, m := range g.members {
+			if isLeader && m.retryCause != nil && !m.isExpired(now) {
+				g.cells[0].isUsed = true
+				for index := range m.Keys {
+					g.getCell(m, index).isUsed = true
+				}
+			}
 		}
 	}
-	g.releaseKeys(unconsumedKeys)
+	for index := range g.cells {
+		if c := &g.cells[index]; c.read != nil && !c.isUsed {
+			keys = append(keys, c.mutation.Key)
+		}
+	}
+	return keys
+}
+
+// finishGroup answers the members and starts the next group. err is the failure of the whole group, or nil.
+func (g *group) finishGroup(err error) {
+	g.releaseKeys(g.listUnneededKeys(err)) // This precedes the next requests for the keys, which have the same owner.
 
 	d := departure{members: g.members[:0]}
 	homeRank := g.Ranks.GetRank(g.hash)
 	g.shard.mutex.Lock()
-	if g.transaction.StartTS != 0 {
-		g.resizeWindow(len(g.transaction.BatchIDs), err != nil)
-	}
 	for _, m := range g.members {
 		g.detachMember(m, homeRank, &d)
 		if err != nil && g.transaction.StartTS != 0 {

@@ -33,9 +33,8 @@ type home struct {
 	// owner is the same for every home of key on this store, so that a retry finds its reservations.
 	owner uint64
 
-	recentLatency atomic.Int64 // Nanoseconds that the last group's leader took, or half of the previous value if more.
+	recentLatency atomic.Int64 // A decaying maximum of the nanoseconds that the groups' leaders took.
 
-	window
 	members       []*member // In the order of arrival. The members of the running group are included.
 	inlineMembers [1]*member
 	claims        map[string]*claim
@@ -46,7 +45,7 @@ type home struct {
 // viewAsString returns key, which is never modified, as a map key without a copy.
 func viewAsString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
-// joinHome queues m, and returns the claims that the caller must fetch. h is nil if m is deferred.
+// joinHome queues m, and returns the claims that the caller must fetch.
 func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	key := m.getHomeKey()
 	hash := reservation.HashKey(key)
@@ -55,16 +54,13 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	defer shard.mutex.Unlock()
 	if h = shard.homes[string(key)]; h == nil {
 		h = shard.addHome(&home{Executor: e, shard: shard, key: key, hash: hash, owner: (uint64(hash) ^ e.ownerSeed) | 1})
-	} else if !m.isAdmitted && len(h.members)+len(h.deferred) >= maxHomeBatchCount {
+	} else if len(h.members) >= maxHomeBatchCount {
 		return nil, nil, kv.NewError(pb.Code_CODE_OVERLOADED,
 			"key=%.64q has too many batches: the limit is %d: retry later", key, maxHomeBatchCount)
 	} else if !m.hasSharedHome() {
 		e.Ranks.RecordContention(hash)
 	}
-	if m.isQueued = len(h.members)+h.admittedCount > 0; h.deferMember(m) {
-		return nil, nil, nil
-	}
-	h.members = append(h.members, m)
+	m.isQueued, h.members = len(h.members) > 0, append(h.members, m)
 	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
 	unread = make([]*claim, 0, len(m.Keys)-1)
 	for index, planKey := range m.Keys {
@@ -91,7 +87,7 @@ func (s *homeShard) addHome(h *home) *home {
 	if h.claims, s.spareClaims = s.spareClaims, nil; h.claims == nil {
 		h.claims = make(map[string]*claim)
 	}
-	h.members, h.windowSize = h.inlineMembers[:0], maxWindowSize
+	h.members = h.inlineMembers[:0]
 	s.homes[viewAsString(h.key)] = h
 	return h
 }
@@ -126,12 +122,11 @@ func (h *home) detachMember(m *member, homeRank uint32, d *departure) {
 func (h *home) advanceAndUnlock(d *departure) {
 	if len(d.members) > 0 {
 		h.members = slices.DeleteFunc(h.members, func(m *member) bool { return m.hasLeft })
-		h.releaseDeferred(d)
 	}
 	if h.leader == nil {
 		if index := slices.IndexFunc(h.members, (*member).isReady); index >= 0 {
 			h.appointLeader(h.members[index])
-		} else if len(h.members)+h.admittedCount == 0 && len(h.claims) == 0 {
+		} else if len(h.members) == 0 && len(h.claims) == 0 {
 			delete(h.shard.homes, string(h.key))
 			if h.maxClaimCount <= maxReusedClaimCount {
 				h.shard.spareClaims = h.claims

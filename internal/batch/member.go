@@ -37,7 +37,6 @@ type member struct {
 	claims       []*claim // For each of Keys. Nil for the home key.
 	inlineClaims [4]*claim
 	isQueued     bool // The home had other members when the attempt began.
-	isAdmitted   bool // The member was deferred, and the window now has room for it.
 	isInGroup    bool
 	hasLeft      bool
 	abortCount   int
@@ -107,7 +106,7 @@ func (m *member) isReady() bool {
 // oldest batch eventually depends on no other. An earlier start would slow the recovery from an occasional abort.
 func (m *member) getGroupLimit() int {
 	const toleratedAbortCount = 4
-	return max(maxGroupBatchCount>>(3*max(m.abortCount-toleratedAbortCount, 0)), 1)
+	return max(maxGroupBatchCount>>(4*max(m.abortCount-toleratedAbortCount, 0)), 1)
 }
 
 // setFailure ends the attempt of m with err, which proves that it had no effect unless it is an unknown outcome.

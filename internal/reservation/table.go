@@ -51,7 +51,7 @@ type Ticket struct {
 	// keys meanwhile and waits for nothing afterwards.
 	IsHome bool
 	// OutranksHome marks batches whose home key outranks this key. A group at this key does not revoke them: that would
-	// abort their whole group, and waits in the order of the ranks form no cycle.
+	// abort their whole group, and waits in the order of the ranks form no cycle. Other older writers revoke them late.
 	OutranksHome bool
 }
 
@@ -82,7 +82,11 @@ func (q *keyQueue) getRemainingTime() time.Duration {
 	isOlder := func(w *waiter) bool {
 		return compareTickets(w.Ticket, q.holder) < 0 && (!w.IsHome || !q.holder.OutranksHome)
 	}
-	if slices.ContainsFunc(q.waiters[:min(len(q.waiters), 2)], isOlder) { // The oldest may be behind a group.
+	switch {
+	case !slices.ContainsFunc(q.waiters[:min(len(q.waiters), 2)], isOlder): // The oldest may be behind a group.
+	case q.holder.OutranksHome:
+		ttl -= ttl / revocationDivisor
+	default:
 		ttl /= revocationDivisor
 	}
 	return ttl - time.Since(q.grantTime)

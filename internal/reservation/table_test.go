@@ -172,3 +172,17 @@ func TestRankRisesWithPartnersAndDecays(t *testing.T) {
 		t.Fatal("a key without contention for two intervals is hot")
 	}
 }
+
+func TestHolderOfAHotterHomeIsRevokedLateAndNeverByTheKeysOwnGroup(t *testing.T) {
+	for isHome, expected := range map[bool]time.Duration{true: testTTL, false: testTTL - testTTL/revocationDivisor} {
+		synctest.Test(t, func(t *testing.T) {
+			table, startTime := new(Table), time.Now()
+			table.TryAcquire(testKey, Ticket{Owner: 5, Priority: 5, TTL: testTTL, OutranksHome: true})
+			older := Ticket{Owner: 4, Priority: 4, TTL: testTTL, IsHome: isHome}
+			isGranted, _ := table.Acquire(t.Context(), testKey, older, startTime.Add(time.Second))
+			if waitTime := time.Since(startTime); !isGranted || waitTime != expected {
+				t.Fatalf("is_home=%t is_granted=%t after %v: expected a grant after %v", isHome, isGranted, waitTime, expected)
+			}
+		})
+	}
+}

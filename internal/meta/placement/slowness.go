@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	penaltyGrowthRate = 0.05
 	penaltyDecayRate  = 0.005
 	maxLeaderPenalty  = 1.5
+	// The planner sees a penalty in steps of penaltyStep, because each leader transfer loses the range's reservations.
+	penaltyStep = 0.3
 	// minMeasuredStoreCount is the number of latencies from which their median describes a normal store.
 	minMeasuredStoreCount = 5
 )
@@ -26,17 +29,20 @@ const (
 // penaltyController derives each store's LeaderPenalty from the history of its ReplicationLatency.
 type penaltyController struct {
 	updateTime time.Time
-	penalties  map[kv.NodeID]float64
+	penalties  map[kv.NodeID]storePenalty
 }
+
+type storePenalty struct{ exact, applied float64 }
 
 // updatePenalties sets the LeaderPenalty of stores.
 func (c *penaltyController) updatePenalties(stores []Store, now time.Time) {
 	elapsedSeconds := min(now.Sub(c.updateTime), 2*time.Second).Seconds()
 	median := findMedianLatency(stores)
-	penalties := map[kv.NodeID]float64{}
+	penalties := map[kv.NodeID]storePenalty{}
 	for index := range stores {
 		store := &stores[index]
-		penalty, latency := c.penalties[store.NodeID], float64(store.ReplicationLatency)
+		previous := c.penalties[store.NodeID]
+		penalty, latency := previous.exact, float64(store.ReplicationLatency)
 		switch {
 		case median == 0 || !store.IsUp || latency < normalLatencyFactor*median:
 			penalty -= penaltyDecayRate * elapsedSeconds
@@ -44,8 +50,11 @@ func (c *penaltyController) updatePenalties(stores []Store, now time.Time) {
 			penalty += penaltyGrowthRate * elapsedSeconds
 		}
 		if penalty > 0 {
-			store.LeaderPenalty = min(penalty, maxLeaderPenalty)
-			penalties[store.NodeID] = store.LeaderPenalty
+			penalty, store.LeaderPenalty = min(penalty, maxLeaderPenalty), previous.applied
+			if penalty == maxLeaderPenalty || math.Abs(penalty-previous.applied) >= penaltyStep {
+				store.LeaderPenalty = penalty
+			}
+			penalties[store.NodeID] = storePenalty{penalty, store.LeaderPenalty}
 		}
 	}
 	c.updateTime, c.penalties = now, penalties

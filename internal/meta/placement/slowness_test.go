@@ -48,3 +48,13 @@ func TestSmallClustersAndSmallDifferencesCauseNoPenalty(t *testing.T) {
 		}
 	}
 }
+
+func TestShortSlownessCausesNoPenalty(t *testing.T) {
+	var c penaltyController
+	for range 3 {
+		if penalty := runPenaltyController(&c, 4, 20, 5, 5, 6, 4, 7)[0]; penalty != 0 {
+			t.Fatalf("penalty=%v after 4 s of high latency: expected 0", penalty)
+		}
+		runPenaltyController(&c, 60, 5, 5, 5, 6, 4, 7)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/workload"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -62,37 +63,109 @@ func (c *cluster) findBusiestLeader(role string) *node {
 	return c.findNode(slices.MaxFunc(status.Stores, compareLeaderCounts).Address)
 }
 
+// requireFailover checks that no call failed or took longer than failoverTarget, from its scheduled arrival.
+func requireFailover(t *testing.T, result *workload.Result) {
+	t.Helper()
+	if maxMS := max(result.TransferMaxMS, result.ReadMaxMS); maxMS > float64(failoverTarget.Milliseconds()) || result.ErrorCount > 0 {
+		t.Errorf("max_ms=%.0f errors=%q: expected at most %v and no error", maxMS, result.Errors[:min(len(result.Errors), 3)], failoverTarget)
+	}
+}
+
 func TestFailoverServesEveryKeyWithinTwoSeconds(t *testing.T) {
-	const faultDuration, healedDuration = 4 * time.Second, 3 * time.Second
-	for _, kind := range faultKinds {
-		if !slices.Contains([]string{"SIGKILL", "SIGSTOP", "isolation"}, kind.name) {
-			continue
-		}
-		t.Run(kind.name, func(t *testing.T) {
-			c := startMeasuredCluster(t, kind.name == "isolation")
+	const leadDuration, faultDuration, healedDuration = time.Second, 4 * time.Second, 3 * time.Second
+	for _, kindNames := range [][]string{{"SIGKILL", "SIGSTOP"}, {"isolation"}} {
+		t.Run(strings.Join(kindNames, ","), func(t *testing.T) {
+			c := startMeasuredCluster(t, clusterConfig{hasProxies: kindNames[0] == "isolation"})
 			database := c.newClient()
-			for _, role := range []string{roleStore, roleMeta} {
-				mix := c.startWalletMix(database, newMeasuredMix(faultDuration+healedDuration+2*time.Second))
-				ctx, cancel := context.WithTimeout(t.Context(), faultDuration+healedDuration)
-				gap := make(chan time.Duration, 1)
-				go func() { gap <- c.measureLongestGap(ctx, database) }()
-				endFault := kind.begin(&injector{cluster: c}, c.findBusiestLeader(role))
-				time.Sleep(faultDuration)
-				endFault()
-				longestGap, result := <-gap, mix.awaitResult()
-				cancel()
-				t.Logf("%s: longest_gap=%v %s", role, longestGap.Round(time.Millisecond), formatResult(result))
-				if longestGap > failoverTarget || result.ErrorCount > 0 {
-					t.Errorf("%s: longest_gap=%v errors=%q: expected at most %v and no error",
-						role, longestGap, result.Errors, failoverTarget)
+			config := newMeasuredMix(2*leadDuration + faultDuration + healedDuration)
+			config.Rate = c.selectRate(database)
+			for _, kind := range faultKinds {
+				for _, role := range []string{roleStore, roleMeta} {
+					if !slices.Contains(kindNames, kind.name) {
+						continue
+					}
+					c.waitUntilHealthy()
+					mix := c.startWalletMix(database, config)
+					ctx, cancel := context.WithTimeout(t.Context(), leadDuration+faultDuration+healedDuration)
+					gap := make(chan time.Duration, 1)
+					go func() { gap <- c.measureLongestGap(ctx, database) }()
+					time.Sleep(leadDuration) // The probes list the ranges first, which needs meta.
+					endFault := kind.begin(&injector{cluster: c}, c.findBusiestLeader(role))
+					time.Sleep(faultDuration)
+					endFault()
+					longestGap, result := <-gap, mix.awaitResult()
+					cancel()
+					t.Logf("%s of %s: rate=%.0f longest_gap=%v %s", kind.name, role, config.Rate,
+						longestGap.Round(time.Millisecond), formatResult(result))
+					if requireFailover(t, result); longestGap > failoverTarget {
+						t.Errorf("longest_gap=%v: expected at most %v", longestGap, failoverTarget)
+					}
 				}
 			}
 		})
 	}
 }
 
+// TestHotKeyLeaderIsReplacedWithinTwoSeconds relies on the mix's verification, which finds a transfer that was lost or
+// paid twice.
+func TestHotKeyLeaderIsReplacedWithinTwoSeconds(t *testing.T) {
+	const leadDuration = 3 * time.Second
+	c := startMeasuredCluster(t, clusterConfig{})
+	config := newMeasuredMix(4 * leadDuration)
+	config.Skew = workload.SkewSingle
+	mix := c.startWalletMix(c.newClient(), config)
+	time.Sleep(leadDuration)
+	hottestKeys := c.waitUntilHealthy().HottestKeys
+	ranges, err := c.session.ListRanges(t.Context())
+	if err != nil || len(hottestKeys) == 0 {
+		t.Fatalf("hottest_keys=%v err=%v: expected a hot key and the ranges", hottestKeys, err)
+	}
+	index := slices.IndexFunc(ranges, func(r admin.Range) bool { return r.EndKey == "" || hottestKeys[0].Key < r.EndKey })
+	c.findNode(ranges[index].LeaderAddress).stopProcess(syscall.SIGKILL)
+	result := mix.awaitResult()
+	t.Logf("hot_key=%s longest_commit_gap_ms=%.0f %s", hottestKeys[0].Key, result.LongestCommitGapMS, formatResult(result))
+	requireFailover(t, result)
+}
+
+func getMedianP99MS(samples []workload.Sample) float64 {
+	sorted := slices.SortedFunc(slices.Values(samples), func(a, b workload.Sample) int {
+		return cmp.Compare(a.TransferP99MS, b.TransferP99MS)
+	})
+	return sorted[len(sorted)/2].TransferP99MS
+}
+
+// TestLatencyRecoversWhileReplicasAreRebuilt shortens the repair delay, so that the rebuild starts within the 10 s.
+func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
+	const leadSeconds, recoverySeconds, finalSeconds, repairDelayMS = 10, 10, 10, 5000
+	c := startMeasuredCluster(t, clusterConfig{settings: &pb.ClusterSettings{StoreRepairDelayMs: repairDelayMS}})
+	database := c.newClient()
+	config := newMeasuredMix((leadSeconds + recoverySeconds + finalSeconds) * time.Second)
+	config.Rate = c.selectRate(database)
+	mix := c.startWalletMix(database, config)
+	time.Sleep((leadSeconds - 1) * time.Second)
+	killed := c.findBusiestLeader(roleStore)
+	stores := c.waitUntilHealthy().Stores
+	killedID := stores[slices.IndexFunc(stores, func(n admin.Node) bool { return n.Address == killed.address })].NodeID
+	killed.stopProcess(syscall.SIGKILL)
+	killTime := time.Now()
+	c.waitUntil("no range has a replica on the killed store", func(ctx context.Context) error {
+		ranges, err := c.session.ListRanges(ctx)
+		if slices.ContainsFunc(ranges, func(r admin.Range) bool { return slices.Contains(r.VoterNodeIDs, killedID) }) {
+			return fmt.Errorf("node_id=%d is still a voter", killedID)
+		}
+		return err
+	})
+	rebuildTime, result := time.Since(killTime), mix.awaitResult()
+	beforeMS, afterMS := getMedianP99MS(result.Timeline[:leadSeconds]), getMedianP99MS(result.Timeline[leadSeconds+recoverySeconds:])
+	t.Logf("rate=%.0f rebuild_time=%v median_p99_ms_before=%.0f median_p99_ms_after=%.0f %s",
+		config.Rate, rebuildTime.Round(time.Millisecond), beforeMS, afterMS, formatResult(result))
+	if requireFailover(t, result); afterMS > 1.5*beforeMS {
+		t.Error("expected the median of each second's transfer p99 to return to 1.5 times its earlier level")
+	}
+}
+
 func TestRollingRestartCausesNoClientError(t *testing.T) {
-	c := startMeasuredCluster(t, false)
+	c := startMeasuredCluster(t, clusterConfig{})
 	const restartInterval = 2 * time.Second
 	mix := c.startWalletMix(c.newClient(), newMeasuredMix(time.Duration(len(c.nodes)+2)*restartInterval))
 	for _, n := range c.nodes {
@@ -130,10 +203,10 @@ func formatResult(result *workload.Result) string {
 // TestSteadyLoadCausesNoSpuriousElection runs at 80% of the peak for -duration. A follower campaigns unasked only after
 // it has found its leader's node unreachable or its disk slow, which the logs record.
 func TestSteadyLoadCausesNoSpuriousElection(t *testing.T) {
-	c := startMeasuredCluster(t, false)
+	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
 	config := newMeasuredMix(*faultDuration)
-	config.Rate = 0.8 * c.measurePeak(database, config.Skew)
+	config.Rate = 0.8 * c.measurePeak(database)
 	logSizes := map[*node]int{}
 	for _, n := range c.nodes {
 		logSizes[n] = len(n.readLog())

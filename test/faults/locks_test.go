@@ -37,7 +37,7 @@ func (c *cluster) measureSettlementTime() time.Duration {
 }
 
 func TestOrphanedLocksBarelyDelayReadsOrTransfers(t *testing.T) {
-	c := startMeasuredCluster(t, false)
+	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
 	runPair := func(rate float64, skew string) (results [2]*workload.Result) {
 		for index, crashRate := range []float64{0, 0.01} {
@@ -60,7 +60,7 @@ func TestOrphanedLocksBarelyDelayReadsOrTransfers(t *testing.T) {
 
 func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {
 	const transactionCount = 10_000
-	c := startMeasuredCluster(t, false)
+	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
 	getKey := func(index int) []byte { return fmt.Appendf(nil, "orphan/%05d", index) }
 	var splitKeys [][]byte

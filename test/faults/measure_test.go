@@ -14,6 +14,8 @@ import (
 var (
 	isMeasuring = flag.Bool("measure", false, "run the tests that compare a speed with its target; they need idle cores")
 	apiName     = flag.String("api", workload.DefaultAPI, "API of the measured transfers")
+	skewName    = flag.String("skew", workload.SkewUniform, "skew of the overload and failover measurements")
+	loadShare   = flag.Float64("load-share", 0, "load of the failover measurements as a share of the peak (default: -rate)")
 	serverCPUs  = flag.String("server-cpus", "", "CPU list, as for taskset, to which a measurement pins the nodes")
 	maxProcs    = flag.Int("max-procs", 2, "GOMAXPROCS of each measured node")
 	memoryLimit = flag.Int64("memory-limit", 1<<30, "--memory-limit of each measured node, in bytes")
@@ -24,32 +26,40 @@ const measuredRangeCount = 20
 // setHeapHeadroom makes the load generator collect its heap as `perkv bench` does.
 var setHeapHeadroom = sync.OnceFunc(func() { goprocess.SetHeapHeadroom(1 << 30) })
 
-// startMeasuredCluster skips t unless -measure is set. The cluster has the default settings.
-func startMeasuredCluster(t *testing.T, hasProxies bool) *cluster {
+// startMeasuredCluster skips t unless -measure is set. The flags set the size and the limits of config.
+func startMeasuredCluster(t *testing.T, config clusterConfig) *cluster {
 	if !*isMeasuring {
 		t.Skip("set -measure to compare speeds with their targets")
 	}
 	setHeapHeadroom()
-	return startCluster(t, clusterConfig{
-		storeCount: *storeCount, memoryLimit: *memoryLimit, maxProcs: *maxProcs, cpuList: *serverCPUs, hasProxies: hasProxies,
-	})
+	config.storeCount, config.memoryLimit, config.maxProcs, config.cpuList = *storeCount, *memoryLimit, *maxProcs, *serverCPUs
+	return startCluster(t, config)
 }
 
 func newMeasuredMix(duration time.Duration) workload.Config {
 	return workload.Config{
 		WalletCount: *walletCount, RangeCount: measuredRangeCount, Rate: *transferRate, Duration: duration,
-		Skew: workload.SkewUniform, API: *apiName,
+		Skew: *skewName, API: *apiName,
 	}
 }
 
 // measurePeak returns the highest transfer rate of two closed loops.
-func (c *cluster) measurePeak(database *client.Client, skew string) (peakRate float64) {
+func (c *cluster) measurePeak(database *client.Client) (peakRate float64) {
 	config := newMeasuredMix(6 * time.Second)
-	config.Skew, config.Rate, config.Warmup = skew, 0, 2*time.Second
+	config.Rate, config.Warmup = 0, 2*time.Second
 	for _, config.Concurrency = range []int{1024, 3072} {
 		result := c.startWalletMix(database, config).awaitResult()
+		result.Timeline = nil
 		c.t.Logf("%d clients: %s", config.Concurrency, formatResult(result))
 		peakRate = max(peakRate, result.TransfersPerSecond)
 	}
 	return peakRate
+}
+
+// selectRate returns -load-share of the peak, or -rate without that flag.
+func (c *cluster) selectRate(database *client.Client) float64 {
+	if *loadShare == 0 {
+		return *transferRate
+	}
+	return *loadShare * c.measurePeak(database)
 }

@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"os"
 	"strings"
@@ -12,8 +11,6 @@ import (
 
 	"github.com/perkv/perkv/internal/workload"
 )
-
-var overloadSkew = flag.String("skew", workload.SkewUniform, "skew of the overload test")
 
 // readPeakMemory returns the highest resident size, in bytes, of any store process.
 func (c *cluster) readPeakMemory() (peakSize int64) {
@@ -55,11 +52,11 @@ func (c *cluster) runSurge(config workload.Config) (commitCounts []int64) {
 // for a while two and a half times the peak on top, from clients that time out. Use -server-cpus for a low peak.
 func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 	const leadSeconds, surgeSeconds, recoverySeconds, finalSeconds = 4, 15, 5, 3
-	c := startMeasuredCluster(t, false)
+	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
-	peakRate := c.measurePeak(database, *overloadSkew)
+	peakRate := c.measurePeak(database)
 	config := newMeasuredMix((leadSeconds + surgeSeconds + recoverySeconds + finalSeconds) * time.Second)
-	config.Skew, config.Rate, config.Timeout, config.Concurrency = *overloadSkew, peakRate/2, time.Second, 16384
+	config.Rate, config.Timeout, config.Concurrency = peakRate/2, time.Second, 16384
 	config.StartTime = time.Now().Add(time.Second)
 	mix := c.startWalletMix(database, config)
 	config.Rate, config.Duration = 2.5*peakRate, surgeSeconds*time.Second

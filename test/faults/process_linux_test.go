@@ -2,9 +2,9 @@ package faults
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -14,18 +14,22 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }
 
-// findSocket returns the name of the socket at the other end of an accepted loopback connection, or "".
-func findSocket(connection net.Conn) string {
-	table, _ := os.ReadFile("/proc/net/tcp")
-	ports := fmt.Sprintf(":%04X 0100007F:%04X 01 ", // State 01 is ESTABLISHED.
-		connection.RemoteAddr().(*net.TCPAddr).Port, connection.LocalAddr().(*net.TCPAddr).Port)
-	_, rest, isFound := strings.Cut(string(table), ports)
-	if !isFound {
-		return ""
+// listConnections returns the ports of every established IPv4 socket, by the socket's name.
+func listConnections() map[string]portPair {
+	const stateIndex, inodeIndex, establishedState = 3, 9, "01"
+	parsePort := func(address string) int {
+		_, text, _ := strings.Cut(address, ":")
+		port, _ := strconv.ParseUint(text, 16, 16)
+		return int(port)
 	}
-	line, _, _ := strings.Cut(rest, "\n")
-	const inodeIndex = 5
-	return "socket:[" + strings.Fields(line)[inodeIndex] + "]"
+	table, _ := os.ReadFile("/proc/net/tcp")
+	connections := map[string]portPair{}
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) > inodeIndex && fields[stateIndex] == establishedState {
+			connections["socket:["+fields[inodeIndex]+"]"] = portPair{parsePort(fields[1]), parsePort(fields[2])}
+		}
+	}
+	return connections
 }
 
 // listSockets returns the names of the open files of a process, which include its sockets.

@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"net"
 	"syscall"
 )
 
@@ -11,6 +10,6 @@ import (
 
 func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
-func findSocket(net.Conn) string { return "" }
+func listConnections() map[string]portPair { return nil }
 
 func listSockets(int) []string { return nil }

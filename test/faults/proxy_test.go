@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,14 @@ type proxyNetwork struct {
 	ctx          context.Context
 	isBlocked    atomic.Pointer[func(source, destination *node) bool] // Nil without a partition.
 	blockedCount atomic.Int64                                         // Deliveries that a partition delayed.
+
+	callersMutex sync.Mutex
+	callers      map[portPair]*node
+	callersTime  time.Time // When the listing of callers began.
 }
+
+// portPair identifies a loopback connection, as its caller sees it.
+type portPair struct{ localPort, remotePort int }
 
 // startProxy returns the address of a new proxy for n.
 func (p *proxyNetwork) startProxy(n *node) (string, error) {
@@ -41,6 +47,7 @@ func (p *proxyNetwork) startProxy(n *node) (string, error) {
 
 func (p *proxyNetwork) forwardConnection(inbound net.Conn, callee *node) {
 	defer inbound.Close()
+	acceptTime := time.Now()
 	running := callee.process.Load()
 	if running == nil {
 		return
@@ -54,7 +61,7 @@ func (p *proxyNetwork) forwardConnection(inbound net.Conn, callee *node) {
 		outbound.Close()
 	}
 	defer context.AfterFunc(p.ctx, closeBoth)()
-	findCaller := sync.OnceValue(func() *node { return p.findCaller(inbound) }) // Slow, so only a partition calls it.
+	findCaller := sync.OnceValue(func() *node { return p.findCaller(inbound, acceptTime) }) // Slow, so only a partition calls it.
 	getCallee := func() *node { return callee }
 	p.cluster.tasks.Go(func() {
 		p.copyStream(inbound, outbound, findCaller, getCallee)
@@ -64,14 +71,23 @@ func (p *proxyNetwork) forwardConnection(inbound net.Conn, callee *node) {
 	closeBoth()
 }
 
-func (p *proxyNetwork) findCaller(inbound net.Conn) *node {
-	socket := findSocket(inbound)
-	for _, n := range p.cluster.nodes {
-		if running := n.process.Load(); socket != "" && running != nil && slices.Contains(listSockets(running.Pid), socket) {
-			return n
+// findCaller returns the node that opened inbound. Listing the sockets takes tens of milliseconds, during which the
+// connection delivers nothing, so one list serves all connections that were accepted before it.
+func (p *proxyNetwork) findCaller(inbound net.Conn, acceptTime time.Time) *node {
+	p.callersMutex.Lock()
+	defer p.callersMutex.Unlock()
+	if !p.callersTime.After(acceptTime) {
+		p.callers, p.callersTime = map[portPair]*node{}, time.Now()
+		connections := listConnections()
+		for _, n := range p.cluster.nodes {
+			if running := n.process.Load(); running != nil {
+				for _, socket := range listSockets(running.Pid) {
+					p.callers[connections[socket]] = n
+				}
+			}
 		}
 	}
-	return nil
+	return p.callers[portPair{inbound.RemoteAddr().(*net.TCPAddr).Port, inbound.LocalAddr().(*net.TCPAddr).Port}]
 }
 
 func (p *proxyNetwork) copyStream(reader, writer net.Conn, getSource, getDestination func() *node) {

@@ -59,7 +59,7 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	}
 	return &Client{
 		connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta),
-		batchSender: batch.NewSender(ctx, opened), limiter: limiter.NewLimiter(opened.Router),
+		batchSender: batch.NewSender(ctx, opened), limiter: opened.Router.Limiter,
 	}, nil
 }
 
@@ -68,7 +68,6 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		c.isClosed.Store(true)
-		c.limiter.Close()
 		c.holder.stopUpdates()
 		if c.ownsConnection {
 			c.connection.Close()

@@ -2,8 +2,5 @@ package client
 
 import "github.com/perkv/perkv/internal/limiter"
 
-// ReplaceLimiter makes c, which has no call in flight, use replacement. Close closes it.
-func (c *Client) ReplaceLimiter(replacement *limiter.Limiter) {
-	c.limiter.Close()
-	c.limiter = replacement
-}
+// GetLimiter returns the limiter of c.
+func (c *Client) GetLimiter() *limiter.Limiter { return c.limiter }

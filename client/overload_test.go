@@ -2,35 +2,33 @@ package client_test
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/limiter"
+	"github.com/perkv/perkv/internal/retry"
 )
 
-// overloadedLimit is the limit of a client whose calls are refused and never finish.
+// overloadedLimit is the limit of a client whose requests are refused and that finishes few calls.
 const overloadedLimit = 512
 
-// refusingCluster reports another refusal at every query.
-type refusingCluster struct{ refusalCount atomic.Int64 }
-
-func (c *refusingCluster) GetOverloadCounts() (refusalCount, waiterCount int64) {
-	return c.refusalCount.Add(1), 0
-}
-
-// limitClient leaves f.client room for one call, and returns its limiter.
+// limitClient reports refusals until the test ends, leaves f.client room for one call, and returns its limiter.
 func (f *fixture) limitClient() *limiter.Limiter {
-	replacement := limiter.NewLimiter(&refusingCluster{})
-	f.client.ReplaceLimiter(replacement)
+	callLimiter := f.client.GetLimiter()
 	for range overloadedLimit + 1 {
-		replacement.StartCall()
+		callLimiter.StartCall()
 	}
+	go func() {
+		for retry.Sleep(f.ctx, 10*time.Millisecond) == nil {
+			callLimiter.SuspendCall()
+			callLimiter.StartCall()
+		}
+	}()
 	time.Sleep(time.Second)
-	replacement.FinishCall()
-	replacement.FinishCall()
-	return replacement
+	callLimiter.FinishCall()
+	callLimiter.FinishCall()
+	return callLimiter
 }
 
 func TestOverloadedClientDelaysOnlyNewWork(t *testing.T) {

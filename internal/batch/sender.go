@@ -66,7 +66,7 @@ func NewSender(ctx context.Context, connection *connection.Connection) *Sender {
 func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
 	backoff := routing.NewBackoff()
 	var cause error
-	for retryCount, redirectCount := 0, 0; ; response.Reset() {
+	for retryCount, redirectCount, overloadCount := 0, 0, 0; ; response.Reset() {
 		request.Priority = cmp.Or(request.Priority, request.BatchId)
 		request.MayRedirect = redirectCount < maxRedirectCount
 		err := s.sendAttempt(ctx, request, response)
@@ -92,8 +92,10 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 		}
 		cause = err
 		isOverloaded := kv.HasCode(err, pb.Code_CODE_OVERLOADED)
-		if isOverloaded && !s.connection.Router.AcquireOverloadRetry(ctx) {
-			return err
+		if isOverloaded {
+			if overloadCount++; !s.connection.Router.AcquireOverloadRetry(ctx, overloadCount) {
+				return err
+			}
 		}
 		if retryCount++; retryCount > immediateRetryCount || isOverloaded {
 			_ = backoff.Wait(ctx) // The next attempt reports the end of ctx.

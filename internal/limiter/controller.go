@@ -14,10 +14,13 @@ const (
 	minLimit = 512
 	// maxRunQueueDelay is the wait of a runnable goroutine from which the client's own CPUs count as overloaded.
 	maxRunQueueDelay = 10 * time.Millisecond
-	stalledLatency   = 2 * time.Second
-	// minLatency keeps the limit at or above the calls that the recent throughput starts in this time. A lower limit
-	// would shrink groups and frames, and let one overloaded store of many throttle the calls to the others.
+	// stalledLatency is the mean latency from which calls count as stalled.
+	stalledLatency = 2 * time.Second
+	// The limit is at least the work that the recent throughput finishes in minLatency. A lower one would shrink groups
+	// and frames, and let one overloaded store of many throttle the calls to the others. After a sign of overload it is
+	// at most that of maxLatency, however large the backlog of a failover is.
 	minLatency = 50 * time.Millisecond
+	maxLatency = 150 * time.Millisecond
 	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
 	throughputMemory = 3 * time.Second
 	decreaseFactor   = 0.8
@@ -32,17 +35,18 @@ const (
 	burstTime           = 4 * time.Second
 	burstWaiterCount    = 128 << 10
 	standingWaiterCount = 4 << 10
+	// measuredStandingTime is how long a queue must last before the throughput is the capacity and predicts a wait.
+	measuredStandingTime = 3 * controlInterval
 )
 
 // loadSample describes one control interval.
 type loadSample struct {
-	duration      time.Duration
-	runQueueDelay time.Duration // The mean.
-	inFlightCount float64       // The mean, without the calls that wait for a retry.
-	refusalCount  int64
-	// finishedCount estimates the new work that has finished without a refusal.
-	finishedCount    int64
-	hasStandingQueue bool // Every probe found waiters.
+	duration         time.Duration
+	runQueueDelay    time.Duration // The mean.
+	inFlightCount    float64       // The mean.
+	refusalCount     int64
+	finishedCount    int64 // An estimate of the new work that has finished without a refusal.
+	hasStandingQueue bool  // Every probe found waiters.
 }
 
 // isOverloaded ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
@@ -75,77 +79,99 @@ func (s *controlState) updateState(sample loadSample) {
 	s.calmIntervals++
 	switch {
 	case sample.isOverloaded():
-		usedLimit := min(cmp.Or(s.limit, noLimit), sample.inFlightCount)
-		s.limit, s.calmIntervals = max(decreaseFactor*usedLimit, s.throughput*minLatency.Seconds(), minLimit), 0
-	case s.calmIntervals >= releaseIntervals:
+		s.lowerLimit(sample.inFlightCount)
+	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
 		s.limit = 0
 	case s.calmIntervals >= slowGrowthIntervals:
-		s.limit *= fastGrowthFactor
+		s.setLimit(s.limit * fastGrowthFactor)
 	default:
-		s.limit *= slowGrowthFactor
+		s.setLimit(s.limit * slowGrowthFactor)
 	}
 }
 
-func (s *controlState) getMaxWaiterCount() int64 {
-	if s.standingTime >= burstTime {
-		return standingWaiterCount
-	}
-	return burstWaiterCount
+func (s *controlState) lowerLimit(inFlightCount float64) {
+	s.calmIntervals = 0
+	s.setLimit(min(decreaseFactor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.throughput*maxLatency.Seconds()))
+}
+
+func (s *controlState) setLimit(limit float64) {
+	s.limit = max(limit, s.throughput*minLatency.Seconds(), minLimit)
+}
+
+// progress is the new work that had finished at one time.
+type progress struct {
+	readTime      time.Time
+	finishedCount uint32 // It wraps.
+}
+
+func (l *Limiter) readProgress() progress {
+	counts := l.counts.Load()
+	return progress{time.Now(), uint32(counts>>32) - uint32(counts)}
+}
+
+// measureProgress returns the new work that has finished since its previous call, and the time since then.
+func (l *Limiter) measureProgress() (finishedCount int64, duration time.Duration) {
+	previous := l.lastProgress
+	l.lastProgress = l.readProgress()
+	return max(int64(int32(l.lastProgress.finishedCount-previous.finishedCount)), 0),
+		l.lastProgress.readTime.Sub(previous.readTime)
 }
 
 // runController runs until there is no limit and few calls are in flight, or until Close.
 func (l *Limiter) runController() {
 	defer l.isControlling.Store(false)
-	defer l.applyState(&controlState{}, 0)
-	var state controlState
+	defer l.applyState(&controlState{})
+	// A failover may have started the controller, and then no sample shows the throughput.
+	finishedCount, duration := l.measureProgress()
+	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds()}
+	l.refusalCount.Store(0)
 	for state.limit > 0 || l.getInFlightCount() > minLimit/2 {
 		sample, isOpen := l.sampleLoad(&state)
 		if !isOpen {
 			return
 		}
 		state.updateState(sample)
-		_, retryingCount := l.cluster.GetOverloadCounts()
-		l.applyState(&state, retryingCount)
+		l.applyState(&state)
 	}
 }
 
-// applyState publishes state. The retryingCount calls that wait for a retry use no resource, so they extend the limit.
-func (l *Limiter) applyState(state *controlState, retryingCount int64) {
-	limit, startInterval := int64(noLimit), int64(0)
-	if state.limit > 0 {
-		limit = int64(state.limit) + retryingCount
+func (l *Limiter) applyState(state *controlState) {
+	maxWaiterCount, startInterval := int64(burstWaiterCount), int64(0)
+	if state.standingTime >= burstTime {
+		maxWaiterCount = standingWaiterCount
 	}
-	if state.throughput >= 1 {
-		startInterval = int64(float64(time.Second) / state.throughput)
+	if state.standingTime >= measuredStandingTime {
+		startInterval = int64(float64(time.Second) / max(state.throughput, 1))
 	}
-	l.maxWaiterCount.Store(state.getMaxWaiterCount())
+	l.maxWaiterCount.Store(maxWaiterCount)
 	l.startInterval.Store(startInterval)
-	l.limit.Store(limit)
+	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
 	l.mutex.Lock()
 	l.startWaitersAndUnlock()
 }
 
+// sampleLoad observes one interval. If state has no limit, a refusal sets one without waiting for the interval's end.
 func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen bool) {
-	startTime, startAdmissionCount, startInFlightCount := time.Now(), l.getAdmissionCount(), l.getInFlightCount()
-	startRefusalCount, _ := l.cluster.GetOverloadCounts()
 	sample.hasStandingQueue = true
 	for range probesPerInterval {
 		select {
 		case <-time.After(controlInterval / probesPerInterval):
+		case <-l.firstRefusal:
+			if state.limit == 0 {
+				state.lowerLimit(float64(l.getInFlightCount()))
+				l.applyState(state)
+			}
 		case <-l.closed:
 			return sample, false
 		}
 		yieldTime := time.Now()
 		runtime.Gosched() // Returns after the goroutines that were already runnable.
 		sample.runQueueDelay += time.Since(yieldTime) / probesPerInterval
-		refusalCount, retryingCount := l.cluster.GetOverloadCounts()
-		sample.refusalCount = refusalCount - startRefusalCount
-		sample.inFlightCount += float64(max(l.getInFlightCount()-retryingCount, 0)) / probesPerInterval
+		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
-		l.applyState(state, retryingCount)
 	}
-	sample.duration = time.Since(startTime)
-	admissionCount := int64(l.getAdmissionCount() - startAdmissionCount)
-	sample.finishedCount = max(admissionCount+startInFlightCount-l.getInFlightCount()-sample.refusalCount, 0)
+	sample.finishedCount, sample.duration = l.measureProgress()
+	sample.refusalCount = l.refusalCount.Swap(0)
+	sample.finishedCount = max(sample.finishedCount-sample.refusalCount, 0)
 	return sample, true
 }

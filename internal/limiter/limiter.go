@@ -3,12 +3,13 @@
 //
 // Invariants:
 //  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call.
-//  2. Only new work waits. A later step of admitted work is counted and never delayed.
+//  2. Only new work and refused requests wait. Any other step of admitted work is counted and never delayed.
 //  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
 //     cannot deadlock, and an abandoned transaction occupies nothing.
 package limiter
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"math"
@@ -31,65 +32,108 @@ const (
 var ErrRefused error = kv.NewError(pb.Code_CODE_OVERLOADED,
 	"the client's queue of new calls is full, or longer than the deadline allows: lower the rate, or add stores")
 
-// Cluster reports the refusals that the client has received from stores.
-type Cluster interface {
-	// GetOverloadCounts returns the number of refusals so far, and of the refused calls that now wait for a retry.
-	GetOverloadCounts() (refusalCount, waiterCount int64)
-}
-
 // Limiter is safe for concurrent use. Without overload a call costs two atomic additions.
 type Limiter struct {
-	cluster       Cluster
 	isControlling atomic.Bool
 	// The controller sets these.
 	limit          atomic.Int64
 	maxWaiterCount atomic.Int64
 	startInterval  atomic.Int64 // Mean nanoseconds between two admissions, or 0 if unknown.
 
-	waiterCount atomic.Int64 // Includes the waiters that still wait for the mutex.
-	_           [64]byte     // counts changes with every call.
+	waiterCount  atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
+	refusalCount atomic.Int64  // Since the last sample.
+	firstRefusal chan struct{} // Wakes the controller at a refusal without a limit.
+
+	_ [64]byte // counts changes with every call.
 	// counts holds the calls in flight in its low 32 bits, and the admissions so far, which wrap, in its high bits.
 	counts atomic.Int64
 	_      [64]byte
 
-	mutex      sync.Mutex
-	waiters    list.List // Of chan struct{}, which is closed once the waiter is counted as in flight.
-	isClosed   bool
-	closed     chan struct{}
-	controller sync.WaitGroup
+	mutex                sync.Mutex
+	retryQueue, newQueue list.List // Of *waiter.
+	isClosed             bool
+	closed               chan struct{}
+	controller           sync.WaitGroup
+	lastProgress         progress // Belongs to the controller.
+}
+
+type waiter struct {
+	queue   *list.List
+	delta   int64         // Its addition to Limiter.counts.
+	started chan struct{} // Closed once the waiter is counted.
 }
 
 // NewLimiter returns a Limiter without a limit.
-func NewLimiter(cluster Cluster) *Limiter {
-	l := &Limiter{cluster: cluster, closed: make(chan struct{})}
+func NewLimiter() *Limiter {
+	l := &Limiter{closed: make(chan struct{}), firstRefusal: make(chan struct{}, 1)}
 	l.limit.Store(noLimit)
+	l.lastProgress = l.readProgress()
 	return l
 }
 
-// Close removes the limit, which starts every waiter. It must be called once.
+// Close removes the limit, which starts every waiter. Further calls have no effect.
 func (l *Limiter) Close() {
 	l.mutex.Lock()
-	l.isClosed = true
+	if !l.isClosed {
+		l.isClosed = true
+		close(l.closed)
+	}
 	l.mutex.Unlock()
-	close(l.closed)
 	l.controller.Wait()
 }
 
 // AdmitCall waits until new work may start. After a nil error the caller must call FinishCall.
 func (l *Limiter) AdmitCall(ctx context.Context) error {
-	if limit := l.limit.Load(); limit != noLimit && (l.waiterCount.Load() > 0 || l.getInFlightCount() >= limit) {
-		return l.waitInQueue(ctx)
+	switch {
+	case l.hasRoom():
+		l.addCall(admissionUnit + 1)
+	case l.isQueueTooLong(ctx):
+		return ErrRefused
+	case !l.waitInQueue(ctx, &l.newQueue, admissionUnit+1):
+		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
 	}
-	l.addCall(admissionUnit + 1)
 	return nil
 }
 
 // StartCall counts a later step of admitted work. The caller must call FinishCall.
 func (l *Limiter) StartCall() { l.addCall(1) }
 
+// FinishCall ends a call of AdmitCall or StartCall.
+func (l *Limiter) FinishCall() {
+	if int64(int32(l.counts.Add(-1))) < l.limit.Load() && l.waiterCount.Load() > 0 {
+		l.mutex.Lock()
+		l.startWaitersAndUnlock()
+	}
+}
+
+// SuspendCall records that a store has refused a request, and does not count its call until ResumeCall. If that call
+// was never counted, or has several requests, the limit is that much higher meanwhile. The result is false if too few
+// calls are in flight for a limit.
+func (l *Limiter) SuspendCall() (isPaced bool) {
+	isPaced = l.isControlling.Load()
+	if l.refusalCount.Add(1); isPaced && l.limit.Load() == noLimit {
+		select {
+		case l.firstRefusal <- struct{}{}:
+		default:
+		}
+	}
+	l.counts.Add(-1) // No waiter starts, because ResumeCall usually follows at once.
+	return isPaced
+}
+
+// ResumeCall waits, ahead of new work, until a suspended call may retry or ctx ends. The call is then counted again.
+func (l *Limiter) ResumeCall(ctx context.Context) {
+	if l.hasRoom() || !l.waitInQueue(ctx, &l.retryQueue, 1) {
+		l.StartCall()
+	}
+}
+
 func (l *Limiter) getInFlightCount() int64 { return int64(int32(l.counts.Load())) }
 
-func (l *Limiter) getAdmissionCount() uint32 { return uint32(l.counts.Load() >> 32) }
+func (l *Limiter) hasRoom() bool {
+	limit := l.limit.Load()
+	return limit == noLimit || l.waiterCount.Load() == 0 && l.getInFlightCount() < limit
+}
 
 func (l *Limiter) addCall(delta int64) {
 	if int32(l.counts.Add(delta)) > minLimit && !l.isControlling.Load() && !l.isControlling.Swap(true) {
@@ -101,53 +145,52 @@ func (l *Limiter) addCall(delta int64) {
 	}
 }
 
-// FinishCall ends a call of AdmitCall or StartCall.
-func (l *Limiter) FinishCall() {
-	if int64(int32(l.counts.Add(-1))) < l.limit.Load() && l.waiterCount.Load() > 0 {
-		l.mutex.Lock()
-		l.startWaitersAndUnlock()
-	}
-}
-
-func (l *Limiter) waitInQueue(ctx context.Context) error {
+// isQueueTooLong also refuses work that would start just before its deadline, and time out after using its resources.
+func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 	waiterCount := l.waiterCount.Load()
 	if waiterCount >= l.maxWaiterCount.Load() {
-		return ErrRefused
+		return true
 	}
-	// Work that starts just before its deadline would time out after it has used its resources.
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && waiterCount > 0 {
-		expectedTime := time.Duration((waiterCount + l.getInFlightCount()) * l.startInterval.Load())
-		if time.Until(deadline) < 2*expectedTime {
-			return ErrRefused
-		}
-	}
-	started := make(chan struct{})
+	expectedTime := time.Duration((waiterCount + l.getInFlightCount()) * l.startInterval.Load())
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && waiterCount > 0 && time.Until(deadline) < 2*expectedTime
+}
+
+// waitInQueue reports whether delta was added to counts before ctx ended.
+func (l *Limiter) waitInQueue(ctx context.Context, queue *list.List, delta int64) bool {
+	w := &waiter{queue: queue, delta: delta, started: make(chan struct{})}
 	l.waiterCount.Add(1)
 	l.mutex.Lock()
-	element := l.waiters.PushBack(started)
+	element := queue.PushBack(w)
 	l.startWaitersAndUnlock() // A call may have finished, or the limit risen, before waiterCount changed.
 	select {
-	case <-started:
-		return nil
+	case <-w.started:
+		return true
 	case <-ctx.Done():
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	select {
-	case <-started:
-		return nil
+	case <-w.started:
+		return true
 	default:
-		l.waiters.Remove(element)
+		queue.Remove(element)
 		l.waiterCount.Add(-1)
-		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
+		return false
 	}
 }
 
 func (l *Limiter) startWaitersAndUnlock() {
 	defer l.mutex.Unlock()
-	for l.waiters.Len() > 0 && l.getInFlightCount() < l.limit.Load() {
-		l.counts.Add(admissionUnit + 1)
+	for l.getInFlightCount() < l.limit.Load() {
+		element := cmp.Or(l.retryQueue.Front(), l.newQueue.Front())
+		if element == nil {
+			return
+		}
+		w := element.Value.(*waiter)
+		w.queue.Remove(element)
+		l.counts.Add(w.delta)
 		l.waiterCount.Add(-1)
-		close(l.waiters.Remove(l.waiters.Front()).(chan struct{}))
+		close(w.started)
 	}
 }

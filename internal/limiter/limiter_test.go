@@ -9,32 +9,27 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/perkv/perkv/internal/retry"
 )
 
-type fakeCluster struct {
-	refusalCount, waiterCount atomic.Int64
-	isRefusing                atomic.Bool // Every query finds another refusal.
-}
-
-func (c *fakeCluster) GetOverloadCounts() (refusalCount, waiterCount int64) {
-	if c.isRefusing.Load() {
-		c.refusalCount.Add(1)
-	}
-	return c.refusalCount.Load(), c.waiterCount.Load()
-}
-
-// runWithFullLimiter runs test with one call more in flight than the limit, under continuing refusals.
-func runWithFullLimiter(t *testing.T, test func(*testing.T, *Limiter, *fakeCluster)) {
+// runWithFullLimiter runs test with one call more in flight than the limit. Refusals continue until endRefusals.
+func runWithFullLimiter(t *testing.T, test func(t *testing.T, l *Limiter, endRefusals func())) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &fakeCluster{}
-		cluster.isRefusing.Store(true)
-		l := NewLimiter(cluster)
+		l := NewLimiter()
 		defer l.Close()
 		for range minLimit + 1 {
 			l.StartCall()
 		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for retry.Sleep(ctx, controlInterval/2) == nil {
+				l.refusalCount.Add(1)
+			}
+		}()
 		time.Sleep(2 * controlInterval)
-		test(t, l, cluster)
+		test(t, l, cancel)
 	})
 }
 
@@ -54,7 +49,7 @@ func startWaiters(t *testing.T, l *Limiter, waiterCount int) <-chan int {
 
 func TestStalledCallsCauseNoLimitWithoutOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := NewLimiter(&fakeCluster{})
+		l := NewLimiter()
 		defer l.Close()
 		for range 100 {
 			if admitted := startWaiters(t, l, 100); len(admitted) != 100 {
@@ -66,7 +61,7 @@ func TestStalledCallsCauseNoLimitWithoutOverload(t *testing.T) {
 }
 
 func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
-	l := NewLimiter(&fakeCluster{})
+	l := NewLimiter()
 	defer l.Close()
 	allocationCount := testing.AllocsPerRun(100, func() {
 		if l.AdmitCall(t.Context()) == nil {
@@ -79,7 +74,7 @@ func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
 }
 
 func TestWaitersStartInOrderAsCallsFinish(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ *fakeCluster) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		admitted := startWaiters(t, l, 3)
 		l.FinishCall() // The calls in flight now equal the limit.
 		for expected := range 3 {
@@ -94,7 +89,7 @@ func TestWaitersStartInOrderAsCallsFinish(t *testing.T) {
 }
 
 func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ *fakeCluster) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if err := l.AdmitCall(ctx); !errors.Is(err, context.DeadlineExceeded) {
@@ -107,7 +102,7 @@ func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
 }
 
 func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ *fakeCluster) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		const expected = standingWaiterCount + 100
 		if startWaiters(t, l, expected); l.waiterCount.Load() != expected {
 			t.Fatalf("waiter_count=%d: expected %d", l.waiterCount.Load(), expected)
@@ -120,9 +115,9 @@ func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
 }
 
 func TestLimitEndsAfterTheOverload(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, cluster *fakeCluster) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, endRefusals func()) {
 		admitted := startWaiters(t, l, 1000)
-		cluster.isRefusing.Store(false)
+		endRefusals()
 		time.Sleep((releaseIntervals + 2) * controlInterval)
 		if len(admitted) != 1000 || l.limit.Load() != noLimit {
 			t.Errorf("admitted_count=%d limit=%d: expected 1000 and no limit", len(admitted), l.limit.Load())
@@ -130,19 +125,52 @@ func TestLimitEndsAfterTheOverload(t *testing.T) {
 	})
 }
 
-func TestCallsThatWaitForARetryDelayNoOtherCall(t *testing.T) {
-	runWithFullLimiter(t, func(t *testing.T, l *Limiter, cluster *fakeCluster) {
-		admitted := startWaiters(t, l, 100)
-		cluster.waiterCount.Store(minLimit)
-		if time.Sleep(controlInterval); len(admitted) != 100 {
-			t.Errorf("admitted_count=%d: expected 100", len(admitted))
+func TestRefusedCallRetriesBeforeNewWork(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		admitted := startWaiters(t, l, 1)
+		var isResumed atomic.Bool
+		go func() {
+			l.SuspendCall()
+			l.ResumeCall(t.Context())
+			isResumed.Store(true)
+		}()
+		if synctest.Wait(); isResumed.Load() {
+			t.Fatal("the call resumed above the limit")
+		}
+		l.FinishCall()
+		if synctest.Wait(); !isResumed.Load() || len(admitted) != 0 {
+			t.Errorf("is_resumed=%t admitted_count=%d: expected only the retry to start", isResumed.Load(), len(admitted))
+		}
+	})
+}
+
+func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const throughput, backlogCount = 50_000, 40_000
+		l := NewLimiter()
+		defer l.Close()
+		for range throughput {
+			if l.AdmitCall(t.Context()) == nil {
+				l.FinishCall()
+			}
+		}
+		time.Sleep(time.Second)
+		for range backlogCount {
+			_ = l.AdmitCall(t.Context()) // There is no limit yet.
+		}
+		time.Sleep(time.Second + controlInterval/probesPerInterval/2)
+		l.SuspendCall()
+		synctest.Wait()
+		minimum, maximum := throughput*minLatency.Seconds(), throughput*maxLatency.Seconds()
+		if limit := float64(l.limit.Load()); limit < minimum || limit > maximum {
+			t.Errorf("limit=%g: expected %g to %g", limit, minimum, maximum)
 		}
 	})
 }
 
 func TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish(t *testing.T) {
 	for finishedCount, expected := range map[int64]float64{5000: 8000, 10: 0} {
-		var state controlState
+		state := controlState{throughput: 100_000}
 		state.updateState(loadSample{
 			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: 10_000, finishedCount: finishedCount,
 		})
@@ -160,8 +188,8 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 		timeout, refusalDelay, tick             = 500 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond
 	)
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &fakeCluster{}
-		l := NewLimiter(cluster)
+		var refusalCount atomic.Int64
+		l := NewLimiter()
 		defer l.Close()
 		var mutex sync.Mutex
 		var idleTime time.Time
@@ -178,7 +206,9 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 			delay := max(time.Until(idleTime), 0) + time.Second/capacity
 			if delay > refusalDelay {
 				mutex.Unlock()
-				cluster.refusalCount.Add(1)
+				refusalCount.Add(1)
+				l.SuspendCall()
+				l.ResumeCall(ctx)
 				time.Sleep(refusalDelay) // The backoff of its retries.
 				return
 			}
@@ -205,9 +235,9 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 		}
 
 		successCount := len(offerLoad(3*capacity, surgeSeconds*time.Second))
-		if successCount < 0.9*capacity*surgeSeconds || cluster.refusalCount.Load() > int64(successCount/4) {
+		if successCount < 0.9*capacity*surgeSeconds || refusalCount.Load() > int64(successCount/4) {
 			t.Errorf("success_count=%d store_refusal_count=%d: expected 90%% of %d, and the client to refuse the excess",
-				successCount, cluster.refusalCount.Load(), capacity*surgeSeconds)
+				successCount, refusalCount.Load(), capacity*surgeSeconds)
 		}
 		if recovered := offerLoad(capacity/2, recoverySeconds*time.Second); len(recovered) != capacity/2*recoverySeconds ||
 			slices.Max(recovered) > tick {
@@ -217,7 +247,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 }
 
 func BenchmarkCallWithoutOverload(b *testing.B) {
-	l := NewLimiter(&fakeCluster{})
+	l := NewLimiter()
 	defer l.Close()
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {

@@ -59,17 +59,22 @@ func IsTransient(err error) bool {
 	return false
 }
 
-// AcquireOverloadRetry takes one retry from the budget for new work that a store refused with CODE_OVERLOADED.
-// A bounded number of callers wait for the refill, which slows a closed loop down instead of failing its calls.
-func (r *Router) AcquireOverloadRetry(ctx context.Context) bool {
-	r.refusalCount.Add(1)
-	defer r.overloadWaiterCount.Add(-1)
-	return r.overloadWaiterCount.Add(1) <= maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
+// AcquireOverloadRetry waits until new work that a store refused with CODE_OVERLOADED may make its retry number
+// retryCount, and reports whether it may. A retry waits for room under the limit, and takes one from a budget.
+// A bounded number of callers wait for its refill, which slows a closed loop down instead of failing its calls.
+func (r *Router) AcquireOverloadRetry(ctx context.Context, retryCount int) bool {
+	isFree := r.Limiter.SuspendCall() && retryCount <= freeOverloadRetryCount
+	if !isFree && !r.waitForRetryBudget(ctx) {
+		r.Limiter.StartCall() // The caller finishes it.
+		return false
+	}
+	r.Limiter.ResumeCall(ctx)
+	return true
 }
 
-// GetOverloadCounts returns the number of calls of AcquireOverloadRetry so far, and of those that wait.
-func (r *Router) GetOverloadCounts() (refusalCount, waiterCount int64) {
-	return r.refusalCount.Load(), int64(r.overloadWaiterCount.Load())
+func (r *Router) waitForRetryBudget(ctx context.Context) bool {
+	defer r.overloadWaiterCount.Add(-1)
+	return r.overloadWaiterCount.Add(1) <= maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
 }
 
 // isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores
@@ -121,7 +126,7 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:
 				overloadCount++
-				if call.isSheddable() && (overloadCount >= maxOverloadCount || !r.AcquireOverloadRetry(ctx)) {
+				if call.isSheddable() && (overloadCount >= maxOverloadCount || !r.AcquireOverloadRetry(ctx, overloadCount)) {
 					return cause
 				}
 			case pb.Code_CODE_INTERNAL:

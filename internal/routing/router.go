@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/limiter"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
@@ -34,10 +35,14 @@ const (
 	overloadRetryRate      = 1000   // Retries per second, after CODE_OVERLOADED, of requests that may be shed.
 	overloadRetryBudget    = 20_000 // Enough to turn the backlog of a failover into latency instead of errors.
 	maxOverloadWaiterCount = 2000
+	freeOverloadRetryCount = 2 // The first retries of a call need no budget if the limiter paces them.
 )
 
 // Router is safe for concurrent use.
 type Router struct {
+	// Limiter counts the calls of a client. Requests that a store refuses lower its limit.
+	Limiter *limiter.Limiter
+
 	pool                *transport.Pool
 	meta                *metaclient.Client
 	cache               *routeCache
@@ -45,7 +50,6 @@ type Router struct {
 	refreshQueue        chan *Route
 	overloadBudget      *rate.Limiter
 	overloadWaiterCount atomic.Int32
-	refusalCount        atomic.Int64
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -55,6 +59,7 @@ type Router struct {
 // NewRouter returns a Router with an empty cache.
 func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 	r := &Router{
+		Limiter:        limiter.NewLimiter(),
 		pool:           pool,
 		meta:           meta,
 		cache:          newRouteCache(pool),
@@ -70,6 +75,7 @@ func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 // Close makes calls fail with metaclient.ErrClosed at their next attempt, and waits for the router's goroutines.
 func (r *Router) Close() {
 	r.cancel()
+	r.Limiter.Close()
 	r.goroutines.Wait()
 }
 

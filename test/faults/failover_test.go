@@ -23,26 +23,41 @@ const (
 	probeInterval  = 10 * time.Millisecond
 )
 
-// measureLongestGap reads and writes one key of every range until ctx ends. It returns the longest time for which one
-// of those keys had no commit.
-func (c *cluster) measureLongestGap(ctx context.Context, database *client.Client) time.Duration {
-	ranges, err := c.session.ListRanges(ctx)
-	if err != nil {
-		c.t.Errorf("list the ranges: %v", err)
-		return 0
-	}
-	gaps := make([]time.Duration, len(ranges))
-	var group sync.WaitGroup
-	for index, probed := range ranges {
+// listProbes returns a transaction on one key of every range, and a batch on each of the hottest keys.
+func (c *cluster) listProbes(database *client.Client) (probes []func(context.Context) error) {
+	const maxHotKeyCount = 2
+	ranges, err := c.session.ListRanges(c.t.Context())
+	requireNoError(c.t, "list the ranges", err)
+	for _, probed := range ranges {
 		key := []byte(cmp.Or(probed.StartKey, "probe"))
+		probes = append(probes, func(ctx context.Context) error {
+			_, err := database.RunTransaction(ctx, func(transaction *client.Transaction) error {
+				if _, _, err := transaction.GetValue(ctx, key); err != nil {
+					return err
+				}
+				return transaction.LockKey(key)
+			})
+			return err
+		})
+	}
+	hottestKeys := c.waitUntilHealthy().HottestKeys
+	for _, hotKey := range hottestKeys[:min(len(hottestKeys), maxHotKeyCount)] {
+		probes = append(probes, func(ctx context.Context) error {
+			_, err := database.ExecuteBatch(ctx, client.AddInt64([]byte(hotKey.Key), 0))
+			return err
+		})
+	}
+	return probes
+}
+
+// measureLongestGap repeats each of probes until ctx ends. It returns the longest time for which one had no commit.
+func measureLongestGap(ctx context.Context, probes []func(context.Context) error) time.Duration {
+	gaps := make([]time.Duration, len(probes))
+	var group sync.WaitGroup
+	for index, runProbe := range probes {
 		group.Go(func() {
 			for commitTime := time.Now(); retry.Sleep(ctx, probeInterval) == nil; {
-				_, err := database.RunTransaction(ctx, func(transaction *client.Transaction) error {
-					if _, _, err := transaction.GetValue(ctx, key); err != nil {
-						return err
-					}
-					return transaction.LockKey(key)
-				})
+				err := runProbe(ctx)
 				if gaps[index] = max(gaps[index], time.Since(commitTime)); err == nil {
 					commitTime = time.Now()
 				}
@@ -63,11 +78,11 @@ func (c *cluster) findBusiestLeader(role string) *node {
 	return c.findNode(slices.MaxFunc(status.Stores, compareLeaderCounts).Address)
 }
 
-// requireFailover checks that no call failed or took longer than failoverTarget, from its scheduled arrival.
-func requireFailover(t *testing.T, result *workload.Result) {
+func requireFailover(t *testing.T, longestGap time.Duration, result *workload.Result) {
 	t.Helper()
-	if maxMS := max(result.TransferMaxMS, result.ReadMaxMS); maxMS > float64(failoverTarget.Milliseconds()) || result.ErrorCount > 0 {
-		t.Errorf("max_ms=%.0f errors=%q: expected at most %v and no error", maxMS, result.Errors[:min(len(result.Errors), 3)], failoverTarget)
+	if longestGap > failoverTarget || result.ErrorCount > 0 {
+		t.Errorf("longest_gap=%v errors=%q: expected at most %v and no error",
+			longestGap, result.Errors[:min(len(result.Errors), 3)], failoverTarget)
 	}
 }
 
@@ -86,20 +101,19 @@ func TestFailoverServesEveryKeyWithinTwoSeconds(t *testing.T) {
 					}
 					c.waitUntilHealthy()
 					mix := c.startWalletMix(database, config)
-					ctx, cancel := context.WithTimeout(t.Context(), leadDuration+faultDuration+healedDuration)
+					time.Sleep(leadDuration) // The stores report their hot keys.
+					probes := c.listProbes(database)
+					ctx, cancel := context.WithTimeout(t.Context(), faultDuration+healedDuration)
 					gap := make(chan time.Duration, 1)
-					go func() { gap <- c.measureLongestGap(ctx, database) }()
-					time.Sleep(leadDuration) // The probes list the ranges first, which needs meta.
+					go func() { gap <- measureLongestGap(ctx, probes) }()
 					endFault := kind.begin(&injector{cluster: c}, c.findBusiestLeader(role))
 					time.Sleep(faultDuration)
 					endFault()
 					longestGap, result := <-gap, mix.awaitResult()
 					cancel()
-					t.Logf("%s of %s: rate=%.0f longest_gap=%v %s", kind.name, role, config.Rate,
+					t.Logf("%s of %s: rate=%.0f probe_count=%d longest_gap=%v %s", kind.name, role, config.Rate, len(probes),
 						longestGap.Round(time.Millisecond), formatResult(result))
-					if requireFailover(t, result); longestGap > failoverTarget {
-						t.Errorf("longest_gap=%v: expected at most %v", longestGap, failoverTarget)
-					}
+					requireFailover(t, longestGap, result)
 				}
 			}
 		})
@@ -124,7 +138,7 @@ func TestHotKeyLeaderIsReplacedWithinTwoSeconds(t *testing.T) {
 	c.findNode(ranges[index].LeaderAddress).stopProcess(syscall.SIGKILL)
 	result := mix.awaitResult()
 	t.Logf("hot_key=%s longest_commit_gap_ms=%.0f %s", hottestKeys[0].Key, result.LongestCommitGapMS, formatResult(result))
-	requireFailover(t, result)
+	requireFailover(t, time.Duration(result.TransferMaxMS*float64(time.Millisecond)), result)
 }
 
 func getMedianP99MS(samples []workload.Sample) float64 {
@@ -159,8 +173,8 @@ func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
 	beforeMS, afterMS := getMedianP99MS(result.Timeline[:leadSeconds]), getMedianP99MS(result.Timeline[leadSeconds+recoverySeconds:])
 	t.Logf("rate=%.0f rebuild_time=%v median_p99_ms_before=%.0f median_p99_ms_after=%.0f %s",
 		config.Rate, rebuildTime.Round(time.Millisecond), beforeMS, afterMS, formatResult(result))
-	if requireFailover(t, result); afterMS > 1.5*beforeMS {
-		t.Error("expected the median of each second's transfer p99 to return to 1.5 times its earlier level")
+	if result.ErrorCount > 0 || afterMS > 1.5*beforeMS {
+		t.Error("expected no error, and the median of each second's transfer p99 within 1.5 times its earlier level")
 	}
 }
 

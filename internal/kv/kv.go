@@ -33,7 +33,10 @@ const (
 )
 
 // NewTimestamp returns the first timestamp of t's millisecond, or 0 for a time before 1970.
-func NewTimestamp(t time.Time) Timestamp { return Timestamp(max(t.UnixMilli(), 0)) << LogicalBits }
+func NewTimestamp(t time.Time) Timestamp {
+	const maxUnixMilli = 1<<(64-LogicalBits) - 1 // In the year 4199. A later time must not wrap around into the past.
+	return Timestamp(min(max(t.UnixMilli(), 0), maxUnixMilli)) << LogicalBits
+}
 
 // GetTime returns the wall clock time that ts encodes.
 func GetTime(ts Timestamp) time.Time { return time.UnixMilli(int64(ts >> LogicalBits)) }

@@ -54,3 +54,24 @@ func TestLeaderTimedLockBlocksOnlyReadsThatMayFollowItsCommitTimestamp(t *testin
 		t.Fatal("a committed secondary was ignored because of another transaction's lock on its primary key")
 	}
 }
+
+// The latches of the two ranges do not exclude each other, so a retry can overtake a commit that waits for the oracle.
+func TestCommitAttemptFromBeforeASplitCannotUnblockReaders(t *testing.T) {
+	f, key := newFixture(t), []byte("primary")
+	request := newPrewrite(10, newPut("primary", "new"))
+	request.IsLeaderTimed = true
+	f.prewrite(request)
+	var right *Range
+	_, _ = f.SelectCommitTS(f.GetLock(key), func(*Lock) (kv.Timestamp, error) {
+		parts, err := f.Split(newState(1, "", "m", 0), []*pb.RangeState{newState(2, "m", "", 0)})
+		requireNoError(t, err)
+		right = parts[0]
+		_, err = right.SelectCommitTS(right.GetLock(key), func(*Lock) (kv.Timestamp, error) { return 200, nil })
+		requireNoError(t, err)
+		return 0, errors.New("the oracle is unavailable")
+	})
+	lock, err := right.GetValues([][]byte{key}, ReadOptions{ReadTS: 200}, new(pb.GetResponse))
+	if requireNoError(t, err); lock == nil {
+		t.Fatal("read_ts=200 ignored a lock that is being committed at commit_ts=200")
+	}
+}

@@ -126,7 +126,10 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 		part.rollbackFloor = r.rollbackFloor
 		part.garbage.intervals = slices.Clone(r.garbage.intervals)
 		for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
-			part.locks.setLock(lock)
+			// A commit that began under r's latches can no longer apply, and must not change the mark of a later attempt.
+			moved := lock.clone()
+			moved.commitTS.Store(0)
+			part.locks.setLock(moved)
 		}
 		part.locks.reportSize()
 		part.addCheckpoint(batch, state)

@@ -95,6 +95,26 @@ Commit `8429d9c` was read against etcd raft 3.7.0 by a model that had not writte
   first of what are now two entries, so it now crashes the leader at four points and checks the recovered commit index.
 - **Left open.** A voter below its vote floor does not campaign, so it gets no hint for up to 13 s after its start.
 
+## Review of the later changes
+
+A model that had not written them read the batch executor, the version cache, read confirmation, the safe points, the
+bulk load, the deferred apply, leader-timed locks and the client's limiter. Each test failed before its fix.
+
+1. **A split could let a reader skip a commit.** The mark of a leader-timed lock relies on the key's latch, but a split
+   moved the same lock to a range with other latches. A commit that still waited for the oracle in the old range could
+   then reset the mark of its retry. A moved lock is now a copy without a mark.
+   Test: `TestCommitAttemptFromBeforeASplitCannotUnblockReaders`.
+2. **The documented transfer reported a cancelled id as paid.** It took any ledger entry at its key for an earlier
+   payment, also the cancellation record that the same page recommends. It now compares the value.
+3. **A time after the year 4199 wrapped around**, so a read at it could answer from the past. It is now refused.
+
+Suspicions that proved wrong:
+
+- Pebble makes an ingested table durable before older memtable writes that do not overlap it. Recovery already allows
+  records that are ahead of a checkpoint.
+- A follower counts as replayed while its effects are still deferred, so a collection can start early. The pass still
+  stops once a version at or below its safe point is applied.
+
 ## The audit can fail
 
 `TestCheckerReportsEachAnomaly` alters a valid history in 15 ways. Eight bugs were also planted in the product, one at a

@@ -32,6 +32,9 @@ type admissionHandler struct {
 // responseControllerKey is the context key of the *http.ResponseController of a streaming call.
 type responseControllerKey struct{}
 
+// meteredBodyKey is the context key of the *meteredBody of ExecuteCalls.
+type meteredBodyKey struct{}
+
 func getRequiredRole(procedure string) security.Role {
 	switch procedure {
 	case pb.GatewayGetValuesProcedure, pb.GatewayScanRangeProcedure, pb.GatewayScanPageProcedure:
@@ -70,8 +73,11 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		return
 	}
 	ctx := request.Context()
-	if request.URL.Path == pb.GatewayScanRangeProcedure {
+	switch request.URL.Path {
+	case pb.GatewayScanRangeProcedure:
 		ctx = context.WithValue(ctx, responseControllerKey{}, http.NewResponseController(writer))
+	case pb.GatewayExecuteCallsProcedure:
+		ctx = context.WithValue(ctx, meteredBodyKey{}, body)
 	}
 	request = request.WithContext(ctx)
 	request.Body = body

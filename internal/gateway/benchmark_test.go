@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,10 +59,93 @@ func newNativeTransfer(database *client.Client) transferFunction {
 	}
 }
 
-func newGatewayTransfer(address string, newHTTPClient func() *http.Client, option connect.ClientOption) transferFunction {
-	var clients []pb.GatewayClient
+// transactionClient is the part of pb.GatewayClient that a transfer uses.
+type transactionClient interface {
+	BeginTransaction(context.Context, *pb.BeginTransactionRequest) (*pb.BeginTransactionResponse, error)
+	CommitTransaction(context.Context, *pb.CommitTransactionRequest) (*pb.CommitTransactionResponse, error)
+}
+
+type queuedCall struct {
+	call   *pb.Call
+	result *pb.CallResult
+	done   chan error
+}
+
+// callQueue sends the calls that have queued up in one ExecuteCalls request.
+type callQueue chan *queuedCall
+
+// coalescingClient has two queues, so that no read waits for the commits of its request.
+type coalescingClient struct{ begins, commits callQueue }
+
+func newCoalescingClient(ctx context.Context, gateway pb.GatewayClient) transactionClient {
+	const requestsPerQueue = 8
+	c := coalescingClient{make(callQueue, *concurrencyFlag), make(callQueue, *concurrencyFlag)}
+	for range requestsPerQueue {
+		go c.begins.sendCalls(ctx, gateway)
+		go c.commits.sendCalls(ctx, gateway)
+	}
+	return c
+}
+
+func (q callQueue) sendCalls(ctx context.Context, gateway pb.GatewayClient) {
+	for {
+		var queued []*queuedCall
+		select {
+		case first := <-q:
+			queued = append(queued, first)
+		case <-ctx.Done():
+			return
+		}
+		runtime.Gosched() // Lets the other runnable workers add their calls.
+		request := &pb.ExecuteCallsRequest{Calls: []*pb.Call{queued[0].call}}
+		for hasMore := true; hasMore && len(queued) < 64; {
+			select {
+			case next := <-q:
+				queued, request.Calls = append(queued, next), append(request.Calls, next.call)
+			default:
+				hasMore = false
+			}
+		}
+		response, err := gateway.ExecuteCalls(ctx, request)
+		for index, answered := range queued {
+			if err == nil {
+				answered.result = response.Results[index]
+			}
+			answered.done <- err
+		}
+	}
+}
+
+func (q callQueue) executeCall(call *pb.Call) (*pb.CallResult, error) {
+	queued := &queuedCall{call: call, done: make(chan error, 1)}
+	q <- queued
+	err := <-queued.done
+	if failure := queued.result.GetError(); failure.GetDetail().GetReason() == pb.Reason_REASON_CONFLICT {
+		err = client.ErrConflict
+	} else if failure != nil {
+		err = errors.New(failure.Message)
+	}
+	return queued.result, err
+}
+
+func (c coalescingClient) BeginTransaction(
+	_ context.Context, request *pb.BeginTransactionRequest,
+) (*pb.BeginTransactionResponse, error) {
+	result, err := c.begins.executeCall(&pb.Call{Request: &pb.Call_BeginTransaction{BeginTransaction: request}})
+	return result.GetBeginTransaction(), err
+}
+
+func (c coalescingClient) CommitTransaction(
+	_ context.Context, request *pb.CommitTransactionRequest,
+) (*pb.CommitTransactionResponse, error) {
+	result, err := c.commits.executeCall(&pb.Call{Request: &pb.Call_CommitTransaction{CommitTransaction: request}})
+	return result.GetCommitTransaction(), err
+}
+
+func newGatewayTransfer(newClient func() transactionClient) transferFunction {
+	var clients []transactionClient
 	for range connectionCount {
-		clients = append(clients, pb.NewGatewayClient(newHTTPClient(), "http://"+address, option))
+		clients = append(clients, newClient())
 	}
 	return func(ctx context.Context, workerIndex int, keys [][]byte) error {
 		for gatewayClient := clients[workerIndex%connectionCount]; ; {
@@ -71,10 +155,11 @@ func newGatewayTransfer(address string, newHTTPClient func() *http.Client, optio
 			}
 			request := &pb.CommitTransactionRequest{TransactionId: begun.TransactionId}
 			for _, row := range buildRows(keys, begun.Values[0].Value, begun.Values[1].Value) {
-				request.Mutations = append(request.Mutations, newSetMutation(string(row.Key), string(row.Value)))
+				request.Mutations = append(request.Mutations,
+					&pb.Mutation{Key: row.Key, Action: &pb.Mutation_SetValue{SetValue: row.Value}})
 			}
 			_, err = gatewayClient.CommitTransaction(ctx, request)
-			if getDetail(err).GetReason() != pb.Reason_REASON_CONFLICT {
+			if getDetail(err).GetReason() != pb.Reason_REASON_CONFLICT && !errors.Is(err, client.ErrConflict) {
 				return err
 			}
 		}
@@ -98,14 +183,22 @@ func BenchmarkTransfer(b *testing.B) {
 	}
 	requireSuccess(b, database.SplitRanges(b.Context(), splitKeys))
 	b.Run("native", func(b *testing.B) { runTransfers(b, cluster, newNativeTransfer(database)) })
-	b.Run("grpc", func(b *testing.B) {
-		runTransfers(b, cluster, newGatewayTransfer(cluster.GatewayAddress, func() *http.Client { return newHTTP2Client(nil) }, connect.WithGRPC()))
-	})
-	b.Run("json", func(b *testing.B) {
-		runTransfers(b, cluster, newGatewayTransfer(cluster.GatewayAddress, func() *http.Client {
-			return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *concurrencyFlag}}
-		}, connect.WithProtoJSON()))
-	})
+	for _, protocol := range []string{"grpc", "json"} {
+		newClient := func() pb.GatewayClient {
+			if protocol == "grpc" {
+				return pb.NewGatewayClient(newHTTP2Client(nil), "http://"+cluster.GatewayAddress, connect.WithGRPC())
+			}
+			httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *concurrencyFlag}}
+			return pb.NewGatewayClient(httpClient, "http://"+cluster.GatewayAddress, connect.WithProtoJSON())
+		}
+		b.Run(protocol, func(b *testing.B) {
+			runTransfers(b, cluster, newGatewayTransfer(func() transactionClient { return newClient() }))
+		})
+		b.Run(protocol+"-coalesced", func(b *testing.B) {
+			runTransfers(b, cluster,
+				newGatewayTransfer(func() transactionClient { return newCoalescingClient(b.Context(), newClient()) }))
+		})
+	}
 
 	snapshot, err := database.OpenSnapshot(b.Context())
 	requireSuccess(b, err)

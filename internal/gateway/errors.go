@@ -44,11 +44,7 @@ func classifyError(err error) (connect.Code, pb.Reason) {
 	return connect.CodeInternal, pb.Reason_REASON_INTERNAL
 }
 
-// convertError turns an error of package client into a *connect.Error with a pb.ErrorDetail.
-func convertError(err error) error {
-	if err == nil {
-		return nil
-	}
+func describeError(err error) (connect.Code, *pb.ErrorDetail) {
 	code, reason := classifyError(err)
 	detail := &pb.ErrorDetail{Reason: reason}
 	if unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err); isUnknown {
@@ -60,6 +56,15 @@ func convertError(err error) error {
 			detail.FailedOperation.Value = encodeValue(failed.Value)
 		}
 	}
+	return code, detail
+}
+
+// convertError turns an error of package client into a *connect.Error with a pb.ErrorDetail.
+func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	code, detail := describeError(err)
 	converted := connect.NewError(code, err)
 	if encoded, err := connect.NewErrorDetail(detail); err == nil {
 		converted.AddDetail(encoded)

@@ -55,6 +55,8 @@ const (
 	GatewayRollbackTransactionProcedure = "/perkv.v1.Gateway/RollbackTransaction"
 	// GatewayResolveCommitProcedure is the fully-qualified name of the Gateway's ResolveCommit RPC.
 	GatewayResolveCommitProcedure = "/perkv.v1.Gateway/ResolveCommit"
+	// GatewayExecuteCallsProcedure is the fully-qualified name of the Gateway's ExecuteCalls RPC.
+	GatewayExecuteCallsProcedure = "/perkv.v1.Gateway/ExecuteCalls"
 )
 
 // GatewayClient is a client for the perkv.v1.Gateway service.
@@ -77,6 +79,9 @@ type GatewayClient interface {
 	RollbackTransaction(context.Context, *RollbackTransactionRequest) (*RollbackTransactionResponse, error)
 	// ResolveCommit returns the final outcome of a commit, on any gateway. An undecided one is rolled back.
 	ResolveCommit(context.Context, *ResolveCommitRequest) (*ResolveCommitResponse, error)
+	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
+	// HTTP request for each. The calls are neither ordered nor atomic together.
+	ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error)
 }
 
 // NewGatewayClient constructs a client for the perkv.v1.Gateway service. By default, it uses the
@@ -144,6 +149,12 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(gatewayMethods.ByName("ResolveCommit")),
 			connect.WithClientOptions(opts...),
 		),
+		executeCalls: connect.NewClient[ExecuteCallsRequest, ExecuteCallsResponse](
+			httpClient,
+			baseURL+GatewayExecuteCallsProcedure,
+			connect.WithSchema(gatewayMethods.ByName("ExecuteCalls")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -158,6 +169,7 @@ type gatewayClient struct {
 	commitTransaction   *connect.Client[CommitTransactionRequest, CommitTransactionResponse]
 	rollbackTransaction *connect.Client[RollbackTransactionRequest, RollbackTransactionResponse]
 	resolveCommit       *connect.Client[ResolveCommitRequest, ResolveCommitResponse]
+	executeCalls        *connect.Client[ExecuteCallsRequest, ExecuteCallsResponse]
 }
 
 // GetValues calls perkv.v1.Gateway.GetValues.
@@ -237,6 +249,15 @@ func (c *gatewayClient) ResolveCommit(ctx context.Context, req *ResolveCommitReq
 	return nil, err
 }
 
+// ExecuteCalls calls perkv.v1.Gateway.ExecuteCalls.
+func (c *gatewayClient) ExecuteCalls(ctx context.Context, req *ExecuteCallsRequest) (*ExecuteCallsResponse, error) {
+	response, err := c.executeCalls.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayHandler is an implementation of the perkv.v1.Gateway service.
 type GatewayHandler interface {
 	// GetValues reads keys at one snapshot.
@@ -257,6 +278,9 @@ type GatewayHandler interface {
 	RollbackTransaction(context.Context, *RollbackTransactionRequest) (*RollbackTransactionResponse, error)
 	// ResolveCommit returns the final outcome of a commit, on any gateway. An undecided one is rolled back.
 	ResolveCommit(context.Context, *ResolveCommitRequest) (*ResolveCommitResponse, error)
+	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
+	// HTTP request for each. The calls are neither ordered nor atomic together.
+	ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error)
 }
 
 // NewGatewayHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -320,6 +344,12 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(gatewayMethods.ByName("ResolveCommit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayExecuteCallsHandler := connect.NewUnaryHandlerSimple(
+		GatewayExecuteCallsProcedure,
+		svc.ExecuteCalls,
+		connect.WithSchema(gatewayMethods.ByName("ExecuteCalls")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/perkv.v1.Gateway/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayGetValuesProcedure:
@@ -340,6 +370,8 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 			gatewayRollbackTransactionHandler.ServeHTTP(w, r)
 		case GatewayResolveCommitProcedure:
 			gatewayResolveCommitHandler.ServeHTTP(w, r)
+		case GatewayExecuteCallsProcedure:
+			gatewayExecuteCallsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -383,4 +415,8 @@ func (UnimplementedGatewayHandler) RollbackTransaction(context.Context, *Rollbac
 
 func (UnimplementedGatewayHandler) ResolveCommit(context.Context, *ResolveCommitRequest) (*ResolveCommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.ResolveCommit is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.ExecuteCalls is not implemented"))
 }

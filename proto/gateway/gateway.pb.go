@@ -1510,6 +1510,519 @@ func (x *ResolveCommitResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+type Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*Call_GetValues
+	//	*Call_ScanPage
+	//	*Call_ExecuteBatch
+	//	*Call_BeginTransaction
+	//	*Call_BufferMutations
+	//	*Call_CommitTransaction
+	//	*Call_RollbackTransaction
+	//	*Call_ResolveCommit
+	Request       isCall_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_gateway_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Call) GetRequest() isCall_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Call) GetGetValues() *GetValuesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_GetValues); ok {
+			return x.GetValues
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetScanPage() *ScanRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ScanPage); ok {
+			return x.ScanPage
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetExecuteBatch() *ExecuteBatchRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ExecuteBatch); ok {
+			return x.ExecuteBatch
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetBeginTransaction() *BeginTransactionRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_BeginTransaction); ok {
+			return x.BeginTransaction
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetBufferMutations() *BufferMutationsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_BufferMutations); ok {
+			return x.BufferMutations
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetCommitTransaction() *CommitTransactionRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_CommitTransaction); ok {
+			return x.CommitTransaction
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetRollbackTransaction() *RollbackTransactionRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_RollbackTransaction); ok {
+			return x.RollbackTransaction
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetResolveCommit() *ResolveCommitRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ResolveCommit); ok {
+			return x.ResolveCommit
+		}
+	}
+	return nil
+}
+
+type isCall_Request interface {
+	isCall_Request()
+}
+
+type Call_GetValues struct {
+	GetValues *GetValuesRequest `protobuf:"bytes,1,opt,name=get_values,json=getValues,proto3,oneof"`
+}
+
+type Call_ScanPage struct {
+	ScanPage *ScanRequest `protobuf:"bytes,2,opt,name=scan_page,json=scanPage,proto3,oneof"`
+}
+
+type Call_ExecuteBatch struct {
+	ExecuteBatch *ExecuteBatchRequest `protobuf:"bytes,3,opt,name=execute_batch,json=executeBatch,proto3,oneof"`
+}
+
+type Call_BeginTransaction struct {
+	BeginTransaction *BeginTransactionRequest `protobuf:"bytes,4,opt,name=begin_transaction,json=beginTransaction,proto3,oneof"`
+}
+
+type Call_BufferMutations struct {
+	BufferMutations *BufferMutationsRequest `protobuf:"bytes,5,opt,name=buffer_mutations,json=bufferMutations,proto3,oneof"`
+}
+
+type Call_CommitTransaction struct {
+	CommitTransaction *CommitTransactionRequest `protobuf:"bytes,6,opt,name=commit_transaction,json=commitTransaction,proto3,oneof"`
+}
+
+type Call_RollbackTransaction struct {
+	RollbackTransaction *RollbackTransactionRequest `protobuf:"bytes,7,opt,name=rollback_transaction,json=rollbackTransaction,proto3,oneof"`
+}
+
+type Call_ResolveCommit struct {
+	ResolveCommit *ResolveCommitRequest `protobuf:"bytes,8,opt,name=resolve_commit,json=resolveCommit,proto3,oneof"`
+}
+
+func (*Call_GetValues) isCall_Request() {}
+
+func (*Call_ScanPage) isCall_Request() {}
+
+func (*Call_ExecuteBatch) isCall_Request() {}
+
+func (*Call_BeginTransaction) isCall_Request() {}
+
+func (*Call_BufferMutations) isCall_Request() {}
+
+func (*Call_CommitTransaction) isCall_Request() {}
+
+func (*Call_RollbackTransaction) isCall_Request() {}
+
+func (*Call_ResolveCommit) isCall_Request() {}
+
+type CallResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Response:
+	//
+	//	*CallResult_GetValues
+	//	*CallResult_ScanPage
+	//	*CallResult_ExecuteBatch
+	//	*CallResult_BeginTransaction
+	//	*CallResult_BufferMutations
+	//	*CallResult_CommitTransaction
+	//	*CallResult_RollbackTransaction
+	//	*CallResult_ResolveCommit
+	//	*CallResult_Error
+	Response      isCallResult_Response `protobuf_oneof:"response"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallResult) Reset() {
+	*x = CallResult{}
+	mi := &file_gateway_gateway_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallResult) ProtoMessage() {}
+
+func (x *CallResult) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
+func (*CallResult) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CallResult) GetResponse() isCallResult_Response {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *CallResult) GetGetValues() *GetValuesResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_GetValues); ok {
+			return x.GetValues
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetScanPage() *ScanResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_ScanPage); ok {
+			return x.ScanPage
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetExecuteBatch() *ExecuteBatchResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_ExecuteBatch); ok {
+			return x.ExecuteBatch
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetBeginTransaction() *BeginTransactionResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_BeginTransaction); ok {
+			return x.BeginTransaction
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetBufferMutations() *BufferMutationsResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_BufferMutations); ok {
+			return x.BufferMutations
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetCommitTransaction() *CommitTransactionResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_CommitTransaction); ok {
+			return x.CommitTransaction
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetRollbackTransaction() *RollbackTransactionResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_RollbackTransaction); ok {
+			return x.RollbackTransaction
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetResolveCommit() *ResolveCommitResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_ResolveCommit); ok {
+			return x.ResolveCommit
+		}
+	}
+	return nil
+}
+
+func (x *CallResult) GetError() *CallError {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+type isCallResult_Response interface {
+	isCallResult_Response()
+}
+
+type CallResult_GetValues struct {
+	GetValues *GetValuesResponse `protobuf:"bytes,1,opt,name=get_values,json=getValues,proto3,oneof"`
+}
+
+type CallResult_ScanPage struct {
+	ScanPage *ScanResponse `protobuf:"bytes,2,opt,name=scan_page,json=scanPage,proto3,oneof"`
+}
+
+type CallResult_ExecuteBatch struct {
+	ExecuteBatch *ExecuteBatchResponse `protobuf:"bytes,3,opt,name=execute_batch,json=executeBatch,proto3,oneof"`
+}
+
+type CallResult_BeginTransaction struct {
+	BeginTransaction *BeginTransactionResponse `protobuf:"bytes,4,opt,name=begin_transaction,json=beginTransaction,proto3,oneof"`
+}
+
+type CallResult_BufferMutations struct {
+	BufferMutations *BufferMutationsResponse `protobuf:"bytes,5,opt,name=buffer_mutations,json=bufferMutations,proto3,oneof"`
+}
+
+type CallResult_CommitTransaction struct {
+	CommitTransaction *CommitTransactionResponse `protobuf:"bytes,6,opt,name=commit_transaction,json=commitTransaction,proto3,oneof"`
+}
+
+type CallResult_RollbackTransaction struct {
+	RollbackTransaction *RollbackTransactionResponse `protobuf:"bytes,7,opt,name=rollback_transaction,json=rollbackTransaction,proto3,oneof"`
+}
+
+type CallResult_ResolveCommit struct {
+	ResolveCommit *ResolveCommitResponse `protobuf:"bytes,8,opt,name=resolve_commit,json=resolveCommit,proto3,oneof"`
+}
+
+type CallResult_Error struct {
+	Error *CallError `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
+}
+
+func (*CallResult_GetValues) isCallResult_Response() {}
+
+func (*CallResult_ScanPage) isCallResult_Response() {}
+
+func (*CallResult_ExecuteBatch) isCallResult_Response() {}
+
+func (*CallResult_BeginTransaction) isCallResult_Response() {}
+
+func (*CallResult_BufferMutations) isCallResult_Response() {}
+
+func (*CallResult_CommitTransaction) isCallResult_Response() {}
+
+func (*CallResult_RollbackTransaction) isCallResult_Response() {}
+
+func (*CallResult_ResolveCommit) isCallResult_Response() {}
+
+func (*CallResult_Error) isCallResult_Response() {}
+
+// CallError is the error with which the call would have failed by itself.
+type CallError struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Message       string                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	Detail        *ErrorDetail           `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallError) Reset() {
+	*x = CallError{}
+	mi := &file_gateway_gateway_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallError) ProtoMessage() {}
+
+func (x *CallError) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallError.ProtoReflect.Descriptor instead.
+func (*CallError) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CallError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallError) GetDetail() *ErrorDetail {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
+type ExecuteCallsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteCallsRequest) Reset() {
+	*x = ExecuteCallsRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteCallsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteCallsRequest) ProtoMessage() {}
+
+func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteCallsRequest.ProtoReflect.Descriptor instead.
+func (*ExecuteCallsRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ExecuteCallsRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type ExecuteCallsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*CallResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // One for each call.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteCallsResponse) Reset() {
+	*x = ExecuteCallsResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteCallsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteCallsResponse) ProtoMessage() {}
+
+func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteCallsResponse.ProtoReflect.Descriptor instead.
+func (*ExecuteCallsResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ExecuteCallsResponse) GetResults() []*CallResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type ErrorDetail struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Reason          Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=perkv.v1.Reason" json:"reason,omitempty"`
@@ -1521,7 +2034,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +2046,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +2059,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ErrorDetail) GetReason() Reason {
@@ -1581,7 +2094,7 @@ type FailedOperation struct {
 
 func (x *FailedOperation) Reset() {
 	*x = FailedOperation{}
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +2106,7 @@ func (x *FailedOperation) String() string {
 func (*FailedOperation) ProtoMessage() {}
 
 func (x *FailedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +2119,7 @@ func (x *FailedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedOperation.ProtoReflect.Descriptor instead.
 func (*FailedOperation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FailedOperation) GetIndex() uint32 {
@@ -1720,7 +2233,39 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\fcommit_token\x18\x01 \x01(\tR\vcommitToken\"R\n" +
 	"\x15ResolveCommitResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\xa0\x01\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\xe4\x04\n" +
+	"\x04Call\x12;\n" +
+	"\n" +
+	"get_values\x18\x01 \x01(\v2\x1a.perkv.v1.GetValuesRequestH\x00R\tgetValues\x124\n" +
+	"\tscan_page\x18\x02 \x01(\v2\x15.perkv.v1.ScanRequestH\x00R\bscanPage\x12D\n" +
+	"\rexecute_batch\x18\x03 \x01(\v2\x1d.perkv.v1.ExecuteBatchRequestH\x00R\fexecuteBatch\x12P\n" +
+	"\x11begin_transaction\x18\x04 \x01(\v2!.perkv.v1.BeginTransactionRequestH\x00R\x10beginTransaction\x12M\n" +
+	"\x10buffer_mutations\x18\x05 \x01(\v2 .perkv.v1.BufferMutationsRequestH\x00R\x0fbufferMutations\x12S\n" +
+	"\x12commit_transaction\x18\x06 \x01(\v2\".perkv.v1.CommitTransactionRequestH\x00R\x11commitTransaction\x12Y\n" +
+	"\x14rollback_transaction\x18\a \x01(\v2$.perkv.v1.RollbackTransactionRequestH\x00R\x13rollbackTransaction\x12G\n" +
+	"\x0eresolve_commit\x18\b \x01(\v2\x1e.perkv.v1.ResolveCommitRequestH\x00R\rresolveCommitB\t\n" +
+	"\arequest\"\xa0\x05\n" +
+	"\n" +
+	"CallResult\x12<\n" +
+	"\n" +
+	"get_values\x18\x01 \x01(\v2\x1b.perkv.v1.GetValuesResponseH\x00R\tgetValues\x125\n" +
+	"\tscan_page\x18\x02 \x01(\v2\x16.perkv.v1.ScanResponseH\x00R\bscanPage\x12E\n" +
+	"\rexecute_batch\x18\x03 \x01(\v2\x1e.perkv.v1.ExecuteBatchResponseH\x00R\fexecuteBatch\x12Q\n" +
+	"\x11begin_transaction\x18\x04 \x01(\v2\".perkv.v1.BeginTransactionResponseH\x00R\x10beginTransaction\x12N\n" +
+	"\x10buffer_mutations\x18\x05 \x01(\v2!.perkv.v1.BufferMutationsResponseH\x00R\x0fbufferMutations\x12T\n" +
+	"\x12commit_transaction\x18\x06 \x01(\v2#.perkv.v1.CommitTransactionResponseH\x00R\x11commitTransaction\x12Z\n" +
+	"\x14rollback_transaction\x18\a \x01(\v2%.perkv.v1.RollbackTransactionResponseH\x00R\x13rollbackTransaction\x12H\n" +
+	"\x0eresolve_commit\x18\b \x01(\v2\x1f.perkv.v1.ResolveCommitResponseH\x00R\rresolveCommit\x12+\n" +
+	"\x05error\x18\x0f \x01(\v2\x13.perkv.v1.CallErrorH\x00R\x05errorB\n" +
+	"\n" +
+	"\bresponse\"T\n" +
+	"\tCallError\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\tR\amessage\x12-\n" +
+	"\x06detail\x18\x02 \x01(\v2\x15.perkv.v1.ErrorDetailR\x06detail\";\n" +
+	"\x13ExecuteCallsRequest\x12$\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0e.perkv.v1.CallR\x05calls\"F\n" +
+	"\x14ExecuteCallsResponse\x12.\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.perkv.v1.CallResultR\aresults\"\xa0\x01\n" +
 	"\vErrorDetail\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.perkv.v1.ReasonR\x06reason\x12!\n" +
 	"\fcommit_token\x18\x02 \x01(\tR\vcommitToken\x12D\n" +
@@ -1745,7 +2290,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x17REASON_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12 \n" +
 	"\x1cREASON_TRANSACTION_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xde\x05\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xad\x06\n" +
 	"\aGateway\x12D\n" +
 	"\tGetValues\x12\x1a.perkv.v1.GetValuesRequest\x1a\x1b.perkv.v1.GetValuesResponse\x12<\n" +
 	"\tScanRange\x12\x15.perkv.v1.ScanRequest\x1a\x16.perkv.v1.ScanResponse0\x01\x129\n" +
@@ -1755,7 +2300,8 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x0fBufferMutations\x12 .perkv.v1.BufferMutationsRequest\x1a!.perkv.v1.BufferMutationsResponse\x12\\\n" +
 	"\x11CommitTransaction\x12\".perkv.v1.CommitTransactionRequest\x1a#.perkv.v1.CommitTransactionResponse\x12b\n" +
 	"\x13RollbackTransaction\x12$.perkv.v1.RollbackTransactionRequest\x1a%.perkv.v1.RollbackTransactionResponse\x12P\n" +
-	"\rResolveCommit\x12\x1e.perkv.v1.ResolveCommitRequest\x1a\x1f.perkv.v1.ResolveCommitResponseB0Z.github.com/perkv/perkv/proto/gateway;gatewaypbb\x06proto3"
+	"\rResolveCommit\x12\x1e.perkv.v1.ResolveCommitRequest\x1a\x1f.perkv.v1.ResolveCommitResponse\x12M\n" +
+	"\fExecuteCalls\x12\x1d.perkv.v1.ExecuteCallsRequest\x1a\x1e.perkv.v1.ExecuteCallsResponseB0Z.github.com/perkv/perkv/proto/gateway;gatewaypbb\x06proto3"
 
 var (
 	file_gateway_gateway_proto_rawDescOnce sync.Once
@@ -1770,7 +2316,7 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Reason)(0),                         // 0: perkv.v1.Reason
 	(*Empty)(nil),                       // 1: perkv.v1.Empty
@@ -1795,8 +2341,13 @@ var file_gateway_gateway_proto_goTypes = []any{
 	(*RollbackTransactionResponse)(nil), // 20: perkv.v1.RollbackTransactionResponse
 	(*ResolveCommitRequest)(nil),        // 21: perkv.v1.ResolveCommitRequest
 	(*ResolveCommitResponse)(nil),       // 22: perkv.v1.ResolveCommitResponse
-	(*ErrorDetail)(nil),                 // 23: perkv.v1.ErrorDetail
-	(*FailedOperation)(nil),             // 24: perkv.v1.FailedOperation
+	(*Call)(nil),                        // 23: perkv.v1.Call
+	(*CallResult)(nil),                  // 24: perkv.v1.CallResult
+	(*CallError)(nil),                   // 25: perkv.v1.CallError
+	(*ExecuteCallsRequest)(nil),         // 26: perkv.v1.ExecuteCallsRequest
+	(*ExecuteCallsResponse)(nil),        // 27: perkv.v1.ExecuteCallsResponse
+	(*ErrorDetail)(nil),                 // 28: perkv.v1.ErrorDetail
+	(*FailedOperation)(nil),             // 29: perkv.v1.FailedOperation
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
 	2,  // 0: perkv.v1.GetValuesResponse.values:type_name -> perkv.v1.Value
@@ -1813,32 +2364,54 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	2,  // 11: perkv.v1.BeginTransactionResponse.values:type_name -> perkv.v1.Value
 	12, // 12: perkv.v1.BufferMutationsRequest.mutations:type_name -> perkv.v1.Mutation
 	12, // 13: perkv.v1.CommitTransactionRequest.mutations:type_name -> perkv.v1.Mutation
-	0,  // 14: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
-	24, // 15: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
-	2,  // 16: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
-	4,  // 17: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
-	6,  // 18: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
-	6,  // 19: perkv.v1.Gateway.ScanPage:input_type -> perkv.v1.ScanRequest
-	10, // 20: perkv.v1.Gateway.ExecuteBatch:input_type -> perkv.v1.ExecuteBatchRequest
-	13, // 21: perkv.v1.Gateway.BeginTransaction:input_type -> perkv.v1.BeginTransactionRequest
-	15, // 22: perkv.v1.Gateway.BufferMutations:input_type -> perkv.v1.BufferMutationsRequest
-	17, // 23: perkv.v1.Gateway.CommitTransaction:input_type -> perkv.v1.CommitTransactionRequest
-	19, // 24: perkv.v1.Gateway.RollbackTransaction:input_type -> perkv.v1.RollbackTransactionRequest
-	21, // 25: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
-	5,  // 26: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
-	7,  // 27: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
-	7,  // 28: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
-	11, // 29: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
-	14, // 30: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
-	16, // 31: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
-	18, // 32: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
-	20, // 33: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
-	22, // 34: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 14: perkv.v1.Call.get_values:type_name -> perkv.v1.GetValuesRequest
+	6,  // 15: perkv.v1.Call.scan_page:type_name -> perkv.v1.ScanRequest
+	10, // 16: perkv.v1.Call.execute_batch:type_name -> perkv.v1.ExecuteBatchRequest
+	13, // 17: perkv.v1.Call.begin_transaction:type_name -> perkv.v1.BeginTransactionRequest
+	15, // 18: perkv.v1.Call.buffer_mutations:type_name -> perkv.v1.BufferMutationsRequest
+	17, // 19: perkv.v1.Call.commit_transaction:type_name -> perkv.v1.CommitTransactionRequest
+	19, // 20: perkv.v1.Call.rollback_transaction:type_name -> perkv.v1.RollbackTransactionRequest
+	21, // 21: perkv.v1.Call.resolve_commit:type_name -> perkv.v1.ResolveCommitRequest
+	5,  // 22: perkv.v1.CallResult.get_values:type_name -> perkv.v1.GetValuesResponse
+	7,  // 23: perkv.v1.CallResult.scan_page:type_name -> perkv.v1.ScanResponse
+	11, // 24: perkv.v1.CallResult.execute_batch:type_name -> perkv.v1.ExecuteBatchResponse
+	14, // 25: perkv.v1.CallResult.begin_transaction:type_name -> perkv.v1.BeginTransactionResponse
+	16, // 26: perkv.v1.CallResult.buffer_mutations:type_name -> perkv.v1.BufferMutationsResponse
+	18, // 27: perkv.v1.CallResult.commit_transaction:type_name -> perkv.v1.CommitTransactionResponse
+	20, // 28: perkv.v1.CallResult.rollback_transaction:type_name -> perkv.v1.RollbackTransactionResponse
+	22, // 29: perkv.v1.CallResult.resolve_commit:type_name -> perkv.v1.ResolveCommitResponse
+	25, // 30: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
+	28, // 31: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
+	23, // 32: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
+	24, // 33: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
+	0,  // 34: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
+	29, // 35: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
+	2,  // 36: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
+	4,  // 37: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
+	6,  // 38: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
+	6,  // 39: perkv.v1.Gateway.ScanPage:input_type -> perkv.v1.ScanRequest
+	10, // 40: perkv.v1.Gateway.ExecuteBatch:input_type -> perkv.v1.ExecuteBatchRequest
+	13, // 41: perkv.v1.Gateway.BeginTransaction:input_type -> perkv.v1.BeginTransactionRequest
+	15, // 42: perkv.v1.Gateway.BufferMutations:input_type -> perkv.v1.BufferMutationsRequest
+	17, // 43: perkv.v1.Gateway.CommitTransaction:input_type -> perkv.v1.CommitTransactionRequest
+	19, // 44: perkv.v1.Gateway.RollbackTransaction:input_type -> perkv.v1.RollbackTransactionRequest
+	21, // 45: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
+	26, // 46: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
+	5,  // 47: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
+	7,  // 48: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
+	7,  // 49: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
+	11, // 50: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
+	14, // 51: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
+	16, // 52: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
+	18, // 53: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
+	20, // 54: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
+	22, // 55: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
+	27, // 56: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
+	47, // [47:57] is the sub-list for method output_type
+	37, // [37:47] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_gateway_gateway_proto_init() }
@@ -1870,13 +2443,34 @@ func file_gateway_gateway_proto_init() {
 		(*Mutation_DeleteKey)(nil),
 		(*Mutation_LockKey)(nil),
 	}
+	file_gateway_gateway_proto_msgTypes[22].OneofWrappers = []any{
+		(*Call_GetValues)(nil),
+		(*Call_ScanPage)(nil),
+		(*Call_ExecuteBatch)(nil),
+		(*Call_BeginTransaction)(nil),
+		(*Call_BufferMutations)(nil),
+		(*Call_CommitTransaction)(nil),
+		(*Call_RollbackTransaction)(nil),
+		(*Call_ResolveCommit)(nil),
+	}
+	file_gateway_gateway_proto_msgTypes[23].OneofWrappers = []any{
+		(*CallResult_GetValues)(nil),
+		(*CallResult_ScanPage)(nil),
+		(*CallResult_ExecuteBatch)(nil),
+		(*CallResult_BeginTransaction)(nil),
+		(*CallResult_BufferMutations)(nil),
+		(*CallResult_CommitTransaction)(nil),
+		(*CallResult_RollbackTransaction)(nil),
+		(*CallResult_ResolveCommit)(nil),
+		(*CallResult_Error)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -195,6 +195,7 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 		getError(reader.BufferMutations(t.Context(), &gatewaypb.BufferMutationsRequest{TransactionId: id})),
 		getError(reader.CommitTransaction(t.Context(), &gatewaypb.CommitTransactionRequest{TransactionId: id})),
 		getError(reader.RollbackTransaction(t.Context(), &gatewaypb.RollbackTransactionRequest{TransactionId: id})),
+		getError(reader.ExecuteCalls(t.Context(), &gatewaypb.ExecuteCallsRequest{})),
 		getError(reader.ResolveCommit(t.Context(), &gatewaypb.ResolveCommitRequest{CommitToken: begun.CommitToken})),
 	} {
 		if connect.CodeOf(err) != connect.CodePermissionDenied {

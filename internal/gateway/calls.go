@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/perkv/perkv/client"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+const maxCallCount = 128
+
+// ExecuteCalls fails as a whole only before it starts a call (invariant 1).
+func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequest) (*pb.ExecuteCallsResponse, error) {
+	callCount := len(request.Calls)
+	if callCount > maxCallCount {
+		return nil, fmt.Errorf("%w: the request has %d calls: the limit is %d", client.ErrTooLarge, callCount, maxCallCount)
+	}
+	if err := ctx.Value(meteredBodyKey{}).(*meteredBody).chargeBytes(callCount * requestOverhead); err != nil {
+		return nil, err
+	}
+	results := make([]*pb.CallResult, callCount)
+	var calls sync.WaitGroup
+	for index, call := range request.Calls {
+		calls.Go(func() {
+			result, err := s.executeCall(ctx, call)
+			if err != nil {
+				_, detail := describeError(err)
+				message := strings.ToValidUTF8(err.Error(), "?") // Otherwise the whole response could not be encoded.
+				result.Response = &pb.CallResult_Error{Error: &pb.CallError{Message: message, Detail: detail}}
+			}
+			results[index] = result
+		})
+	}
+	calls.Wait()
+	return &pb.ExecuteCallsResponse{Results: results}, nil
+}
+
+func (s *service) executeCall(ctx context.Context, call *pb.Call) (*pb.CallResult, error) {
+	switch request := call.GetRequest().(type) {
+	case *pb.Call_GetValues:
+		response, err := s.GetValues(ctx, request.GetValues)
+		return &pb.CallResult{Response: &pb.CallResult_GetValues{GetValues: response}}, err
+	case *pb.Call_ScanPage:
+		response, err := s.ScanPage(ctx, request.ScanPage)
+		return &pb.CallResult{Response: &pb.CallResult_ScanPage{ScanPage: response}}, err
+	case *pb.Call_ExecuteBatch:
+		response, err := s.ExecuteBatch(ctx, request.ExecuteBatch)
+		return &pb.CallResult{Response: &pb.CallResult_ExecuteBatch{ExecuteBatch: response}}, err
+	case *pb.Call_BeginTransaction:
+		response, err := s.BeginTransaction(ctx, request.BeginTransaction)
+		return &pb.CallResult{Response: &pb.CallResult_BeginTransaction{BeginTransaction: response}}, err
+	case *pb.Call_BufferMutations:
+		response, err := s.BufferMutations(ctx, request.BufferMutations)
+		return &pb.CallResult{Response: &pb.CallResult_BufferMutations{BufferMutations: response}}, err
+	case *pb.Call_CommitTransaction:
+		response, err := s.CommitTransaction(ctx, request.CommitTransaction)
+		return &pb.CallResult{Response: &pb.CallResult_CommitTransaction{CommitTransaction: response}}, err
+	case *pb.Call_RollbackTransaction:
+		response, err := s.RollbackTransaction(ctx, request.RollbackTransaction)
+		return &pb.CallResult{Response: &pb.CallResult_RollbackTransaction{RollbackTransaction: response}}, err
+	case *pb.Call_ResolveCommit:
+		response, err := s.ResolveCommit(ctx, request.ResolveCommit)
+		return &pb.CallResult{Response: &pb.CallResult_ResolveCommit{ResolveCommit: response}}, err
+	}
+	return &pb.CallResult{}, fmt.Errorf("%w: the call has no known request", client.ErrInvalidArgument)
+}

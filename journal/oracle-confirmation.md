@@ -124,6 +124,19 @@ stop-the-world phases took 9 to 29 ms because their threads were descheduled. Th
 simulated stores in the members' process, p99 on one connection was 9 to 105 ms. Go has no priorities, so a meta leader
 that is short of CPU delays timestamps behind directory work; look-ups at followers would be the next design to try.
 
+On a virtual machine of 8 vCPUs that ran nothing else, the p99 is still affected. In ms, three runs:
+
+| Connections x in flight | Empty | Loaded | Loaded, with cheaper reports and the server's heap policy | The same, simulated stores on 2 other vCPUs |
+| --- | --- | --- | --- | --- |
+| 1 x 1 | 0.35, 0.41, 0.55 | 1.4, 1.6, 1.7 | 1.0, 1.3, 1.5 | 0.57, 0.71, 1.3 |
+| 100 x 1 | 1.6, 1.8, 2.0 | 4.6, 6.3, 7.6 | 4.6, 5.0, 5.2 | 3.2, 4.3, 5.0 |
+| 100 x 8 | 3.3, 3.4, 3.7 | 7.8, 9.5, 10.3 | 7.6, 7.9, 8.3 | 6.3, 6.5, 7.6 |
+
+The median of one caller is unchanged (0.17 to 0.21 ms). A report that changes only the size or the load no longer clones
+the descriptor or recounts the range; reports had been 15% of the CPU time and 36% of the allocations. The two changes were not
+measured apart. What remains is competition for CPUs with the system calls of 24,000 requests a second, and with a planner
+that never finishes in this benchmark, because its actions fail.
+
 ## Idle replicas
 
 A store process with 10,000 idle replicas and an advancing safe point used 6.2% of a core, and 4.7% a minute later. The

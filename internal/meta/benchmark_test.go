@@ -19,6 +19,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -193,6 +194,7 @@ func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount, depth int) 
 }
 
 func BenchmarkOracle(b *testing.B) {
+	process.SetHeapHeadroom(1 << 30) // As `perkv meta` does with a memory limit of 8 GiB.
 	g := startLoopbackGroup(b)
 	for _, rangeCount := range []int{0, 150_000} {
 		if rangeCount > 0 {

@@ -60,16 +60,25 @@ func ValidateDescriptor(descriptor *pb.RangeDescriptor) error {
 // AddReport records the report of leader, unless newer information is present. leader is 0 if the descriptor comes
 // from a replica without a leader. The directory keeps no reference to report.
 func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time.Time) {
-	descriptor := report.Range.CloneVT()
-	entry := &Range{
-		Descriptor: descriptor, Voters: ListNodes(descriptor.Membership.Voters), Leader: leader, Term: report.Term,
-		SizeBytes: report.SizeBytes, MembershipChangeTime: now,
-	}
+	var load float64
 	if report.Load > 0 && !math.IsInf(report.Load, 0) {
-		entry.Load = report.Load
+		load = report.Load
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	// Most reports change only the size or the load, which no count depends on.
+	if known, isFound := d.ranges.Get(string(report.Range.StartKey)); isFound && known.IsConfirmed() &&
+		known.Leader == leader && known.Term == report.Term && known.Descriptor.EqualVT(report.Range) {
+		entry := *known
+		entry.SizeBytes, entry.Load = report.SizeBytes, load
+		d.ranges.Set(string(report.Range.StartKey), &entry)
+		return
+	}
+	descriptor := report.Range.CloneVT()
+	entry := &Range{
+		Descriptor: descriptor, Voters: ListNodes(descriptor.Membership.Voters), Leader: leader, Term: report.Term,
+		SizeBytes: report.SizeBytes, Load: load, MembershipChangeTime: now,
+	}
 	var overlapping []*Range
 	isStale := false
 	d.ascendFrom(descriptor.StartKey, func(other *Range) bool {

@@ -189,3 +189,18 @@ func BenchmarkDirectory(b *testing.B) {
 		})
 	}
 }
+
+func TestRepeatedReportUpdatesTheSizeAndLoadOfANewEntry(t *testing.T) {
+	var d Directory
+	report := newReport(1, "", "", 1, 5, 1, 2, 3)
+	d.AddReport(report, 1, time.Time{})
+	first := d.FindRange(nil)
+	report.SizeBytes, report.Load = 7, 1000
+	d.AddReport(report, 1, time.Time{})
+	if second := d.FindRange(nil); second.SizeBytes != 7 || second.Load != 1000 || first.Load != 0 {
+		t.Errorf("size_bytes=%d load=%v first_load=%v, expected 7, 1000 and 0", second.SizeBytes, second.Load, first.Load)
+	}
+	if counts := d.GetStoreCounts(1); counts != (StoreCounts{ReplicaCount: 1, LeaderCount: 1}) {
+		t.Errorf("counts=%+v, expected one replica and one leader", counts)
+	}
+}

@@ -146,8 +146,7 @@ func (l *Limiter) applyState(state *controlState) {
 	l.maxWaiterCount.Store(maxWaiterCount)
 	l.startInterval.Store(startInterval)
 	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
-	l.mutex.Lock()
-	l.startWaitersAndUnlock()
+	l.startWaiters()
 }
 
 // sampleLoad observes one interval. If state has no limit, a refusal sets one without waiting for the interval's end.

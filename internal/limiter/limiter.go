@@ -9,8 +9,6 @@
 package limiter
 
 import (
-	"cmp"
-	"container/list"
 	"context"
 	"math"
 	"sync"
@@ -50,17 +48,11 @@ type Limiter struct {
 	_      [64]byte
 
 	mutex                sync.Mutex
-	retryQueue, newQueue list.List // Of *waiter.
+	retryQueue, newQueue waitQueue
 	isClosed             bool
 	closed               chan struct{}
 	controller           sync.WaitGroup
 	lastProgress         progress // Belongs to the controller.
-}
-
-type waiter struct {
-	queue   *list.List
-	delta   int64         // Its addition to Limiter.counts.
-	started chan struct{} // Closed once the waiter is counted.
 }
 
 // NewLimiter returns a Limiter without a limit.
@@ -89,7 +81,7 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 		l.addCall(admissionUnit + 1)
 	case l.isQueueTooLong(ctx):
 		return ErrRefused
-	case !l.waitInQueue(ctx, &l.newQueue, admissionUnit+1):
+	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
 	}
 	return nil
@@ -100,10 +92,8 @@ func (l *Limiter) StartCall() { l.addCall(1) }
 
 // FinishCall ends a call of AdmitCall or StartCall.
 func (l *Limiter) FinishCall() {
-	if int64(int32(l.counts.Add(-1))) < l.limit.Load() && l.waiterCount.Load() > 0 {
-		l.mutex.Lock()
-		l.startWaitersAndUnlock()
-	}
+	l.counts.Add(-1)
+	l.startWaiters()
 }
 
 // SuspendCall records that a store has refused a request, and does not count its call until ResumeCall. If that call
@@ -123,7 +113,7 @@ func (l *Limiter) SuspendCall() (isPaced bool) {
 
 // ResumeCall waits, ahead of new work, until a suspended call may retry or ctx ends. The call is then counted again.
 func (l *Limiter) ResumeCall(ctx context.Context) {
-	if l.hasRoom() || !l.waitInQueue(ctx, &l.retryQueue, 1) {
+	if l.hasRoom() || !l.waitInQueue(ctx, &l.retryQueue) {
 		l.StartCall()
 	}
 }
@@ -156,41 +146,52 @@ func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 	return hasDeadline && waiterCount > 0 && time.Until(deadline) < 2*expectedTime
 }
 
-// waitInQueue reports whether delta was added to counts before ctx ended.
-func (l *Limiter) waitInQueue(ctx context.Context, queue *list.List, delta int64) bool {
-	w := &waiter{queue: queue, delta: delta, started: make(chan struct{})}
+// waitInQueue reports whether the call was counted before ctx ended.
+func (l *Limiter) waitInQueue(ctx context.Context, queue *waitQueue) bool {
 	l.waiterCount.Add(1)
 	l.mutex.Lock()
-	element := queue.PushBack(w)
-	l.startWaitersAndUnlock() // A call may have finished, or the limit risen, before waiterCount changed.
+	group := queue.addWaiter()
+	l.mutex.Unlock()
+	l.startWaiters() // A call may have finished, or the limit risen, before waiterCount changed.
 	select {
-	case <-w.started:
+	case <-group.started:
 		return true
 	case <-ctx.Done():
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	select {
-	case <-w.started:
-		return true
-	default:
-		queue.Remove(element)
+	if !group.isStarted {
+		queue.removeWaiter(group)
 		l.waiterCount.Add(-1)
-		return false
+	}
+	return group.isStarted
+}
+
+// startWaiters starts groups of waiters while the calls in flight are below the limit.
+func (l *Limiter) startWaiters() {
+	for l.waiterCount.Load() > 0 && l.getInFlightCount() < l.limit.Load() {
+		group := l.takeGroup()
+		if group == nil {
+			return
+		}
+		close(group.started) // Outside the mutex, because waking a goroutine takes about a microsecond.
 	}
 }
 
-func (l *Limiter) startWaitersAndUnlock() {
+// takeGroup counts the next group as in flight. It returns nil if there is no group or no room.
+func (l *Limiter) takeGroup() *waiterGroup {
+	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.getInFlightCount() < l.limit.Load() {
-		element := cmp.Or(l.retryQueue.Front(), l.newQueue.Front())
-		if element == nil {
-			return
-		}
-		w := element.Value.(*waiter)
-		w.queue.Remove(element)
-		l.counts.Add(w.delta)
-		l.waiterCount.Add(-1)
-		close(w.started)
+	if l.getInFlightCount() >= l.limit.Load() {
+		return nil
 	}
+	group, delta := l.retryQueue.removeFirstGroup(), int64(1)
+	if group == nil {
+		group, delta = l.newQueue.removeFirstGroup(), admissionUnit+1
+	}
+	if group != nil {
+		l.counts.Add(group.waiterCount * delta)
+		l.waiterCount.Add(-group.waiterCount)
+	}
+	return group
 }

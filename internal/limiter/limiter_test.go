@@ -3,6 +3,7 @@ package limiter
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -75,14 +76,17 @@ func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
 
 func TestWaitersStartInOrderAsCallsFinish(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
-		admitted := startWaiters(t, l, 3)
+		admitted := startWaiters(t, l, 3*maxGroupSize)
 		l.FinishCall() // The calls in flight now equal the limit.
-		for expected := range 3 {
+		for groupIndex := range 3 {
 			if synctest.Wait(); len(admitted) != 0 {
 				t.Fatalf("waiter %d started above the limit", <-admitted)
 			}
-			if l.FinishCall(); <-admitted != expected {
-				t.Fatalf("expected waiter %d to start", expected)
+			for range maxGroupSize {
+				l.FinishCall()
+				if index := <-admitted; index/maxGroupSize != groupIndex {
+					t.Fatalf("waiter %d started: expected one of group %d", index, groupIndex)
+				}
 			}
 		}
 	})
@@ -97,6 +101,9 @@ func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
 		}
 		if l.waiterCount.Load() != 0 || l.getInFlightCount() != minLimit+1 {
 			t.Errorf("waiter_count=%d in_flight_count=%d: expected no change", l.waiterCount.Load(), l.getInFlightCount())
+		}
+		if l.newQueue.groups.Len() != 0 {
+			t.Error("the waiter's empty group remains")
 		}
 	})
 }
@@ -242,6 +249,24 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 		if recovered := offerLoad(capacity/2, recoverySeconds*time.Second); len(recovered) != capacity/2*recoverySeconds ||
 			slices.Max(recovered) > tick {
 			t.Errorf("success_count=%d after the surge: expected every call to succeed within %v", len(recovered), tick)
+		}
+	})
+}
+
+// BenchmarkCallThroughTheQueue has so many callers that every call waits.
+func BenchmarkCallThroughTheQueue(b *testing.B) {
+	l := NewLimiter()
+	l.isControlling.Store(true) // No controller changes the limit.
+	l.applyState(&controlState{limit: minLimit})
+	b.SetParallelism(8 * minLimit / runtime.GOMAXPROCS(0))
+	b.RunParallel(func(iterations *testing.PB) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		for iterations.Next() {
+			if l.AdmitCall(ctx) == nil {
+				runtime.Gosched()
+				l.FinishCall()
+			}
 		}
 	})
 }

@@ -108,9 +108,9 @@ func (c Config) applyDefaults() Config {
 	c.Skew = cmp.Or(c.Skew, SkewMerchant)
 	c.API = cmp.Or(c.API, DefaultAPI)
 	c.InstanceCount = max(c.InstanceCount, 1)
-	// An open loop can have 500 ms of arrivals in flight. With fewer, an overload would queue in the generator, where
+	// An open loop can have 200 ms of arrivals in flight. With fewer, an overload would queue in the generator, where
 	// the client cannot refuse it early.
-	c.Concurrency = cmp.Or(c.Concurrency, min(max(int(c.Rate/2), defaultClientCount), 16384))
+	c.Concurrency = cmp.Or(c.Concurrency, min(max(int(c.Rate/5), defaultClientCount), 16384))
 	if c.OnPhaseProgress == nil {
 		c.OnPhaseProgress = func(Phase, int64, int64) {}
 	}

@@ -2,9 +2,12 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
 )
 
@@ -12,8 +15,9 @@ const (
 	// minPacingInterval bounds the timers of an open loop. The operations that become due meanwhile start together,
 	// and their latency includes the delay.
 	minPacingInterval = 200 * time.Microsecond
-	// maxIdleWorkerCount lets the workers of a burst exit, because every garbage collection scans their stacks.
-	maxIdleWorkerCount = 1024
+	// spareWorkerCount bounds the idle workers beyond one for each busy worker. The other workers of a burst exit,
+	// because every garbage collection scans their stacks.
+	spareWorkerCount = 1024
 )
 
 // openLoop starts evenly spaced arrivals. An arrival time depends only on the arrival's index, so a backlog needs no
@@ -21,6 +25,7 @@ const (
 type openLoop struct {
 	rate           float64
 	maxWorkerCount int
+	hasRefusal     atomic.Bool // Since the last tick.
 
 	mutex                  sync.Mutex
 	dueCount, startedCount int
@@ -50,7 +55,9 @@ func (r *runner) runOpenLoop(
 		group.Go(func() {
 			defer w.releaseContext()
 			for arrival, hasArrival := <-arrivals; hasArrival && ctx.Err() == nil; {
-				_ = runOperation(w, arrival) // It records its own failure.
+				if errors.Is(runOperation(w, arrival), client.ErrOverloaded) && !l.hasRefusal.Load() {
+					l.hasRefusal.Store(true)
+				}
 				arrival, hasArrival = l.awaitArrival(arrivals)
 			}
 		})
@@ -60,34 +67,43 @@ func (r *runner) runOpenLoop(
 		if delay := l.getArrival(index) - r.recorder.getElapsed(); delay > 0 {
 			_ = retry.Sleep(ctx, max(delay, minPacingInterval)) // The loop condition reports the end of ctx.
 		}
-		for end := min(r.recorder.getElapsed()+1, r.recorder.measureEnd); l.getArrival(index) < end; index++ {
-			switch arrivals, isAdmitted := l.addArrival(); {
-			case arrivals != nil:
-				arrivals <- l.getArrival(index)
-			case isAdmitted:
-				startWorker() <- l.getArrival(index)
+		for end := min(r.recorder.getElapsed()+1, r.recorder.measureEnd); l.getArrival(index) < end; {
+			index++
+		}
+		// A refused operation ends at once, and its worker takes the next arrival. Waking a worker for each of them would
+		// cost more than the refusals, so one is woken. The first tick without a refusal starts the whole backlog.
+		isRefusing := l.hasRefusal.Swap(false)
+		for isFirst := true; isFirst || !isRefusing; isFirst = false {
+			arrival, arrivals, isStarted := l.startArrival(index)
+			if !isStarted {
+				break
 			}
+			if arrivals == nil {
+				arrivals = startWorker()
+			}
+			arrivals <- arrival
 		}
 	}
 }
 
-// addArrival returns the idle worker for the next arrival, or whether the caller starts a worker for it. Otherwise the
-// arrival joins the backlog.
-func (l *openLoop) addArrival() (idleWorker chan time.Duration, isAdmitted bool) {
+// startArrival sets dueCount and takes the oldest arrival that has not started, for idleWorker or, if that is nil, for
+// a new worker. isStarted is false without such an arrival or worker.
+func (l *openLoop) startArrival(dueCount int) (arrival time.Duration, idleWorker chan time.Duration, isStarted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.dueCount++
-	// A worker becomes idle or exits only without a backlog, so this arrival is the oldest one that has not started.
+	l.dueCount = dueCount
 	switch last := len(l.idleWorkers) - 1; {
+	case l.startedCount == dueCount:
+		return 0, nil, false
 	case last >= 0:
 		idleWorker, l.idleWorkers = l.idleWorkers[last], l.idleWorkers[:last]
 	case l.workerCount < l.maxWorkerCount:
 		l.workerCount++
 	default:
-		return nil, false
+		return 0, nil, false
 	}
 	l.startedCount++
-	return idleWorker, true
+	return l.getArrival(l.startedCount - 1), idleWorker, true
 }
 
 // awaitArrival returns the next arrival for the worker that receives from arrivals, or false if the worker exits.
@@ -97,7 +113,7 @@ func (l *openLoop) awaitArrival(arrivals chan time.Duration) (arrival time.Durat
 	case l.startedCount < l.dueCount:
 		arrival, hasArrival = l.getArrival(l.startedCount), true
 		l.startedCount++
-	case l.isFinished || len(l.idleWorkers) >= maxIdleWorkerCount:
+	case l.isFinished || 2*len(l.idleWorkers) >= l.workerCount+spareWorkerCount:
 		l.workerCount--
 	default:
 		l.idleWorkers = append(l.idleWorkers, arrivals)

@@ -150,7 +150,7 @@ func getMedianP99MS(samples []workload.Sample) float64 {
 
 // TestLatencyRecoversWhileReplicasAreRebuilt shortens the repair delay, so that the rebuild starts within the 10 s.
 func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
-	const leadSeconds, recoverySeconds, finalSeconds, repairDelayMS = 10, 10, 10, 5000
+	const leadSeconds, recoverySeconds, finalSeconds, repairDelayMS = 15, 10, 15, 5000
 	c := startMeasuredCluster(t, clusterConfig{settings: &pb.ClusterSettings{StoreRepairDelayMs: repairDelayMS}})
 	database := c.newClient()
 	config := newMeasuredMix((leadSeconds + recoverySeconds + finalSeconds) * time.Second)

@@ -14,7 +14,7 @@ const (
 	// A checkpoint bounds the replay after a restart. It is due after checkpointInterval, or once a
 	// checkpointSizeDivisor-th of MaxLogSize has been applied.
 	checkpointInterval    = 30 * time.Second
-	checkpointSizeDivisor = 8
+	checkpointSizeDivisor = 5
 	idleSizeDivisor       = 16      // An idle node keeps this fraction of MaxLogSize.
 	maxGroupEntryCount    = 200_000 // A group with more entries keeps half as many.
 	maxRewriteSize        = 64 << 20

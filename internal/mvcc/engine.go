@@ -37,7 +37,8 @@ var (
 )
 
 const (
-	FormatVersion  = 1
+	// FormatVersion 2 is a superset of version 1: it adds leader-timed locks and ingestions to the effects.
+	FormatVersion  = 2
 	minMemoryLimit = 8 << 20
 
 	identityKey  = string(rune(columnEngine)) + "identity\x00"
@@ -171,14 +172,19 @@ func (e *Engine) readUint64s(key string, count int) ([]uint64, error) {
 	return decodeTimestampList(d.readFixed(8 * uint64(count))), d.getError("engine record")
 }
 
-// checkIdentity verifies the format version and cluster id, or stores them in a new engine.
+// checkIdentity verifies the format version and cluster id, or stores them in an engine that is new or of version 1.
 func (e *Engine) checkIdentity() error {
 	identity, err := e.readUint64s(identityKey, 2)
 	if err != nil {
 		return err
 	}
-	if identity != nil {
+	if identity != nil && identity[0] != 1 {
 		return e.compareIdentity(identity[0], identity[1])
+	}
+	if identity != nil {
+		if err := e.compareIdentity(FormatVersion, identity[1]); err != nil {
+			return err
+		}
 	}
 	if err := e.db.Set([]byte(identityKey), e.appendIdentity(nil), pebble.NoSync); err != nil {
 		return err

@@ -48,9 +48,21 @@ func TestOpenRefusesForeignData(t *testing.T) {
 	expectRefusal(config, "belongs to cluster 0000000000000007")
 	config.MemoryLimit = 1
 	expectRefusal(config, "memory limit is 1 bytes")
-	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 2, testClusterID), pebble.NoSync))
+	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 3, testClusterID), pebble.NoSync))
 	requireNoError(t, f.engine.Flush())
-	expectRefusal(newConfig(f.memory.CrashClone(vfs.CrashCloneCfg{})), "format version is 2")
+	expectRefusal(newConfig(f.memory.CrashClone(vfs.CrashCloneCfg{})), "format version is 3")
+}
+
+func TestVersion1EngineOpensAndBecomesVersion2(t *testing.T) {
+	f := newFixture(t)
+	f.prewrite(newPrewrite(10, newPut("key", "value"))) // Version 1 encodes a lock without the leader-timed flag.
+	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 1, testClusterID), pebble.NoSync))
+	f.flushCheckpoint()
+	upgraded := f.crashAndReplay()
+	identity, err := upgraded.engine.readUint64s(identityKey, 2)
+	if requireNoError(t, err); identity[0] != FormatVersion || getChecksum(t, upgraded.Range, 0) != getChecksum(t, f.Range, 0) {
+		t.Fatalf("identity=%v: expected version %d and an unchanged range", identity, FormatVersion)
+	}
 }
 
 func TestMetricsFollowEngineLifetime(t *testing.T) {

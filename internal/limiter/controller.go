@@ -23,9 +23,10 @@ const (
 	maxLatency = 150 * time.Millisecond
 	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
 	throughputMemory = 3 * time.Second
-	decreaseFactor   = 0.8
+	// A sign of overload lowers the limit by the refused share of the work, and at most by decreaseFactor.
+	decreaseFactor = 0.8
 	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
-	slowGrowthFactor    = 1.04
+	slowGrowthFactor    = 1.08
 	fastGrowthFactor    = 1.5
 	slowGrowthIntervals = 15
 	releaseIntervals    = 30
@@ -35,7 +36,7 @@ const (
 	burstTime           = 4 * time.Second
 	burstWaiterCount    = 128 << 10
 	standingWaiterCount = 4 << 10
-	// measuredStandingTime is how long a queue must last before the throughput is the capacity and predicts a wait.
+	// measuredStandingTime is how long a queue must last before a very low throughput is taken for the capacity.
 	measuredStandingTime = 3 * controlInterval
 )
 
@@ -54,6 +55,14 @@ type loadSample struct {
 func (s loadSample) isOverloaded() bool {
 	isStalled := s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
 	return s.refusalCount > 0 || s.runQueueDelay > maxRunQueueDelay && !isStalled
+}
+
+// getDecreaseFactor spares the limit the few refusals with which a store ends an overload.
+func (s loadSample) getDecreaseFactor() float64 {
+	if s.runQueueDelay > maxRunQueueDelay {
+		return decreaseFactor
+	}
+	return max(float64(s.finishedCount)/float64(s.finishedCount+s.refusalCount), decreaseFactor)
 }
 
 // controlState is the state of the controller. Its zero value has no limit.
@@ -79,7 +88,7 @@ func (s *controlState) updateState(sample loadSample) {
 	s.calmIntervals++
 	switch {
 	case sample.isOverloaded():
-		s.lowerLimit(sample.inFlightCount)
+		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
 	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
 		s.limit = 0
 	case s.calmIntervals >= slowGrowthIntervals:
@@ -89,9 +98,9 @@ func (s *controlState) updateState(sample loadSample) {
 	}
 }
 
-func (s *controlState) lowerLimit(inFlightCount float64) {
+func (s *controlState) lowerLimit(inFlightCount, factor float64) {
 	s.calmIntervals = 0
-	s.setLimit(min(decreaseFactor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.throughput*maxLatency.Seconds()))
+	s.setLimit(min(factor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.throughput*maxLatency.Seconds()))
 }
 
 func (s *controlState) setLimit(limit float64) {
@@ -136,36 +145,45 @@ func (l *Limiter) runController() {
 }
 
 func (l *Limiter) applyState(state *controlState) {
-	maxWaiterCount, startInterval := int64(burstWaiterCount), int64(0)
+	maxWaiterCount, minThroughput := int64(burstWaiterCount), minLimit/minLatency.Seconds()
 	if state.standingTime >= burstTime {
 		maxWaiterCount = standingWaiterCount
 	}
 	if state.standingTime >= measuredStandingTime {
-		startInterval = int64(float64(time.Second) / max(state.throughput, 1))
+		minThroughput = 1
 	}
 	l.maxWaiterCount.Store(maxWaiterCount)
-	l.startInterval.Store(startInterval)
+	l.startInterval.Store(int64(float64(time.Second) / max(state.throughput, minThroughput)))
 	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
 	l.startWaiters()
 }
 
-// sampleLoad observes one interval. If state has no limit, a refusal sets one without waiting for the interval's end.
+// setFirstLimit answers the first sign of overload without waiting for the end of the interval.
+func (l *Limiter) setFirstLimit(state *controlState) {
+	if state.limit == 0 {
+		state.lowerLimit(float64(l.getInFlightCount()), decreaseFactor)
+		l.applyState(state)
+	}
+}
+
+// sampleLoad observes one interval.
 func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen bool) {
 	sample.hasStandingQueue = true
 	for range probesPerInterval {
 		select {
 		case <-time.After(controlInterval / probesPerInterval):
 		case <-l.firstRefusal:
-			if state.limit == 0 {
-				state.lowerLimit(float64(l.getInFlightCount()))
-				l.applyState(state)
-			}
+			l.setFirstLimit(state)
 		case <-l.closed:
 			return sample, false
 		}
 		yieldTime := time.Now()
 		runtime.Gosched() // Returns after the goroutines that were already runnable.
-		sample.runQueueDelay += time.Since(yieldTime) / probesPerInterval
+		runQueueDelay := time.Since(yieldTime)
+		if runQueueDelay > probesPerInterval*maxRunQueueDelay && l.readProgress().finishedCount != l.lastProgress.finishedCount {
+			l.setFirstLimit(state) // The remaining probes would take as long, and cannot lower the mean enough.
+		}
+		sample.runQueueDelay += runQueueDelay / probesPerInterval
 		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
 	}

@@ -36,7 +36,7 @@ type Limiter struct {
 	// The controller sets these.
 	limit          atomic.Int64
 	maxWaiterCount atomic.Int64
-	startInterval  atomic.Int64 // Mean nanoseconds between two admissions, or 0 if unknown.
+	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
 
 	waiterCount  atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
 	refusalCount atomic.Int64  // Since the last sample.
@@ -83,6 +83,10 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 		return ErrRefused
 	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
+	case !l.hasTimeFor(ctx, l.getInFlightCount()): // The queue has moved more slowly than predicted.
+		l.counts.Add(-admissionUnit)
+		l.FinishCall()
+		return ErrRefused
 	}
 	return nil
 }
@@ -138,12 +142,14 @@ func (l *Limiter) addCall(delta int64) {
 // isQueueTooLong also refuses work that would start just before its deadline, and time out after using its resources.
 func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 	waiterCount := l.waiterCount.Load()
-	if waiterCount >= l.maxWaiterCount.Load() {
-		return true
-	}
-	expectedTime := time.Duration((waiterCount + l.getInFlightCount()) * l.startInterval.Load())
+	return waiterCount >= l.maxWaiterCount.Load() ||
+		waiterCount > 0 && !l.hasTimeFor(ctx, 2*(waiterCount+l.getInFlightCount()))
+}
+
+// hasTimeFor reports whether callCount calls finish before the deadline of ctx, at the recent throughput.
+func (l *Limiter) hasTimeFor(ctx context.Context, callCount int64) bool {
 	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && waiterCount > 0 && time.Until(deadline) < 2*expectedTime
+	return !hasDeadline || time.Until(deadline) >= time.Duration(callCount*l.startInterval.Load())
 }
 
 // waitInQueue reports whether the call was counted before ctx ended.

@@ -108,6 +108,21 @@ func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
 	})
 }
 
+func TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		const timeout = 200 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		time.AfterFunc(timeout-time.Millisecond, func() {
+			l.FinishCall()
+			l.FinishCall()
+		})
+		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRefused) || l.getInFlightCount() != minLimit-1 {
+			t.Errorf("err=%v in_flight_count=%d: expected ErrRefused and %d", err, l.getInFlightCount(), minLimit-1)
+		}
+	})
+}
+
 func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		const expected = standingWaiterCount + 100

@@ -36,6 +36,8 @@ const (
 	warningInterval         = 10 * time.Second
 	minAdmittedShare        = 0.01
 	maxShareGrowth          = 1.3
+	// maxIdleShareGrowth applies while the server admits less than it has been finishing, as after its clients back off.
+	maxIdleShareGrowth = 4
 	// priorityPeriod is how long a timestamp keeps its priority, so that no long snapshot or retry starves.
 	priorityPeriod = 500 * time.Millisecond
 
@@ -195,6 +197,9 @@ func (l *admissionLimits) updateLimits(sample loadSample) {
 			drainFactor := 1 - (sample.pendingCount/targetCount-1)*targetQueueDelay.Seconds()/drainTime.Seconds()
 			ratio := max(sample.finishedCount, 1) * max(drainFactor, 0.5) / max(sample.admittedCount, 1)
 			factor = min(max(math.Sqrt(ratio), 0.5), maxShareGrowth) // The root damps the noise of one interval.
+		} else {
+			ratio := l.finishRate * sample.duration.Seconds() / max(sample.admittedCount, 1)
+			factor = min(max(ratio, maxShareGrowth), maxIdleShareGrowth)
 		}
 	}
 	l.admittedShare = min(max(l.admittedShare*factor, minAdmittedShare), 1)

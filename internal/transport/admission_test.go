@@ -52,6 +52,15 @@ func TestOP5AdmissionHoldsTheTargetDelayAtFullThroughput(t *testing.T) {
 	}
 }
 
+func TestAdmissionResumesSoonAfterTheClientsBackOff(t *testing.T) {
+	const capacity, intervalCount = 10_000, 4
+	m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: 10 * time.Millisecond}
+	m.offerLoad(30*capacity, 50)
+	if finishedCount, _ := m.offerLoad(capacity, intervalCount); finishedCount < 0.9*capacity {
+		t.Errorf("finished_count=%g after %d intervals: expected 90%% of %d", finishedCount, intervalCount, capacity)
+	}
+}
+
 func TestRequestsThatWaitWithIdleCPUsCauseNoRefusal(t *testing.T) {
 	m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: 100}
 	if _, refusedCount := m.offerLoad(1000, 20); refusedCount > 0 {

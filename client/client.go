@@ -9,11 +9,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,11 +107,7 @@ func (c *Client) SplitRanges(ctx context.Context, keys [][]byte) error {
 	if err := validateKeys(keys); err != nil {
 		return err
 	}
-	if err := c.connection.Coordinator.SplitRanges(ctx, keys); err != nil {
-		return convertError(err)
-	}
-	firstKey, lastKey := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
-	return convertError(c.connection.Coordinator.ScatterRanges(ctx, firstKey, lastKey))
+	return convertError(c.connection.Coordinator.SplitAndScatterRanges(ctx, keys))
 }
 
 func validateKeys(keys [][]byte) error {

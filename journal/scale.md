@@ -59,10 +59,20 @@ At 40,000 transfers/s on 60 stores the busiest merchant failed completely. A tra
 A TTL of 1.25 s, longer than any member lives, made things much worse (3,000 to 6,000 of 10,000 transfers/s on a client):
 an aborted group kept thousands of merchants reserved.
 
-**Still open.** The cashback wallet pays the busiest merchants in nearly every group, so they alternate: the merchant waits
-150 to 600 ms for its own key and then needs 100 to 400 ms. At 80,000/s on saturated machines 1,024 members per cycle are
-fewer than the 2,400 a second that arrive, and the oldest, which are served first, expire. Untried: larger groups, dropping
-only the member whose key conflicts, and letting a payment to a hotter merchant join that merchant's group.
+The cashback wallet pays the busiest merchants in nearly every group, so they alternate, and with these changes 60 stores
+still held only 56,000/s. [hot-keys.md](hot-keys.md#a-hot-payer-and-hot-payees-on-a-slow-network) has the reproduction and
+the fix, which removed the window again and made the long TTL work.
+
+## One hot wallet
+
+Three stores of 4 vCPUs, 5,000 transfers/s into one wallet, three runs of 30 s. A TCP echo during the runs had a p99 of 4.8
+to 4.9 ms, so the bounds were 58 and 19 ms. T was 30/70, 31/51 and 31/52, and R 10/22, 10/21 and 10/20. The first run had
+one pause of 0.3 s. The reads miss their bound by 1 to 3 ms: an eighth of them read the hot wallet and wait for its lock.
+
+With 4,096 closed-loop clients on the same stores, alternating runs of 12 s gave 21,107 and 22,247/s under uniform skew,
+and 18,676 and 18,297/s under merchant skew, which is 85%. The busiest merchant's p99 was 1.3 and 1.4 times the overall
+one. The servers used 400 to 413 us for a transfer instead of 318 to 334. The likely cause is that a merchant with a few
+payments a second counts as hot, and so commits in small groups of its own instead of at a shared home.
 
 ## Placement
 
@@ -75,6 +85,11 @@ only the member whose key conflicts, and letting a payment to a hotter merchant 
   went from 16 leaders to 0 within a minute. A first setting (1.4, rising twice as fast) penalized a third of the stores and
   overloaded the rest. The cost is churn: about 9 transfers a second among 960 ranges on these machines. The oracle
   has no such rule. Once its leader's host stole 2 of 4 cores, and it stayed the leader with a round trip of 19 ms.
+- The planner now sees that penalty in steps of 0.3, so a store that is slow for less than 6 s loses no leader.
+- **A split into many ranges** left all of them with one leader, which then sent every snapshot. It now runs in stages that
+  divide each range by 16. With 100 simulated stores and 400 ranges that took 1,042 snapshots instead of 1,446, 43 leader
+  transfers instead of 402, and 4.0 s instead of 5.2 s. With 216 stores on 18 vCPUs, which their heartbeats alone saturate, it
+  was slower (114 s against 81 s), and half of the moves failed and were repeated.
 - Load is averaged over 5 s instead of 1 s. An hour of steady load on 3 stores had caused 512 leader transfers; the effect of
   the change was not measured by itself.
 

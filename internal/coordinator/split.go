@@ -13,7 +13,28 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const maxSplitKeyCount = 128 // Keys in one split command.
+const (
+	maxSplitKeyCount = 128 // Keys in one split command.
+	splitFanOut      = 16  // Ranges into which each stage of a large split divides a range.
+)
+
+// SplitAndScatterRanges is SplitRanges and ScatterRanges for non-empty keys. Many keys take several stages, because the
+// leader of a split range sends the snapshots of all of its parts.
+func (c *Coordinator) SplitAndScatterRanges(ctx context.Context, keys [][]byte) error {
+	if keys = sortKeys(keys); len(keys) > maxSplitKeyCount {
+		var coarseKeys [][]byte
+		for chunk := range slices.Chunk(keys, splitFanOut) {
+			coarseKeys = append(coarseKeys, chunk[0])
+		}
+		if err := c.SplitAndScatterRanges(ctx, coarseKeys); err != nil {
+			return err
+		}
+	}
+	if err := c.SplitRanges(ctx, keys); err != nil {
+		return err
+	}
+	return c.ScatterRanges(ctx, keys[0], keys[len(keys)-1])
+}
 
 // SplitRanges makes each key the start of a range, and returns once the directory lists those ranges.
 func (c *Coordinator) SplitRanges(ctx context.Context, keys [][]byte) error {

@@ -12,7 +12,7 @@ type LoadOptions struct {
 	// Snapshot is the open snapshot in which a key must have no value. Nil selects a new one.
 	Snapshot *Snapshot
 	// FillCache puts small rows in the stores' caches, as a transaction does, which speeds up their first reads. It is
-	// off by default because it about doubles the stores' CPU time for such rows. Turn it on if most rows are read soon
+	// off by default because it about quadruples the stores' CPU time for such rows. Turn it on if most rows are read soon
 	// after the load. See journal/bulk-load.md.
 	FillCache bool
 }

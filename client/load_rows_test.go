@@ -339,3 +339,35 @@ func (f *fixture) raceWithLoad(random *rand.Rand, rows []client.KeyValue) []clie
 	}
 	return expected
 }
+
+// Pebble makes an ingested file durable at once, while the deletes that follow it are only in the log.
+func TestReplayedLoadDoesNotReviveDeletedRows(t *testing.T) {
+	for _, delay := range []time.Duration{0, 10 * time.Second} { // The second lets garbage collection remove the rows.
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 1000}}, func(f *fixture) {
+				rows := newRows("a", tableRowCount)
+				f.requireSuccess(f.client.LoadRows(f.ctx, rows, client.LoadOptions{}))
+				var deletes []client.Operation
+				for _, row := range rows[:1000] {
+					deletes = append(deletes, client.DeleteKey(row.Key))
+				}
+				_, err := f.client.ExecuteBatch(f.ctx, deletes...)
+				f.requireSuccess(err)
+				for range 2 {
+					time.Sleep(delay)
+					for _, store := range f.cluster.ListStores() {
+						store.CutPower(0)
+					}
+					for _, store := range f.cluster.ListStores() {
+						f.requireSuccess(store.Start())
+					}
+					snapshot := f.openSnapshot()
+					f.requireRows(snapshot, rows[1000:])
+					snapshot.Close()
+					f.requireSuccess(f.cluster.WaitUntilHealthy(f.ctx))
+					f.requireSuccess(f.cluster.CheckAllRanges(f.ctx))
+				}
+			})
+		})
+	}
+}

@@ -33,8 +33,14 @@ type deferredEffects struct {
 
 // DeferEffects is Apply for a replica that serves no request. The effects are visible after FinishDeferredEffects,
 // which every method that depends on them calls, and otherwise within about maxWindowAge.
-func (r *Range) DeferEffects(effects [][]byte) error {
-	e, d, size := r.engine, &r.deferred, 0
+func (r *Range) DeferEffects(effects [][]byte) error { return r.deferWrites(effects, nil) }
+
+// DeferIngestion is ApplyIngestion for a replica that serves no request, under the rules of DeferEffects. It retains
+// encoded.
+func (r *Range) DeferIngestion(encoded []byte) error { return r.deferWrites(nil, encoded) }
+
+func (r *Range) deferWrites(effects [][]byte, ingestion []byte) error {
+	e, d, size := r.engine, &r.deferred, len(ingestion)
 	for _, encoded := range effects {
 		size += len(encoded)
 	}
@@ -49,7 +55,7 @@ func (r *Range) DeferEffects(effects [][]byte) error {
 		window.data = append(window.data, encoded...)
 	}
 	isBehind := totalSize > limit || len(d.sealed) > 2
-	if len(window.data) >= maxWindowSize || totalSize > limit/2 {
+	if window.ingestion = ingestion; ingestion != nil || len(window.data) >= maxWindowSize || totalSize > limit/2 {
 		d.sealWindow()
 	}
 	d.mutex.Unlock()
@@ -127,6 +133,9 @@ func (r *Range) applyWindows() {
 	e := r.engine
 	for window := r.awaitWindow(); window != nil; window = r.awaitWindow() {
 		err := r.applyWindow(window)
+		if err == nil && window.ingestion != nil {
+			err = r.applyIngestion(window.ingestion)
+		}
 		if err == nil && window.checkpoint != nil {
 			if err = r.commitCheckpoint(window.checkpoint); err == nil {
 				e.deferredCheckpoints.Delete(window.checkpointDone)
@@ -137,7 +146,7 @@ func (r *Range) applyWindows() {
 			e.health.reportFailure(err)
 			return
 		}
-		e.deferredSize.Add(-int64(len(window.data)))
+		e.deferredSize.Add(-int64(len(window.data) + len(window.ingestion)))
 		if cap(window.data) <= min(2*maxWindowSize, 4*len(window.data)) { // deferredSize does not count spare capacity.
 			*window = effectWindow{data: window.data[:0]}
 			windowPool.Put(window)

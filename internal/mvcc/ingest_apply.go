@@ -67,6 +67,10 @@ func (r *Range) ApplyIngestion(encoded []byte) error {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return err
 	}
+	return r.applyIngestion(encoded)
+}
+
+func (r *Range) applyIngestion(encoded []byte) error {
 	decoded, err := decodeIngestion(encoded)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ const windowBatchSize = 16 << 10
 // effectWindow is a run of deferred effects, and the checkpoint that follows them, if any.
 type effectWindow struct {
 	data           []byte
+	ingestion      []byte // For applyIngestion, after data. It aliases a log entry.
 	checkpoint     *pb.RangeState
 	checkpointDone chan struct{}
 }

@@ -126,3 +126,11 @@ func (r *replica) applyBarrier() {
 		view.descriptor.Version++
 	})
 }
+
+func (r *replica) applyIngestion(encoded []byte) error {
+	r.requestSizeEstimate()
+	if !r.view.Load().leadership.IsServing {
+		return r.columns.DeferIngestion(encoded)
+	}
+	return r.columns.ApplyIngestion(encoded)
+}

@@ -108,8 +108,7 @@ func (r *replica) applyRangeCommand(kind byte, payload []byte) error {
 		r.applyBarrier()
 		return nil
 	case commandIngest:
-		r.requestSizeEstimate()
-		return r.columns.ApplyIngestion(payload)
+		return r.applyIngestion(payload)
 	}
 	return errors.New("unknown command kind: the log was written by a newer version")
 }

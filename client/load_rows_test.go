@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -259,6 +260,8 @@ func TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			config := testcluster.Config{StoreCount: 4, Seed: seed, SyncDelay: 2 * time.Millisecond}
+			// The memtables hold every replayed load. A write stall holds a mutex of Pebble, which stops virtual time.
+			config.ConfigureNode = func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 256 << 20 }
 			runWithCluster(t, config, func(f *fixture) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				f.filterFrames(transport.MethodLoadRows, func(simnet.FrameInfo) simnet.Action {

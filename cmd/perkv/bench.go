@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
@@ -15,7 +16,13 @@ import (
 	"github.com/perkv/perkv/internal/workload"
 )
 
-const maxClientHeapHeadroom = 1 << 30
+const (
+	maxClientHeapHeadroom = 1 << 30
+	// An open loop uses minClientProcs threads, or one for each transferRatePerProc. Spare threads spin, and
+	// delay the servers of a local cluster.
+	minClientProcs      = 8
+	transferRatePerProc = 6000
+)
 
 type benchCommand struct {
 	Wallet benchWalletCommand `cmd:"" help:"Run the wallet mix and check every answer. Exit 1 on a wrong one."`
@@ -75,7 +82,12 @@ func runWorkload(ctx context.Context, flags *connectionFlags, config workload.Co
 		return nil, err
 	}
 	if memorySize, err := process.GetMemorySize(); err == nil {
-		process.SetHeapHeadroom(min(memorySize/16, maxClientHeapHeadroom))
+		headroom := min(memorySize/16, maxClientHeapHeadroom)
+		process.AdviseHugePages(headroom)
+		process.SetHeapHeadroom(headroom)
+	}
+	if config.Rate > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minClientProcs, int(config.Rate/transferRatePerProc))))
 	}
 	var result *workload.Result
 	err = flags.runSession(ctx, func(session *admin.Session) (err error) {

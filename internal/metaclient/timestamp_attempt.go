@@ -41,7 +41,7 @@ type timestampAttempt struct {
 func (c *Client) startAttemptAndUnlock(batch *timestampBatch, now time.Time) {
 	b, attempt := &c.batcher, &batch.attempt
 	attempt.sendTime, attempt.leader = now, c.leader.Load()
-	b.planner.planAttempt(c.pool, attempt, len(batch.relayed) > 0)
+	b.planner.planAttempt(c.pool, batch)
 	b.wasLastSendCostly = attempt.needsAttestations || attempt.relay != nil
 	request, target, method := b.planner.newRequest(batch.count), attempt.leader, transport.MethodGetTimestamps
 	request.IsConfirmedByCaller = attempt.needsAttestations

@@ -17,9 +17,11 @@ const (
 	// voterProbeInterval is how often a request asks every follower, which updates their round trips.
 	voterProbeInterval = time.Second
 	// The leader confirms if the network's round trip is below fastRoundTrip and requests are sent more often than
-	// every busySendInterval. Attestations would then multiply the caller's packets and save little.
-	fastRoundTrip    = 500 * time.Microsecond
-	busySendInterval = 2 * time.Millisecond
+	// every busySendInterval. Attestations would then multiply the caller's packets and save little, unless a request
+	// has sharedWaiterCount waiters.
+	fastRoundTrip     = 500 * time.Microsecond
+	busySendInterval  = 2 * time.Millisecond
+	sharedWaiterCount = 16
 
 	maxDirectedInterval = 100 * time.Millisecond
 	// A caller spreads its requests over relaysPerCaller relays, which evens out their load.
@@ -199,11 +201,12 @@ func (p *attemptPlanner) newRequest(count uint32) *pb.GetTimestampsRequest {
 	}
 }
 
-// planAttempt sets the relay or the followers of attempt. A batch that hasRelayedRequests goes to the leader, so
+// planAttempt sets the relay or the followers of batch's attempt. A batch with relayed requests goes to the leader, so
 // requests never travel in a cycle.
-func (p *attemptPlanner) planAttempt(pool *transport.Pool, attempt *timestampAttempt, hasRelayedRequests bool) {
+func (p *attemptPlanner) planAttempt(pool *transport.Pool, batch *timestampBatch) {
+	attempt := &batch.attempt
 	now := attempt.sendTime
-	if hasRelayedRequests {
+	if len(batch.relayed) > 0 {
 		p.lastRelayTime = now
 	}
 	if p.restoreRelays(pool, now); len(p.relays) > 0 && now.Sub(p.lastRelayTime) > relayRoleDuration {
@@ -215,7 +218,7 @@ func (p *attemptPlanner) planAttempt(pool *transport.Pool, attempt *timestampAtt
 		return
 	}
 	attempt.voters = p.voters
-	attempt.asked = p.selectFollowers()
+	attempt.asked = p.selectFollowers(batch.waiterCount)
 	attempt.needsAttestations = attempt.asked != 0
 	if now.Sub(p.lastProbeTime) >= voterProbeInterval {
 		attempt.asked, p.lastProbeTime = p.voters.followerMask, now
@@ -223,7 +226,7 @@ func (p *attemptPlanner) planAttempt(pool *transport.Pool, attempt *timestampAtt
 }
 
 // selectFollowers returns the fastest followers that complete a quorum, or 0 if the leader should confirm.
-func (p *attemptPlanner) selectFollowers() uint64 {
+func (p *attemptPlanner) selectFollowers(waiterCount int) uint64 {
 	set, mask := p.voters, p.voters.leaderMask
 	var roundTrip, minRoundTrip time.Duration
 	for !set.quorum.IsReached(mask) {
@@ -234,7 +237,7 @@ func (p *attemptPlanner) selectFollowers() uint64 {
 		}
 		mask, roundTrip, minRoundTrip = mask|1<<index, max(roundTrip, f.roundTrip), max(minRoundTrip, f.minRoundTrip)
 	}
-	isBusyAndFast := p.sendInterval < busySendInterval && minRoundTrip != 0 && minRoundTrip < fastRoundTrip
+	isBusyAndFast := p.sendInterval < busySendInterval && waiterCount < sharedWaiterCount && minRoundTrip != 0 && minRoundTrip < fastRoundTrip
 	isFartherThanLeader := p.leaderLatency != 0 && roundTrip > p.leaderLatency
 	if p.confirmation == ConfirmAdaptively && (isBusyAndFast || isFartherThanLeader) {
 		return 0

@@ -6,14 +6,14 @@ Problem: copy one snapshot under load, and load it so that damage or an interrup
 
 - **Files of 16 MiB with one SHA-256 each**, instead of one stream per range with block checksums. A file is verified
   whole in memory, both before the restore and again when it is loaded, so no unverified byte is written.
-- **Restore uses ordinary transactions.** Ingesting sorted tables would need a new Raft command, a way to ship the
-  tables, and rules for splits and snapshots in flight. It was not built.
+- **Restore first used ordinary transactions**, with the figures below. It now ingests tables: see
+  [bulk-load.md](bulk-load.md), which also has the later figures for backup.
 - **No progress record.** A file is loaded in key order, so a resumed run scans the file's span and requires a prefix of
   its rows. The same comparison detects a program that wrote to the cluster in between.
-- **Every load transaction reads the marker key**, which names the run. Otherwise a paused run could wake after another
+- **Each file is loaded at a snapshot in which the marker key names the run.** Otherwise a paused run could wake after another
   had finished, and overwrite newer balances with those of the backup.
 
-## Throughput
+## Throughput with transactions
 
 3 stores with 4 GiB each and 3 replicas, random values, one disk. The commands and the cluster shared 16 AMD EPYC vCPUs
 with unrelated jobs. Figures are `mb_per_second` of `--json`: key and value bytes over the whole command, verification

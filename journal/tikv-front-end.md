@@ -48,7 +48,19 @@ low and noisy, and follow total CPU. Each row is three alternating runs; CPU is 
 
 The target of half the native rate is met narrowly with 256 workers and missed with 1,024. There client-go alone takes
 about 110 us more than the native client, and the front end is a fifth of the total: with a free front end, the ratio of
-total CPU would still be only about 0.5. A run with the clients on their own cores is still to be made.
+total CPU would still be only about 0.5.
+
+Repeated on 5 vCPUs, as shares of the native rate:
+
+| CPUs | 2 keys, 256 workers | 2 keys, 1,024 workers | 100 keys, 8 workers |
+| --- | --- | --- | --- |
+| All shared | 53, 45, 43% | 36, 45, 45% | 76, 81, 99% |
+| Nodes on 3, client and front end on 2 | | 35, 50, 52% | |
+| Nodes on 2, client and front end on 3 | 89, 85, 114% | 86, 135, 122% | |
+
+The share follows the side that is short of CPU. In the last row that is the nodes, whose GOMAXPROCS was set for 5 vCPUs.
+With 1,024 workers a transfer costs 221 to 288 us in client-go, 130 to 178 in the front end and 371 to 448 in the nodes,
+against 321 to 376 in all for the native client. Pacing the front end's writes to the stores at 1 or 3 ms changed nothing.
 
 The front end's profile is flat: system calls 21%, the scheduler 17%, allocation 11%.
 - Yielding before each response message, to fill it: front end 124-151 us against 128-145. Not kept.

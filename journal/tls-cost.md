@@ -13,3 +13,16 @@ Everything shared 16 AMD EPYC vCPUs with unrelated jobs, at a load average of 84
 
 The difference in throughput is within the noise. By the medians, TLS adds 7% to the server's CPU per transfer and 5% to
 the client's; the three pairs give +7%, -4% and +12% for the server. That suggests a cost below 10% but does not prove it.
+
+## Repeated on 5 vCPUs
+
+200,000 wallets and 1,024 callers, with everything on the same 5 vCPUs. Other jobs used the rest of the machine.
+
+| Runs | Plaintext, transfers/s | TLS, transfers/s | Server CPU per transfer, us: plaintext; TLS |
+|---|---|---|---|
+| 9 s | 5,860, 6,915, 10,892 | 7,016, 7,382, 8,719 | 632, 530, 328; 528, 498, 417 |
+| 3 s | 6,060, 5,665, 6,112 | 5,729, 5,775, 6,210 | 596, 638, 577; 618, 625, 568 |
+
+The speed of the host doubled during the first series, so only the second compares the modes: TLS has 95%, 102% and 102%
+of the plaintext rate. A profile does not depend on that speed. In 7 s of a store, `crypto/tls` took 11.8% of the samples,
+of which 10.3% were the socket calls below it, so encryption and framing are 1.5%.

@@ -115,6 +115,22 @@ Suspicions that proved wrong:
 - A follower counts as replayed while its effects are still deferred, so a collection can start early. The pass still
   stops once a version at or below its safe point is applied.
 
+### Repeated tests
+
+- `TestCallEndsByTimeoutContextOrClose` passed 17,000 runs and `TestConflictReleasesTheOtherLocksAtOnce` 550. Commits
+  `78342e1` and `924d5c9` had already addressed their failures.
+- `-race` reported no race. One run of `test/scenarios` crashed inside the race detector; one with `-cpu 1` passed.
+- **Open:** the batch case of `TestTenWalletsThatPayEachOtherMakeProgress` exceeded its 1 s bound in 2 of about 345 runs,
+  with 1.15 and 1.39 s. Every balance was right. The first guess, two homes that hold each other's key, was wrong: no
+  wait for a home key timed out. A lower reservation TTL on fast networks moved only the extreme tail, by too little to
+  tell from chance, and was not kept.
+
+| Longest batch of a run, ms | Runs | Median | Three highest |
+| --- | --: | --: | --- |
+| `18fc5a6` | 76 | 312 | 559, 562, 677 |
+| `68e28d0` | 328 | 298 | 891, 939, 1,150 |
+| The same with a TTL of at most 750 ms where locks are short | 396 | 288 | 871, 873, 935 |
+
 ## The audit can fail
 
 `TestCheckerReportsEachAnomaly` alters a valid history in 15 ways. Eight bugs were also planted in the product, one at a

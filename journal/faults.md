@@ -54,7 +54,7 @@ transfers/s. Rows marked "shared" ran on CPUs with a load of 2 to 8 runnable thr
 Two of the three runs of the kept version failed the test's latency condition, twice the p99 before the surge, in one of
 the last three seconds (289 against 67 ms, and 144 against 69 ms). Neither had an error then.
 
-**Not solved.** The interactive API reached 0.36, with a store at 1,068 MiB of 1,024. Without keep-alives in the completion
+**Not solved by the stores alone** ([overload.md](overload.md) continues). The interactive API reached 0.36, with a store at 1,068 MiB of 1,024. Without keep-alives in the completion
 rate it reached 0.30 and 442 MiB. The stores were often idle while the client's goroutines queued to send, so the next step
 is a limit on calls in flight inside the client.
 
@@ -66,7 +66,8 @@ Leaving out the keep-alives was the last change. The only later run of the batch
 spinning callers, so 0.91 to 0.97 is from just before that change.
 
 ## Failover and orphans
-`docs/guarantees.md` has the method and the figures. Other runs, all on the same 9 CPUs at 10,000 transfers/s, which is near
+[overload.md](overload.md) has the later runs. Before the client had a limit, on 5 stores that shared 9 CPUs with meta and the
+client, the longest gap was 0.76 to 0.97 s at 4,000 transfers/s and 0.84 to 2.4 s at 10,000/s. Other runs, all on the same 9 CPUs at 10,000 transfers/s, which is near
 their capacity, and before callers had their own mutex: the rolling restart had no error, but the transfer p99 rose to 1.7 s; the slowest read was over 100 ms both
 with and without coordinator crashes. Failover takes about 0.8 s whether the process is killed or paused, because followers
 wait for the same silence in both cases.

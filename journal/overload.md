@@ -1,0 +1,88 @@
+# A limit on calls in flight in the client
+
+## Problem
+The stores' admission control ([faults.md](faults.md#admission-control)) refuses a request only after the client has
+fetched a timestamp, sent it and parked a goroutine for it. At three times the peak, one client kept 35% (batch, uniform),
+25% (batch, merchant) and 24% (interactive) of the peak. Tens of thousands of its goroutines were runnable or waited for the
+retry budget, so a transaction's later steps queued behind new work and timed out.
+
+A refused call also came back only slowly. A load generator with bounded concurrency therefore queued its arrivals for the
+whole timeout, and started each with almost no time left. That was the "no reply" after 10 s at 1.5 times capacity.
+
+## Design
+`internal/limiter` counts calls with two atomic additions (16 ns alone, 34 ns on 7 CPUs), and has no limit until a store refuses
+a request or the client's run queue delay exceeds 10 ms.
+
+| Choice | Reason | Rejected without a run |
+| --- | --- | --- |
+| Refusals and the run queue are the signs. | They mean overload and nothing else. | Latency: a failover or a hot key would throttle every other key. |
+| Calls are counted, not transactions. | A transaction's callback may call the client, or be abandoned. | A slot for each transaction: nested calls deadlock. |
+| One limit, at least 50 ms of the recent throughput. | A healthy cluster needs about 5 ms, so one overloaded store of many throttles nothing. | A limit for each store: a transaction would pass one and fail the next. |
+| The queue holds 131,072 calls for 4 s, then 4,096. | A failover's backlog drains within 4 s at 80% load. A closed loop of 4,096 callers never sees an error. | A short queue: errors in every failover. LIFO: unbounded latency in a closed loop. |
+| A call is refused if its deadline is nearer than twice the predicted time. | An application's own queue delivers calls that are almost expired. | |
+
+While a limit is active, calls that wait for a failed store fill it and delay other keys. The limit then grows, because the signs
+of overload stop, and ends after 3 s.
+
+## Steps
+`TestOP5OverloadKeepsThroughputAndRecovers` on 7 vCPUs. The host had other tenants, and the peak of one binary ranged from
+6,000 to 13,000 transfers/s within an hour, so only large differences count. Each figure is one run.
+
+| Step | Share of the peak | What it showed |
+| --- | --- | --- |
+| No limit | 0.35 uniform, 0.25 merchant, 0.24 interactive | Servers on 3 CPUs; the later rows have 4. |
+| Multiplicative decrease down to 512 | 0.47 uniform | Refusals outlast an overload, so the limit fell to its minimum, where groups are small: 1,024 callers reach 60% of what 3,072 do. The generator also kept every worker of the burst, and each collection stalled it for 250 ms. |
+| The floor of 50 ms; idle workers exit | 0.85 uniform | |
+| The test collects its heap as `perkv bench` does | 0.87 uniform, 0.80 to 0.84 merchant, 1.09 interactive | I blamed the disk for dips of 2 to 3 s. They also occur on tmpfs and in a closed loop, about every 13 s; memtable flushes on 2 CPUs are the unconfirmed cause. |
+| Refused requests retry under the limit | | See [Failover](#failover). |
+| Waiters start in groups of 32, outside the mutex | | On 32 CPUs a start-up backlog at 85% of capacity had never drained: throughput stayed at 35,000 to 45,000/s of 50,000. Each waiter was woken under one mutex, the likely bound. On 7 CPUs such a backlog now drains. |
+| The generator wakes one worker for a tick's refusals | 0.81 against 0.76, merchant | With servers and generator on the same 7 CPUs. Within the noise. |
+| The same code on a busier host | 0.84, 0.98 uniform; 0.87, 0.61 merchant; 1.11, 1.17 interactive | The third second fell to 5 to 30%. The controller needed five probes of 150 ms for its first limit, stray refusals held it at 512, and an idle store refused for 1.5 s more. |
+| A first limit at the first slow probe; a decrease by the refused share; the store's share grows up to fourfold; late waiters are refused | 0.92 against 0.52 in the first 6 s, merchant | Kept. These four were measured only together. |
+
+With the generator on the servers' CPUs, the offered load itself takes capacity: about 4 µs for each of 13 refused arrivals per
+commit, beside 220 µs for the commit.
+
+## Failover
+At 75% of the peak, the calls that had waited for a new oracle leader reached the stores together. They were refused, used up
+the retry budget, and failed (2,086 errors) or waited 2 s for its refill: the longest gap was 2.3 s. The first refusal now sets
+the limit from the throughput before the stall, retries queue ahead of new work, and the first two need no budget. The same
+test then had a gap of 1.1 s and no error. Free retries without an active limiter broke the bound on retry amplification
+(`TestOP5FewCallersWaitForTheBudgetInsteadOfFailing`), so they require one.
+
+Two faults were in the test. Each proxied connection listed the machine's sockets when a partition began, which stalled every
+link for seconds and gave gaps of 7 to 8 s. The probes also listed the ranges while the oracle leader was being killed, and so
+could miss that outage.
+
+## Final runs
+[guarantees.md](../docs/guarantees.md#measured-figures) has the commands and the summary. Overload, in the order of the runs:
+
+| Load | Peak, transfers/s | Share | Transfer p99 before, ms | In seconds 1 to 8 after the surge, ms |
+| --- | --: | --: | --: | --- |
+| Uniform | 8,948 | 0.74 | 420 | 1,004, 412, 408, 449, 444, 436, 408, 444 |
+| Merchant | 6,381 | 0.82 | 440 | 1,253, 212, 614, 528, 1,004, 1,122, 532, 594 |
+| Interactive | 6,688 | 0.94 | 406 | 1,065, 418, 153, 150, 114, 136, 122, 162 |
+| Uniform | 9,053 | 0.99 | 196 | 1,004, 307, 252, 202, 268, 184, 346, 360 |
+| Merchant | 8,099 | 0.93 | 778 | 1,262, 1,004, 324, 354, 338, 498, 586, 446 |
+| Interactive | 7,608 | 1.29 | 166 | 750, 137, 190, 305, 206, 108, 72, 70 |
+| Uniform | 9,089 | 1.04 | 144 | 672, 144, 234, 215, 185, 338, 477, 528 |
+| Merchant | 7,217 | 1.04 | 169 | 537, 211, 264, 223, 183, 186, 155, 183 |
+| Interactive | 9,800 | 0.80 | 110 | 1,004, 100, 81, 137, 151, 165, 111, 79 |
+
+Both runs that failed the latency condition had recovered in the second second, and rose again later.
+
+The hot key's leader was also killed three times at 8,000 transfers/s: no commit for 0.97, 1.50 and 1.05 s. These CPUs did not
+sustain 20,000/s even before the kill; that run had overload errors and no wrong answer. Two runs at 12,000/s and 7,000/s on
+earlier code had gaps of 1.56 s (overloaded before the kill) and 1.03 s.
+
+With 5 stores on 5 CPUs at 4,000 transfers/s, the orphan test failed its bound of 100 ms on the slowest read, as did the same
+load without crashes (138 and 172 ms against 107 and 165 ms). The final runs therefore use 3 stores at 2,000/s.
+
+## Not solved
+- Replica copies run at up to 200 MiB/s whatever the load. With 4 million wallets and one CPU for each store, a rebuild of 4 s
+  raised the transfer p99 from 0.2 s to 1.9 s for 7 s; with 2 million, to 0.5, 0.6 and 1.3 s. The senders moved only about
+  10 MB/s each, so a throttle that helps here would be near the 1 MiB/s for each range at which meta times a copy out. Such a
+  throttle needs that timeout to follow the copy's progress first.
+- In all three runs the p99 was 1.4 to 1.9 s about 3 s after a killed store had restarted. A paused store at 4,500
+  transfers/s showed no such rise. The cause is not known; leaders return to the store after 2 s, when its caches are cold.
+- Failover at 75% was measured under merchant skew only. The fix for the backlog on 32 CPUs was checked only on 7.

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -16,9 +15,6 @@ const (
 	runtimeMinimumHeapSize = 4 << 20
 	// scanFactor is the least ratio of the bytes allocated between collections to the bytes that one collection scans.
 	scanFactor = 4
-	// A collection starts once earlyStartPercent of the headroom is allocated.
-	earlyStartPercent = 80
-	heapPollInterval  = 50 * time.Millisecond
 )
 
 // SetHeapHeadroom makes the runtime collect after about headroom bytes of allocation, or scanFactor times the heap's
@@ -28,25 +24,8 @@ const (
 func SetHeapHeadroom(headroom int64) {
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(headroom, defaultGCPercent)
-		startEarlyCollections()
 	}
 }
-
-// startEarlyCollections collects well before the heap reaches its goal. The runtime would start 4 MiB before it, and
-// then make every goroutine that allocates assist for the whole mark phase.
-var startEarlyCollections = sync.OnceFunc(func() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}}
-	go func() {
-		for range time.Tick(heapPollInterval) {
-			metrics.Read(samples)
-			liveSize, goalSize, size := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-			if goalSize > liveSize && size > liveSize+(goalSize-liveSize)/100*earlyStartPercent {
-				runtime.GC()
-			}
-		}
-	}()
-})
 
 // adjustGCPercent runs again after every collection.
 func adjustGCPercent(headroom int64, currentPercent int) {

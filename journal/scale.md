@@ -98,4 +98,21 @@ payments a second counts as hot, and so commits in small groups of its own inste
 Three stores of one core each ran at 3,300 transfers/s, 80% of a 20 s closed loop on fresh data. That was the wrong
 capacity: with compaction it is lower, and the cluster was overloaded from the third minute (2,926/s, 1.3 million timeouts,
 no violation). It had 588 candidacies, 571 planned transfers and 17 new ranges, so the counts leave no room for a spurious
-election; but stores reported a silent peer about 90 times. It needs a rerun with a capacity measured in steady state.
+election; but stores reported a silent peer about 90 times.
+
+The second attempt had three stores of 2 vCPUs. A closed loop of 5 minutes did 6,878/s in its first 30 s and 5,949/s in its last
+minute, so the hour ran at 4,760/s. From minute 20 on, the host took about 40% of one store's CPU time, and the cluster was
+overloaded again (4,044/s over the hour, 2.6 million errors).
+
+| Minutes | Candidacies | Planned transfers | New ranges | Unplanned |
+| --- | --: | --: | --: | --: |
+| 0 to 24 | 3 | 2 | 1 | 0 |
+| 24 to 26 | 7 | 4, of which 1 failed | 0 | 3 or 4 |
+| 26 to 48 | 31 | 20 | 11 | 0 |
+| 48 to 60 | 88 | 79, of which 17 failed | 0 | 9 to 26 |
+
+In the last period that machine and its peers lost each other for over 0.8 s several times, in both directions and on every
+connection, while its process kept running. Its network stalled, and an election is the intended answer. The extra
+candidacies of minutes 24 to 26 came with a failed transfer and no silent peer, and their cause was not found. The final ledger check
+did not finish: resolving a batch id that never committed reads every later commit record of its anchor, and the check
+was stopped after 11 minutes of that.

@@ -17,6 +17,9 @@ const (
 	// maxReservationTTL bounds the delay that the reservations of a stalled group or a failed store cause. It
 	// exceeds retryTimeout, so that a slow home keeps its reservations for as long as their members live.
 	maxReservationTTL = 1250 * time.Millisecond
+	// maxLatencyFactor bounds, in lock times, the latency that the TTL follows. Homes that wait for each other do so for a
+	// part of the TTL, which would otherwise raise their latency and so the TTL.
+	maxLatencyFactor = 12
 )
 
 var (
@@ -79,7 +82,9 @@ type reserveExchange struct {
 // getReservationTTL follows the latency of the home's batches, which grows with the queue. A reservation that is lost
 // while its member waits can abort a whole group, which makes the next group larger.
 func (h *home) getReservationTTL() time.Duration {
-	return min(minReservationTTL+4*(h.Host.GetExpectedLockTime()+time.Duration(h.recentLatency.Load())), maxReservationTTL)
+	lockTime := h.Host.GetExpectedLockTime()
+	latency := min(time.Duration(h.recentLatency.Load()), maxLatencyFactor*lockTime)
+	return min(minReservationTTL+4*(lockTime+latency), maxReservationTTL)
 }
 
 func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExchange {

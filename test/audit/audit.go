@@ -42,7 +42,8 @@ type Config struct {
 	Seed            uint64
 	Rate            float64 // Calls per second. 0 runs a closed loop.
 	WorkerCount     int
-	HasBackups      bool // Each round restores a backup of the whole cluster on this machine.
+	BurstInterval   time.Duration // Between two bursts that overload a client. 0 disables them.
+	HasBackups      bool          // Each round restores a backup of the whole cluster on this machine.
 }
 
 // Audit runs rounds of calls on the same keys. Each round starts from the checked final state of the one before.
@@ -53,7 +54,7 @@ type Audit struct {
 	endpointList string
 	frontEnds    map[string]frontEnd
 	database     *client.Client
-	workers      []*worker
+	workers      []*worker     // The last two run the bulk loads and the bursts.
 	latestTS     atomic.Uint64 // A recently issued timestamp.
 	heldTS       atomic.Uint64
 	roundStartTS uint64
@@ -70,7 +71,7 @@ func Open(config Config) (_ *Audit, err error) {
 		keySpace: keySpace(fmt.Sprintf("audit/%08x/", rand.Uint32())), config: config,
 		endpointList: strings.Join(config.Endpoints, ","),
 	}
-	a.history.Initial, a.closers = make([]value, keyCount), []func(){a.tasks.Wait, cancel}
+	a.history.Initial, a.closers = make([]value, totalKeyCount), []func(){a.tasks.Wait, cancel}
 	defer func() {
 		if err != nil {
 			a.Close()
@@ -98,16 +99,20 @@ func Open(config Config) (_ *Audit, err error) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	gateway := gatewaypb.NewGatewayClient(&http.Client{Transport: transport}, "http://"+gatewayAddress, connect.WithGRPC())
+	merging := &mergingGateway{GatewayClient: gateway, recorder: &a.recorder}
 	a.database, a.closers = databases[0], append(a.closers, func() { tikv.Close() }, transport.CloseIdleConnections)
 	a.frontEnds = map[string]frontEnd{
 		"native":  nativeFrontEnd{a.keySpace, databases[0], databases[1]},
 		"native2": nativeFrontEnd{a.keySpace, databases[1], databases[0]},
 		"gateway": gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load},
+		"merged":  gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load},
 		"tikv":    tikvFrontEnd{a.keySpace, tikv},
 	}
-	for index := range config.WorkerCount {
+	for index := range config.WorkerCount + 2 {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
-		a.workers = append(a.workers, &worker{Audit: a, random: random, isMultiHot: index%multiHotStride == 0})
+		a.workers = append(a.workers, &worker{
+			Audit: a, random: random, isMultiHot: index%multiHotStride == 0, timeout: callTimeout,
+		})
 	}
 	_, err = a.readAllKeys()
 	return a, err
@@ -133,7 +138,7 @@ func (a *Audit) Close() {
 }
 
 // DrawKey returns a key of the run, for splits and moves.
-func (a *Audit) DrawKey(random *rand.Rand) []byte { return a.encodeKey(random.IntN(keyCount)) }
+func (a *Audit) DrawKey(random *rand.Rand) []byte { return a.encodeKey(random.IntN(totalKeyCount)) }
 
 // WaitForLoad returns once loadedWriteCount more writes are recorded, or ctx ends. A fault that follows it meets a
 // cluster that has recovered from the previous one and has commits in flight.
@@ -165,13 +170,24 @@ func (a *Audit) RunRound(injectFaults func()) error {
 	var activeCount atomic.Int64
 	var meanInterval time.Duration
 	if a.config.Rate > 0 {
-		meanInterval = time.Duration(float64(len(a.workers)) / a.config.Rate * float64(time.Second))
+		meanInterval = time.Duration(float64(a.config.WorkerCount) / a.config.Rate * float64(time.Second))
 	}
-	names := []string{"native", "native2", "gateway", "tikv", "native"} // Their count is coprime to multiHotStride.
+	// The count of names is coprime to multiHotStride.
+	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2"}
 	for index, w := range a.workers {
 		w.floorTS.Store(a.roundStartTS)
 		activeCount.Add(1)
-		workers.Go(func() { w.runCalls(ctx, names[index%len(names)], meanInterval); activeCount.Add(-1) })
+		workers.Go(func() {
+			defer activeCount.Add(-1)
+			switch index - a.config.WorkerCount {
+			case 0:
+				w.runLoads(ctx)
+			case 1:
+				w.runBursts(ctx)
+			default:
+				w.runCalls(ctx, names[index%len(names)], meanInterval)
+			}
+		})
 	}
 	workers.Go(func() {
 		for ; activeCount.Load() > 0; time.Sleep(holdInterval) {
@@ -233,12 +249,18 @@ func (a *Audit) readLongSnapshot(roundContext context.Context) {
 	}
 }
 
-func (a *Audit) readAllKeys() (read *readRecord, err error) {
-	err = retryCall(func(ctx context.Context) error {
-		read = &readRecord{Interface: "native", EndKey: keyCount}
+func (a *Audit) readAllKeys() (*readRecord, error) {
+	read := &readRecord{Interface: "native", EndKey: totalKeyCount}
+	return read, a.retryRead(read)
+}
+
+// retryRead fills and records read through the Go client.
+func (a *Audit) retryRead(read *readRecord) error {
+	timestamp := read.Timestamp
+	return retryCall(func(ctx context.Context) error {
+		read.Timestamp = timestamp
 		return a.recordRead(read, func() error { return a.frontEnds["native"].readRows(ctx, read) })
 	})
-	return read, err
 }
 
 func (a *Audit) checkRound(final *readRecord) error {
@@ -254,7 +276,7 @@ func (a *Audit) checkRound(final *readRecord) error {
 		return errors.Join(err, fmt.Errorf("%d violations under %q, with the history in %q:\n%s", len(violations),
 			a.keySpace, a.config.OutputDirectory, strings.Join(violations[:min(len(violations), maxPrintedCount)], "\n")))
 	}
-	a.history = history{Initial: make([]value, keyCount)}
+	a.history = history{Initial: make([]value, totalKeyCount)}
 	a.history.Timestamps = []timestampRecord{{final.interval, final.Interface, final.Timestamp}}
 	for _, finalRow := range final.Rows {
 		a.history.Initial[finalRow.Key] = finalRow.Value
@@ -269,6 +291,7 @@ func (a *Audit) CheckCoverage() (err error) {
 	for _, name := range []string{
 		"native.batch.commits", "native.transaction.commits", "native.reads", "gateway.batch.commits",
 		"gateway.transaction.commits", "gateway.reads", "tikv.transaction.commits", "tikv.reads",
+		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits",
 	} {
 		if a.counts[name] == 0 {
 			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))

@@ -22,6 +22,7 @@ var (
 	seedFlag        = flag.Uint64("seed", 0, "seed of the workload (default: random)")
 	callRate        = flag.Float64("rate", 500, "calls per second, or 0 for a closed loop")
 	workerCount     = flag.Int("worker-count", 64, "concurrent calls")
+	burstInterval   = flag.Duration("burst-interval", 20*time.Second, "time between overloads of a client, or 0 for none")
 	hasBackups      = flag.Bool("backups", true, "restore a backup of the whole cluster on this machine in each round")
 )
 
@@ -30,7 +31,7 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 	config := Config{
 		Endpoints: strings.Split(*endpoints, ","), Executable: *executablePath, Rate: *callRate,
 		OutputDirectory: cmp.Or(*outputDirectory, t.TempDir()), Seed: cmp.Or(*seedFlag, rand.Uint64N(1<<32)),
-		WorkerCount: *workerCount, HasBackups: *hasBackups,
+		WorkerCount: *workerCount, HasBackups: *hasBackups, BurstInterval: *burstInterval,
 	}
 	t.Logf("-seed %d", config.Seed)
 	if config.Executable == "" {

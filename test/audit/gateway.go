@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -161,19 +162,12 @@ func (g gatewayFrontEnd) cancelBatch(ctx context.Context, markerKey []byte) (uin
 		return 0, nil
 	}
 	now, err := g.database.ExecuteBatch(ctx)
-	absentTS, presentTS := client.Timestamp(g.minTS()), now.CommitTS
-	for err == nil && absentTS+1 < presentTS {
-		middleTS, isFound := absentTS+(presentTS-absentTS)/2, false
-		var snapshot *client.Snapshot
-		if snapshot, err = g.database.OpenSnapshotAt(ctx, middleTS); err == nil {
-			_, isFound, err = snapshot.GetValue(ctx, markerKey)
-			snapshot.Close()
-		}
-		if isFound {
-			presentTS = middleTS
-		} else {
-			absentTS = middleTS
-		}
+	if err != nil {
+		return 0, err
 	}
-	return uint64(presentTS), err
+	commitTS, err := findCommitTS(ctx, g.database, markerKey, newValue([]byte("sent"), true), g.minTS(), uint64(now.CommitTS))
+	if err == nil && commitTS == 0 {
+		err = fmt.Errorf("an insert found marker_key=%q, which is absent at read_ts=%d", markerKey, now.CommitTS)
+	}
+	return commitTS, err
 }

@@ -99,7 +99,7 @@ func (a *Audit) auditBackup(roundContext context.Context) error {
 		return err
 	}
 	defer database.Close()
-	read := &readRecord{Interface: "backup", EndKey: keyCount}
+	read := &readRecord{Interface: "backup", EndKey: totalKeyCount}
 	if err := (nativeFrontEnd{keySpace: a.keySpace, database: database}).readRows(ctx, read); err != nil {
 		return err
 	}

@@ -55,8 +55,15 @@ type worker struct {
 	*Audit
 	random     *rand.Rand
 	isMultiHot bool
+	timeout    time.Duration // Of a write or a read.
+	loadCount  int
 	// floorTS was issued before the current call. The hold stays below it, so every outcome remains resolvable.
 	floorTS atomic.Uint64
+}
+
+// forkWorker returns a worker for calls that end before w changes its floorTS.
+func (w *worker) forkWorker(timeout time.Duration) *worker {
+	return &worker{Audit: w.Audit, random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), timeout: timeout}
 }
 
 // runCalls uses the one interface name, so that an interface that stalls does not reduce the load on the others.
@@ -85,7 +92,7 @@ func (w *worker) runCalls(ctx context.Context, name string, meanInterval time.Du
 
 // newCallContext sometimes returns a context that ends in the middle of the call.
 func (w *worker) newCallContext() (context.Context, context.CancelFunc) {
-	timeout := callTimeout
+	timeout := w.timeout
 	if w.random.Float64() < shortTimeoutRate {
 		timeout = time.Duration(w.random.Int64N(int64(20 * time.Millisecond)))
 	}
@@ -181,18 +188,24 @@ func (w *worker) drawMutations(read *readRecord) (operations []operation) {
 }
 
 func (w *worker) runTransaction(name string) {
+	w.commitAfterRead(&readRecord{Interface: name, Keys: w.drawKeys(1+w.random.IntN(5), 0.05)}, w.drawMutations)
+}
+
+// commitAfterRead runs one transaction. The result has a CommitTS if it committed.
+func (w *worker) commitAfterRead(read *readRecord, drawMutations func(*readRecord) []operation) *writeRecord {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	read := &readRecord{Interface: name, Keys: w.drawKeys(1+w.random.IntN(5), 0.05)}
+	write := &writeRecord{Interface: read.Interface + ".transaction"}
 	var commit commitFunc
 	if w.recordRead(read, func() (err error) {
-		commit, err = w.frontEnds[name].beginTransaction(ctx, read)
+		commit, err = w.frontEnds[read.Interface].beginTransaction(ctx, read)
 		return err
 	}) != nil {
-		return
+		return write
 	}
-	write := &writeRecord{Interface: name + ".transaction", StartTS: read.Timestamp, Operations: w.drawMutations(read)}
+	write.StartTS, write.Operations = read.Timestamp, drawMutations(read)
 	w.recordWrite(write, commit)
+	return write
 }
 
 // runQueuedTransaction uses RunTransaction, which reserves contended keys and runs its function again.
@@ -222,6 +235,10 @@ func (w *worker) runBatch(name string, executor batchExecutor) {
 	if w.random.IntN(2) == 0 {
 		slices.Reverse(write.Operations)
 	}
+	w.recordBatch(write, executor)
+}
+
+func (w *worker) recordBatch(write *writeRecord, executor batchExecutor) {
 	markerKey := fmt.Appendf(nil, "%smarker/%016x", w.keySpace, w.random.Uint64())
 	w.recordWrite(write, func(ctx context.Context, write *writeRecord) error {
 		return executor.executeBatch(ctx, markerKey, write)
@@ -268,6 +285,8 @@ func (w *worker) recordWrite(write *writeRecord, send commitFunc) {
 	switch {
 	case write.StartTS == 0 && errors.Is(err, client.ErrConflict) && write.Interface != "native.queued":
 		w.recordFailure(fmt.Sprintf("a batch failed with a conflict: %v", err))
+	case errors.Is(err, client.ErrOverloaded):
+		w.incrementCount(write.Interface + ".refusals")
 	case err != nil:
 		w.incrementCount(write.Interface + ".aborts")
 	case write.Failure == nil:

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/perkv/perkv/internal/history"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -29,9 +30,13 @@ func TestAuditFindsNoViolation(t *testing.T) {
 		storeCount: *storeCount, memoryLimit: 256 << 20, maxProcs: 2, hasProxies: true,
 		settings: &pb.ClusterSettings{RangeSizeBytes: *rangeSize, GcRetentionMs: 6000, StoreRepairDelayMs: 3000},
 	})
+	var burstInterval time.Duration
+	if *hasAuditFaults {
+		burstInterval = 20 * time.Second
+	}
 	run, err := audit.Open(audit.Config{
 		Endpoints: c.endpoints, Executable: *executablePath, OutputDirectory: c.directory, Seed: seed, Rate: *auditRate,
-		WorkerCount: *auditWorkerCount, HasBackups: true,
+		WorkerCount: *auditWorkerCount, HasBackups: true, BurstInterval: burstInterval,
 	})
 	requireNoError(t, "open the audit", err)
 	defer run.Close()

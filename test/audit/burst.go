@@ -1,0 +1,39 @@
+package audit
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/retry"
+)
+
+// A burst exceeds the 512 calls in flight above which a client queues and refuses new work.
+const (
+	burstWaveCount    = 8
+	burstWaveSize     = 1024
+	burstWaveInterval = 20 * time.Millisecond
+	maxBurstTimeout   = 500 * time.Millisecond
+)
+
+// runBursts overloads one client with additions. A refused one leaves no record, so its effect would contradict a read.
+func (w *worker) runBursts(ctx context.Context) {
+	executor := w.frontEnds["native2"].(batchExecutor)
+	for w.floorTS.Store(math.MaxUint64); w.config.BurstInterval > 0 && retry.Sleep(ctx, w.config.BurstInterval) == nil; {
+		w.floorTS.Store(w.latestTS.Load())
+		var calls sync.WaitGroup
+		for range burstWaveCount {
+			for range burstWaveSize {
+				caller := w.forkWorker(time.Duration(w.random.Int64N(int64(maxBurstTimeout))))
+				addition := newNumberOperation(operationAdd, w.random.IntN(keyCount)&^(counterStride-1), 1)
+				calls.Go(func() {
+					caller.recordBatch(&writeRecord{Interface: "burst", Operations: []operation{addition}}, executor)
+				})
+			}
+			time.Sleep(burstWaveInterval)
+		}
+		calls.Wait()
+		w.floorTS.Store(math.MaxUint64)
+	}
+}

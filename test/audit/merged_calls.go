@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+const (
+	mergeDelay         = 3 * time.Millisecond
+	maxMergedCallCount = 128
+)
+
+// mergingGateway sends the calls that begin within mergeDelay in one ExecuteCalls. Scans keep their own streams.
+type mergingGateway struct {
+	pb.GatewayClient
+	recorder *recorder
+	mutex    sync.Mutex
+	open     *mergedRequest
+}
+
+type mergedRequest struct {
+	calls   []*pb.Call
+	done    chan struct{}
+	results []*pb.CallResult
+	err     error
+}
+
+func (m *mergingGateway) executeCall(ctx context.Context, call *pb.Call) (*pb.CallResult, error) {
+	m.mutex.Lock()
+	request := m.open
+	if request == nil || len(request.calls) == maxMergedCallCount {
+		request = &mergedRequest{done: make(chan struct{})}
+		m.open = request
+		time.AfterFunc(mergeDelay, func() { m.sendRequest(request) })
+	}
+	index := len(request.calls)
+	request.calls = append(request.calls, call)
+	m.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-request.done:
+	}
+	if request.err != nil {
+		return nil, request.err
+	}
+	m.recorder.incrementCount("merged.calls")
+	failure := request.results[index].GetError()
+	if failure == nil {
+		return request.results[index], nil
+	}
+	err := connect.NewError(connect.CodeUnknown, errors.New(failure.Message))
+	if detail, detailErr := connect.NewErrorDetail(failure.Detail); detailErr == nil && failure.Detail != nil {
+		err.AddDetail(detail)
+	}
+	return nil, err
+}
+
+func (m *mergingGateway) sendRequest(request *mergedRequest) {
+	defer close(request.done)
+	m.mutex.Lock()
+	if m.open == request {
+		m.open = nil
+	}
+	m.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout*2/3) // The reply precedes the callers' deadlines.
+	defer cancel()
+	response, err := m.ExecuteCalls(ctx, &pb.ExecuteCallsRequest{Calls: request.calls})
+	if request.results, request.err = response.GetResults(), err; err != nil {
+		return
+	}
+	m.recorder.incrementCount("merged.requests")
+	if len(request.results) != len(request.calls) {
+		request.err = fmt.Errorf("ExecuteCalls returned %d results for %d calls", len(request.results), len(request.calls))
+		m.recorder.recordFailure(request.err.Error())
+	}
+}
+
+func (m *mergingGateway) GetValues(ctx context.Context, request *pb.GetValuesRequest) (*pb.GetValuesResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_GetValues{GetValues: request}})
+	return result.GetGetValues(), err
+}
+
+func (m *mergingGateway) ExecuteBatch(
+	ctx context.Context, request *pb.ExecuteBatchRequest,
+) (*pb.ExecuteBatchResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_ExecuteBatch{ExecuteBatch: request}})
+	return result.GetExecuteBatch(), err
+}
+
+func (m *mergingGateway) BeginTransaction(
+	ctx context.Context, request *pb.BeginTransactionRequest,
+) (*pb.BeginTransactionResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_BeginTransaction{BeginTransaction: request}})
+	return result.GetBeginTransaction(), err
+}
+
+func (m *mergingGateway) CommitTransaction(
+	ctx context.Context, request *pb.CommitTransactionRequest,
+) (*pb.CommitTransactionResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_CommitTransaction{CommitTransaction: request}})
+	return result.GetCommitTransaction(), err
+}
+
+func (m *mergingGateway) ResolveCommit(
+	ctx context.Context, request *pb.ResolveCommitRequest,
+) (*pb.ResolveCommitResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_ResolveCommit{ResolveCommit: request}})
+	return result.GetResolveCommit(), err
+}

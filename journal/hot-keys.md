@@ -143,3 +143,18 @@ merchant's p50 / p99 in ms. Each row adds one change and is one run; runs of one
 Two ideas were not built. Dropping only the conflicting member changes the value and the ids in the primary's lock, so it
 needs a second prewrite under one start timestamp, which a delayed duplicate of the first could undo. Sending a cashback
 payment to the merchant's group makes about 30 homes queue for the cashback wallet, a cycle of 30 L.
+
+## A TTL that fed itself
+
+Ten wallets that all pay each other stalled for over 1 s in about one simulated run in 170. Homes that disagree on the ranks
+wait for each other for a part of the reservation TTL. The TTL follows the home's latency, so each such wait lengthened
+the next.
+
+| Variant | Runs | The three longest latencies, ms |
+| --- | --: | --- |
+| Before | 312 | 970, 982, 1,269 |
+| A home outranks another only by two ranks or more | 311 | 964, 1,155, 1,187 |
+| The TTL follows the latency up to 12 lock times (kept) | 352 | 559, 559, 563 |
+
+With a slow store and 40 merchants, the p99 of `test/hotkeys` was 1,301 to 2,474 ms before and 1,324 to 2,880 ms after, three
+runs each.

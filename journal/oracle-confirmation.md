@@ -143,3 +143,10 @@ A store process with 10,000 idle replicas and an advancing safe point used 6.2% 
 Raft loops were asleep; about a third of the profile was periodic scans of all replicas (statistics, lock sweep, load,
 GC), which miss the cache on every visit. Each scan now pauses for at least 200 us per replica, 2 s here. Result: 3.2 to
 4.0% on the same data, and 3.0 and 3.6% in `go test ./test/oracle -run xxx -bench IdleStore -perkv $PWD/perkv`.
+
+## A busy caller with many waiters
+At 30,000 transfers/s on 32 vCPUs, one request of the load generator serves about 60 calls, so the extra packets cost each
+of them little. With caller confirmation from 16 waiters on, the read p50 was 2.19, 1.95 and 2.13 ms against 2.71, 2.32 and
+2.65, for 4 to 7 µs more client CPU per transfer. The p99 did not change clearly (7.9, 5.1, 6.1 against 6.6, 4.7, 6.4 ms),
+nor did the closed loop on 12 + 4 vCPUs (32,117, 43,531, 50,625 against 38,201, 47,249, 46,769 transfers/s; the first run
+was disturbed by the host). It is the default.

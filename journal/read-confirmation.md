@@ -41,5 +41,13 @@ still confirms reads of those keys. Checking for unapplied entries on each call 
 Instead, a leader never announces a commit index above its applied index (`TestRF3FollowersDoNotSplitBeforeTheLeader`).
 
 ## A lease
-A read lease was not built or measured. It could save at most one round trip of three, and the 1.4 µs above. It would also
-let a leader without a majority answer, which promise 5 forbids.
+A lease would let a leader without a majority answer, which promise 5 forbids, so it could only be an option. Its best case
+was measured with a temporary switch that skipped every confirmation, at 30,000 transfers/s on 32 vCPUs, once each:
+
+| Reads | Read p50 / p99, ms | The store's part, p50 | Server CPU per transfer, µs |
+| --- | --- | --- | --- |
+| Confirmed by a quorum | 3.1 / 9.0 | 1.3 ms | 614 |
+| Not confirmed | 2.1 / 6.0 | 0.45 ms | 608 |
+
+It saves one round trip and no CPU. A real lease adds renewals for every range, which ends quiescence, and makes a new
+leader wait until the oracle has passed the old one's bound. It was not built.

@@ -62,6 +62,11 @@ The share follows the side that is short of CPU. In the last row that is the nod
 With 1,024 workers a transfer costs 221 to 288 us in client-go, 130 to 178 in the front end and 371 to 448 in the nodes,
 against 321 to 376 in all for the native client. Pacing the front end's writes to the stores at 1 or 3 ms changed nothing.
 
+On 14 to 20 vCPUs one client-go stops at 16,000 to 21,000 transfers/s with 256 or 1,024 workers, while CPUs are idle. Its
+goroutines contend for the channels of its one connection pool, by its mutex profile. Four clients of each kind on 14 vCPUs
+gave 46, 43 and 45% of the native rate, and were limited by total CPU. Advertising several stores would spread the pools,
+but needs several regions, and so more prewrites for each transaction; it was not built.
+
 The front end's profile is flat: system calls 21%, the scheduler 17%, allocation 11%.
 - Yielding before each response message, to fill it: front end 124-151 us against 128-145. Not kept.
 - GOMAXPROCS 2 instead of 16: 103-119 us, with no clear change in rate. Not the default, because it caps one front end.

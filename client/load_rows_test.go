@@ -287,6 +287,7 @@ func TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults(t *testing.T) {
 							round, elapsed, lostCount)
 					}
 				}
+				f.ctx = f.newDeadline(time.Minute)
 				f.requireSuccess(f.cluster.WaitUntilHealthy(f.ctx))
 				f.requireRows(f.openSnapshot(), expected)
 				f.requireSuccess(f.cluster.CheckAllRanges(f.ctx))

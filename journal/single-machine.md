@@ -63,6 +63,47 @@ close to the heap goal that every allocating goroutine has to assist. That touch
 now collects after 1.5 GiB instead of 512 MiB, and the load generator after 1 GiB instead of 256 MiB. That makes
 collections rarer, not shorter; the remedy is to allocate less than the present 25 KB per transfer in the stores.
 
+## What the tail is made of
+The load generator was instrumented to time the three stages of a read, and to list the 50 ms intervals with many slow reads
+beside the stores' events. At 30,000 transfers/s a median read spent 0.2 ms in the generator's queue, 1.1 to 1.4 ms on its
+timestamp and 0.9 to 1.4 ms at the store. Over half of the reads above 5 ms came in bursts, and nearly every burst
+coincided with a collection in one of the four processes or with a flush. The three stores flush at the same moment, since
+they receive the same bytes.
+
+| Change | Runs | Result | Kept |
+| --- | --- | --- | --- |
+| [Sorted windows on followers](deferred-apply.md) | 3 pairs | 250 to 240 and 244 to 209 µs; 304 to 317 in a disturbed pair | Yes |
+| [Leader-timed locks](reader-waits.md) | 3 pairs | No gain here; a quarter off the read p99 of one payee on a network | Yes |
+| [The caller confirms the oracle](oracle-confirmation.md) when many calls share a request | 3 pairs | Read p50 lower by 0.4 to 0.5 ms | Yes |
+| The generator has 8 threads instead of 32 | 2 pairs | Transfer p50 11.1 to 9.2 and 9.8 to 6.9 ms | Yes |
+| A store has 8 threads instead of 11 | Not paired | Closed loop with 5, 6 and 8 threads: 59,386, 63,718 and about 63,000/s. With 6, compactions of 40 million wallets raised the read p99 to 32 ms | Yes |
+| The generator reuses its most recent worker, and uses huge pages; a checkpoint every 200 MiB instead of 128 | | Not measured by themselves | Yes |
+| Pinning each process to its own CPUs | 3 pairs | From 11 free threads to 8 pinned ones, the wait in the kernel's run queues fell from 4.4 to 1.0 cores. With 6 it was as low without pinning: 63,441 against 63,718/s | No |
+| Starting a collection at 80% of the heap goal (added in `98cff21`, removed in `538b105`) | 3 pairs | Read p99 7.9, 5.1, 6.1 ms against 7.5, 4.5, 5.9 without | No |
+| Profile-guided optimization | 2 pairs | 43,843 and 44,019/s against 38,673 and 45,312 without; CI would compile everything twice | No |
+| No leadership confirmation, as the [bound on a lease](read-confirmation.md) | 1 pair | Read p50 3.1 to 2.1 ms, and no CPU | No |
+
+An early collection should have ended the assists. It did not: 61 of a mark phase's 90 ms of CPU were still assists. Our
+reading of the runtime is that each goroutine without credit does a minimum amount of work, however distant the goal is.
+
+## Against the roofline
+80,000 transfers/s at 32 vCPUs allows 400 µs for servers and client together. On 16 vCPUs they take 270; on 32 they take
+360 to 380 and leave a quarter of the machine idle. Twice the vCPUs thus give a third more throughput. The same code is
+slower there, the client's too (76 against 60 µs), which suggests that the vCPUs share cores and caches; the guest cannot see
+that, and has no hardware counters. So the gap from 65,000 to 80,000 is mostly in how this machine scales, and the gap from
+30,000 within the bounds to 65,000 is queueing behind collections, flushes and wake-ups.
+
+The costs above 5% of a store, and what was measured against each:
+
+| Cost | Share | Designs measured | Why it stays |
+| --- | --- | --- | --- |
+| Version inserts and compaction | 24%, and up to 31% more | Apply at once against sorted windows; the shapes of [wide-workloads.md](wide-workloads.md) | Below the roofline's 72 µs without compaction |
+| Sockets | 13% | Event-driven against paced writes, on loopback and between machines | Pacing saved nothing on loopback |
+| Reservations and the absence check | 11% | Cache against Pebble; a new key is never cached | A filter of the memtable's keys would save an estimated 2% |
+| Two-phase commit | 6% | One transaction for each batch against shared homes | Already grouped |
+| Allocation | 7% | | No site has more than 11% of the bytes |
+| Scans; scheduling | 5% each | | Scans are at the roofline |
+
 ## Wrong guesses
 - Pacing the sockets should have halved the 15% spent in system calls. At saturation each stream already wrote only
   once in 300 µs, and longer pauses left the closed loop short of work.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -52,15 +53,28 @@ func (m *mergingGateway) executeCall(ctx context.Context, call *pb.Call) (*pb.Ca
 		return nil, request.err
 	}
 	m.recorder.incrementCount("merged.calls")
-	failure := request.results[index].GetError()
-	if failure == nil {
-		return request.results[index], nil
+	result := request.results[index]
+	failure := result.GetError()
+	if failure == nil && getKindName(result) == getKindName(call) {
+		return result, nil
+	} else if failure == nil {
+		err := fmt.Errorf("ExecuteCalls answered a call of %q with a result of %q", getKindName(call), getKindName(result))
+		m.recorder.recordFailure(err.Error())
+		return nil, err
 	}
 	err := connect.NewError(connect.CodeUnknown, errors.New(failure.Message))
 	if detail, detailErr := connect.NewErrorDetail(failure.Detail); detailErr == nil && failure.Detail != nil {
 		err.AddDetail(detail)
 	}
 	return nil, err
+}
+
+// getKindName returns the name of the one field that is set in a Call or a CallResult.
+func getKindName(message protoreflect.ProtoMessage) protoreflect.Name {
+	for field := range message.ProtoReflect().Range {
+		return field.Name()
+	}
+	return ""
 }
 
 func (m *mergingGateway) sendRequest(request *mergedRequest) {

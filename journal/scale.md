@@ -63,6 +63,38 @@ The cashback wallet pays the busiest merchants in nearly every group, so they al
 still held only 56,000/s. [hot-keys.md](hot-keys.md#a-hot-payer-and-hot-payees-on-a-slow-network) has the reproduction and
 the fix, which removed the window again and made the long TTL work.
 
+## 60 stores at the peak
+
+Commit 414b9cc, 6 clients of 8 vCPUs. The merchant mix held 80,004/s for 10 minutes without an error, where it had held 56,000.
+The run also differs from the earlier ones by other speed work and by 240 ranges instead of 960, so the gain is not that of the
+hot-key fix alone. Leader transfers fell from about 9 a second to 0.5. Inside the guests the stores' machines were 46 to 74%
+busy (median 67%) and lost up to 23% to their hosts; of a typical 2.6 busy cores the store used 1.2 and the tunnel 1.1.
+The hosts report only the median and the five busiest machines.
+
+One run of 285 s then had every fault, and 11 million of its 108 million calls failed, none of them during the four single faults.
+
+- **Failover misses 2 s for transfers.** Reads were served within 1.4 to 2.5 s, but the slowest transfers took 4 to 7 s, in the
+  seconds after the failover. The likely cause is that the backlog of a hot key outlives its 1 s in the queue and is sent again. In
+  virtual time, without CPU limits, the slowest transfer after a power loss took 1.2 to 1.9 s in 8 runs.
+- **A rolling restart has client errors.** A store took 0.3 to 9 s to hand over its leaders. With four stores at a time the
+  clients' queues overflowed. With one store every 4 s there was no error for 45 s and then 411; two of those restarts
+  took longer than the 4 s, and the schedule did not wait. That run was stopped without its ledger check.
+- **A zone cut off** leaves 40 machines for a load that saturates 60.
+
+## 1,000 stores
+
+With 8 stores on each machine of 2 vCPUs, and `--max-oracle-request-rate 8000`. The oracle enabled 125 relays and received
+7,000 requests/s; its machine was 67% busy. The stores' machines were saturated (73% busy, 15% stolen) at 47 transfers/s each.
+Eight of the same machines, as a cluster of 64, did 585 and 612/s, or 73 to 77 each. Nine other machines had done 130 each on an
+earlier commit, so the ratio of 61 to 64% is uncertain, and would be 36% against those.
+
+The store processes used 0.6 of a machine's 2 cores, half of it in system calls. A machine had 10,000 connections and still opened 50 a second,
+because each store coordinates batches with every other. Which cost grew the most was not determined. The next
+design to try is to forward requests between stores through a bounded set of peers.
+
+Leaders moved 2,100 times in the first 30 s of load and then stayed. After the loss of 50 stores, 600 repairs took about 20 s, and
+balancing added 600 moves at the same time; copies do not yield to transfers, which is when the errors came.
+
 ## One hot wallet
 
 Three stores of 4 vCPUs, 5,000 transfers/s into one wallet, three runs of 30 s. A TCP echo during the runs had a p99 of 4.8

@@ -50,7 +50,10 @@ func (g gatewayFrontEnd) readRows(ctx context.Context, read *readRecord) error {
 }
 
 func (r *readRecord) setValues(timestamp uint64, values []*pb.Value) {
-	r.Timestamp = timestamp
+	if r.Timestamp = timestamp; len(values) != len(r.Keys) {
+		r.Rows = []row{{Key: -1}} // A foreign key, which the checker reports.
+		return
+	}
 	for index, found := range values {
 		r.addRow(r.Keys[index], found.Value, found.Found)
 	}

@@ -289,6 +289,9 @@ func (w *worker) recordWrite(write *writeRecord, send commitFunc) {
 		w.incrementCount(write.Interface + ".refusals")
 	case err != nil:
 		w.incrementCount(write.Interface + ".aborts")
+	case write.Results != nil && len(write.Results) != len(write.Operations),
+		write.Failure != nil && write.Failure.Index >= len(write.Operations):
+		w.recordFailure(fmt.Sprintf("the reply does not match the operations of %+v", *write))
 	case write.Failure == nil:
 		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".commits")
 	case write.Failure.Index < 0:

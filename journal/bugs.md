@@ -118,3 +118,13 @@ Seeds refer to the simulation at the time. Later changes to its faults gave the 
 - **Fix:** a start holds the UDP ports of the same numbers until its nodes listen. Tests hold them until they end, since
   they also stop and restart their clusters.
 - **Test:** `TestReservedPortsAreDisjoint`.
+
+## A failed engine kept its store from stopping
+Found by simulation seed 2184, in a run of 5,000. A store found a corrupt table while a Raft event loop was installing a
+snapshot. Pebble's ingestion waits for a flush and cannot be interrupted, and a failed engine refuses every new table, so the
+loop never returned. The store had left its groups and lost nothing, but it neither exited nor rejoined. A stalled write would
+have hung the same way. After a failure, a flush now ends without writing a file. Test:
+`TestWaitForAFlushEndsAfterTheEngineHasFailed`.
+
+Seed 2335 of that run stopped virtual time: an ingestion waited for Pebble's commit mutex, whose holder waited for a slow
+simulated sync. A real store only waits there. The mutex is Pebble's, so this limit of the simulation remains.

@@ -375,3 +375,32 @@ func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
 		}
 	}
 }
+
+// An ingestion and a stalled write wait for a flush, and the store cannot close or rejoin before they return.
+func TestWaitForAFlushEndsAfterTheEngineHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.prewrite(newPrewrite(10, newPut("key", "value")))
+		requireNoError(t, f.WriteCheckpoint(f.getState()))
+		filesBefore, err := f.memory.List("engine")
+		requireNoError(t, err)
+		f.engine.health.reportFailure(ErrCorrupt)
+		flushed, err := f.engine.db.AsyncFlush()
+		requireNoError(t, err)
+		select {
+		case <-flushed:
+		case <-time.After(time.Minute):
+			t.Fatal("the flush has not ended after a minute")
+		}
+		if err := f.engine.Flush(); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("Flush returned %v: expected ErrCorrupt", err)
+		}
+		filesAfter, err := f.memory.List("engine")
+		if requireNoError(t, err); !slices.Equal(slices.Sorted(slices.Values(filesBefore)), slices.Sorted(slices.Values(filesAfter))) {
+			t.Fatalf("files changed from %q to %q after the failure", filesBefore, filesAfter)
+		}
+		if index := openFixture(t, f.memory.CrashClone(vfs.CrashCloneCfg{})).GetLoadedState().AppliedIndex; index != 0 {
+			t.Fatalf("recovered applied_index=%d: expected 0, because the checkpoint was never flushed", index)
+		}
+	})
+}

@@ -189,14 +189,22 @@ func (h *healthMonitor) runUnlessFailed(operation func() error) {
 	}
 }
 
+// flushCategory is the name that Pebble gives to the writes of a flush.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
 func isTableFile(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if isTableFile(name) {
-		if err := g.health.delayRetry(); err != nil {
+		switch err := g.health.delayRetry(); {
+		case err == nil:
+			return g.FS.Create(name, category)
+		case category == flushCategory:
+			// Ingestions and stalled writes wait for a flush and cannot be interrupted, so it ends without writing.
+			return &guardedFile{vfs.NewMemFile(nil), g.health}, nil
+		default:
 			return nil, err
 		}
-		return g.FS.Create(name, category)
 	}
 	if strings.HasPrefix(g.PathBase(name), "marker.") {
 		// Pebble syncs the directory only after it has created both a manifest and the marker that names it. A power

@@ -148,3 +148,8 @@ connection, while its process kept running. Its network stalled, and an election
 candidacies of minutes 24 to 26 came with a failed transfer and no silent peer, and their cause was not found. The final ledger check
 did not finish: resolving a batch id that never committed reads every later commit record of its anchor, and the check
 was stopped after 11 minutes of that.
+
+The third attempt, on new machines of the same size, had **no unplanned election**: 22 candidacies, for 10 planned transfers and
+12 new ranges, and no meta election. It ran at 3,691/s with no error and no violation (T 87/765, R 22/166). Its capacity was not
+measured in steady state: the rate is 80% of a 25 s closed loop (5,335/s) times 0.865, the ratio of the last minute to the first
+30 s in the second attempt.

@@ -6,16 +6,20 @@ from the documentation: a new list of promises, a new recorder and checker (`tes
 ## Promises
 
 A is checked by the audit on every run. R was checked by reading the code, and has directed tests elsewhere. N was not
-checked here.
+checked here. The list was made again from the documentation for the [release check](#release-check), which repeated
+every A; the R entries date from the reviews below.
 
 | Area | Promise | Check |
 | --- | --- | --- |
 | Durability | A commit survives kills, pauses, partitions, the kill of all nodes, and one empty or old disk | A |
-| | It survives power loss, a failed sync and a corrupt disk | R |
+| | It survives power loss on one, two or all nodes | A, on separate machines |
+| | It survives a failed sync and a corrupt disk | R |
+| | A follower with deferred effects serves all of them once it leads, and has the same checksum | A |
 | | No lock or record is lost in a split, move or leader change; replicas hold the same data | A |
 | | A node with an old disk does not vote away a commit | A, findings 1 and 2 |
 | Reads | A get, multi-get or scan at T shows exactly the commits up to T; scans keep order, bounds and limit | A |
 | | A read below the safe point fails, and is never partial; an open snapshot or a hold keeps T readable | A |
+| | A reader that passes a leader-timed lock misses no commit at or before T | A |
 | | A transaction reads its own writes, combined as the table in `docs/client.md` says | R |
 | | A future timestamp is refused | R |
 | | Readers take no locks and do not wait for a TTL | R |
@@ -29,16 +33,21 @@ checked here.
 | | A failed condition held during the call, with the reported value; no batch fails with a conflict | A |
 | | A batch over 1 MiB or 1,024 operations has the same result | R |
 | | The idempotent transfer of `docs/payments.md` pays once | R, finding 4 |
+| Bulk load | A part is atomic, commits during the call and in key order, and changes no snapshot | A |
+| | It never overwrites a value or a later write or delete, skips no other row, and may be repeated | A |
+| | A call of more than 4 MiB for one range commits in several parts | N |
+| Overload | A call that the client or a store refuses has no effect | A |
 | Timestamps | Unique, and above every one that was returned before the call, through failovers | A |
 | | The same through relays and under clock jumps | R |
 | Majority | Without one, no read, commit or timestamp succeeds | A |
 | Gateway | An error detail means no commit; a token or a cancellation record settles a lost reply | A |
+| | Each call of `ExecuteCalls` has its own result or error, with the same promises | A; `ScanPage`, `BufferMutations` and `RollbackTransaction` N |
 | TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A, finding 3 |
 | | `DeleteRange` keeps older snapshots; unsupported calls fail | R; N |
 | Backup | A restored backup equals the snapshot at its timestamp | A |
 | | A damaged backup changes nothing; an interrupted restore continues | R |
 | Full disk | Reads, deletes, commits and GC continue | R, finding 5 |
-| Other | Failover within 2 s, overload rules, memory limit, TLS roles, size limits, CLI output | N |
+| Other | Failover within 2 s, queue limits and order, memory limit, TLS roles, size limits, format upgrade, CLI output | N |
 
 ## Findings
 
@@ -147,8 +156,19 @@ time, and run with faults.
 | Stores serve reads below the safe point | Missed in 40 s; 1 in a run of up to 3 minutes |
 | Reads and timestamps are not confirmed by a quorum | Missed in 40 s; 450 in the third minute |
 
-The last two show the audit's limits. A deposed leader steps down about when its successor is elected, so real processes
+Those last two show the audit's limits. A deposed leader steps down about when its successor is elected, so real processes
 rarely expose a stale read; the last bug showed as commits without an oracle majority. Directed tests cover that case.
+
+Six more were planted for the release check. Each failed a run of a minute.
+
+| Planted bug | Violations |
+| --- | --- |
+| A load overwrites a later delete | 5 |
+| A load does not suspend its range | 53 |
+| A reader passes a lock whose commit timestamp is being fetched | 29 |
+| A new leader serves before its deferred effects are applied | A store stopped on its own assertion |
+| A batch that the client refuses is sent | 661 |
+| `ExecuteCalls` reverses its results | 3,798, after three panics of the audit on replies of the wrong shape were fixed |
 
 The first workload gave every caller all interfaces and several hot keys in a call. Callers piled up behind the slowest,
 and it made 80 to 130 calls/s under faults. Each caller now has one interface, one in eight combines hot keys, and two of
@@ -158,7 +178,7 @@ One run (seed 41) failed without a wrong answer: the audit's single `NewClient` 
 reply within 3 s, at a load average of 105 on 32 cores. The cause was not found; 13,000 further connections took at most
 22 ms. No document promises that one attempt succeeds, so the audit now repeats it, as it does for its other clients.
 
-## Last runs
+## Earlier runs
 
 `go test ./test/faults -run TestAudit -audit-rate 3000 -audit-worker-count 160`, on a machine that was busy with other work,
 so the clusters were offered more than they could serve. No run found a violation.
@@ -169,3 +189,53 @@ so the clusters were offered more than they could serve. No run found a violatio
 | `8429d9c`, with the demotion of voters | 2 of 5.4 min | 414,788 | 173,784 | 272,923 | 190 | 83 |
 
 On separate machines the audit ran for 3 minutes, on an earlier commit.
+
+## Review of the bulk load's fault test
+
+Commits `f5a361b` and `68e28d0` changed `TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults`. A model that had not
+written them found it **as strict on every answer, and not as strict on time**. The seeds, faults, frame loss and
+comparisons are unchanged.
+
+- **The larger memtables correct a defect of the test.** With the old limit, 1 of 6 runs hung in a write stall, behind a
+  mutex of Pebble that stops virtual time. The cost is that this test no longer meets a stall, and has fewer flushes.
+- **The time bound is tighter without frame loss, and looser with it.** The 8 rounds had 300 s together. Each now has 30 s,
+  and 80 s for each lost frame. No fixed bound is valid under random loss. A bound that assumed timeouts of 10, 20, 30 s
+  and so on failed 9 of 40 seeds, with no wrong answer: one lost frame cost 42 s, because every attempt with an unknown
+  outcome lengthens the timeout, not only one that timed out. That bound was not kept.
+- **The final checks had been left with a deadline of an hour.** Commit `13dfeb7` gives them a minute.
+
+## Release check
+
+The product code of `845ee95`, with 5 stores and 3 meta members. **Neither run found a violation.** Each was run once.
+
+| | One machine | Separate machines |
+| --- | --- | --- |
+| CPUs | 12 vCPUs for all processes, on a busy machine | 2 for each store, 1 for each meta member, 8 for the clients |
+| Capacity, closed loop | 6,770 audit calls/s: the highest of five 20 s runs with 256 to 3,072 callers, from 4,560 | 15,290 batch transfers/s of the wallet mix: the highest of four 12 s runs with 1,024 to 16,384 callers, from 4,550 |
+| Offered | 4,750 calls/s from 1,536 callers | 10,700 transfers/s, 5% of them interactive, and 1,500 audit calls/s besides |
+| Time under load; seed | 12 min; 36235704 | 7 min; 623046447 |
+| Calls, without bursts and loads | 1,925,477 | 325,844 |
+| Commits; failed conditions; reads | 740,295; 187,769; 1,269,290 | 139,186; 38,472; 218,690 |
+| Unknown outcomes, each resolved twice | 204,171 | 111,708 |
+| Calls in `ExecuteCalls`; loaded parts; refused writes | 211,854; 695; 16,001 | 33,856; 164; 6,615 |
+| Restored backups | 12 | None |
+| Skipped comparisons | 14,414 | 1,256 |
+| Wallet transfers; reads | None | 1,550,022; 15,015,785, with every ledger verified |
+| Node faults | 51 SIGKILL, 47 SIGSTOP, 19 SIGTERM; 19 each of SIGKILL during recovery, of a majority and of all; 11 empty and 12 old disks | Power loss: 5 on one node, 3 on two, 3 on all |
+| Partitions | 74 | 6, two of them one-way |
+| Kills of the gateway or TiKV front end | 104 | 62 |
+| Splits; moves; leader transfers | 164; 434; 692 | 33; 0; 119 |
+| Replica checksums | Equal after each round | Equal in all 73 ranges at the end |
+
+Limits and observations:
+
+- **Less was served than offered.** A caller waits for its call, so outages lower the rate: the audit made about 2,700
+  calls/s on one machine and 780 on separate ones.
+- **The separate machines were overloaded, for a cause that was not isolated.** Batch transfers averaged 3,349/s of
+  10,165, with 4.6 million failed or timed-out transfers and reads. Samples of the last 25 s, which began about 30 s after the last
+  fault, showed 3,400 to 4,700/s. Timeouts began before the first fault. The capacity was measured with batches alone, so the
+  audit, its bursts and interactive transfers on the hottest keys raised the load above 70% by an unknown amount. Measure
+  that mix without faults next.
+- The batch benchmark then took over 4 minutes to verify, probably because it resolves unknown outcomes 16 at a time.
+- Outages are recorded only on one machine, so only that run checks that nothing succeeds without a majority.
+- The audit's hold outlives a run by 6 minutes, during which GC of the cluster waits.

@@ -239,3 +239,11 @@ Limits and observations:
 - The batch benchmark then took over 4 minutes to verify, probably because it resolves unknown outcomes 16 at a time.
 - Outages are recorded only on one machine, so only that run checks that nothing succeeds without a majority.
 - The audit's hold outlives a run by 6 minutes, during which GC of the cluster waits.
+
+### Repeat after the last fix
+
+Commit `ad42826` then changed how a flush ends after the engine has failed. The run with process faults was repeated on it,
+on two machines of 8 vCPUs, each with its own cluster, for 5 minutes each at 70% of 4,927 and 5,893 calls/s (seeds
+3779819559 and 2334304440). It found no violation in 1,250,398 calls and 452,888 commits, with 238 node and network faults
+and 86 kills of a front end. The run with power loss was not repeated. Neither run makes an engine fail, so only that
+commit's own test covers its new path.

@@ -71,3 +71,11 @@ client, the longest gap was 0.76 to 0.97 s at 4,000 transfers/s and 0.84 to 2.4 
 their capacity, and before callers had their own mutex: the rolling restart had no error, but the transfer p99 rose to 1.7 s; the slowest read was over 100 ms both
 with and without coordinator crashes. Failover takes about 0.8 s whether the process is killed or paused, because followers
 wait for the same silence in both cases.
+
+## Two more hours
+- **Random faults** at `629d190`: 60 rounds in 74 minutes, 1,530 faults, 564,966 transfers and 218,110 commits of the history
+  driver, with no violation.
+- **No faults** at `845ee95`, on 4 vCPUs for the nodes and 2 for the client: 5,262 transfers/s, 80% of a closed loop measured after
+  90 s. Other jobs on the machine lowered the capacity, and 273 seconds had errors, 328,082 in all. There was no violation, no
+  silent peer and no meta election, and the longest time without a commit was 156 ms. The stores had 63 candidacies and 18
+  splits. Planned transfers were not counted, so the run does not prove that none of the other 45 was spurious.

@@ -51,3 +51,9 @@ After the fixes in [bugs.md](bugs.md), seeds 1201 to 3137 passed: 1,937 seeds wi
 ## Two runs of 5,000 seeds
 At `78b6b75`, 3 seeds failed: two lost a range's quorum and one was a mistake of the checker (see `bugs.md`). At `8429d9c`,
 with those fixed, all 5,000 passed.
+
+## After deferred apply and bulk loading
+With the product code of `845ee95`, 4,998 of 5,000 seeds passed. Seed 2184 found a store that could not stop after its engine
+had failed, and seed 2335 stopped virtual time (see `bugs.md`). With the fix, `ad42826`, 4,999 passed and none had a violation.
+Seed 3480 stopped virtual time as 2335 had, so it has no verdict: a forced flush waited in a write stall while it held Pebble's
+commit mutex. An `Engine.Flush` that waits for the stall to end before it calls Pebble might remove this; it was not tried.

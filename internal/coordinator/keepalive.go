@@ -141,7 +141,7 @@ func (c *Coordinator) sendKeepAlive(entry *keepAlive, age time.Duration, isRetry
 	}
 	ttl := min(max(3*age, minimumLockTTL), maximumLockTTL)
 	request := &pb.KeepAliveRequest{
-		PrimaryKey: entry.primaryKey, StartTs: entry.startTS, LockTtlMs: convertToMilliseconds(ttl),
+		PrimaryKey: entry.primaryKey, StartTs: entry.startTS, LockTtlMs: kv.ConvertToMilliseconds(ttl),
 	}
 	c.router.StartRoute(route, transport.MethodKeepAlive, request, &pb.Empty{}, func(err error) {
 		c.keepAlives.mutex.Lock()

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"bytes"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -60,7 +59,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 		response pb.PrewriteResponse
 	}{request: pb.PrewriteRequest{
 		StartTs: s.StartTS, PrimaryKey: s.PrimaryKey, Mutations: mutations, ReservationOwner: s.ReservationOwner,
-		LockTtlMs: convertToMilliseconds(s.LockTTL), MaxWaitMs: convertToMilliseconds(s.MaxWait),
+		LockTtlMs: kv.ConvertToMilliseconds(s.LockTTL), MaxWaitMs: kv.ConvertToMilliseconds(s.MaxWait),
 		IsFirstStep: s.IsFirstStep && len(s.locked) == 0, IsLeaderTimed: s.IsLeaderTimed,
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
@@ -141,9 +140,4 @@ func appendLockedKeys(keys [][]byte, mutations []*pb.Mutation) [][]byte {
 		}
 	}
 	return keys
-}
-
-// convertToMilliseconds rounds up, so that a positive duration does not select a default.
-func convertToMilliseconds(duration time.Duration) uint32 {
-	return uint32(min((duration+time.Millisecond-1)/time.Millisecond, math.MaxUint32))
 }

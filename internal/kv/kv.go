@@ -3,6 +3,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,12 @@ func NewTimestamp(t time.Time) Timestamp {
 
 // GetTime returns the wall clock time that ts encodes.
 func GetTime(ts Timestamp) time.Time { return time.UnixMilli(int64(ts >> LogicalBits)) }
+
+// ConvertToMilliseconds encodes a non-negative duration for a protobuf field. It rounds up, so that a positive
+// duration does not become 0, which selects a default in a request.
+func ConvertToMilliseconds(duration time.Duration) uint32 {
+	return uint32(min((duration + time.Millisecond - 1).Milliseconds(), math.MaxUint32))
+}
 
 // NewReplicaID returns the id of the replica that is the replicaNumber-th to join its group.
 func NewReplicaID(replicaNumber uint32, nodeID NodeID) ReplicaID {

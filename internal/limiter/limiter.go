@@ -17,6 +17,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -106,10 +107,7 @@ func (l *Limiter) FinishCall() {
 func (l *Limiter) SuspendCall() (isPaced bool) {
 	isPaced = l.isControlling.Load()
 	if l.refusalCount.Add(1); isPaced && l.limit.Load() == noLimit {
-		select {
-		case l.firstRefusal <- struct{}{}:
-		default:
-		}
+		syncutil.SendSignal(l.firstRefusal)
 	}
 	l.counts.Add(-1) // No waiter starts, because ResumeCall usually follows at once.
 	return isPaced

@@ -45,7 +45,7 @@ func (l *Lock) CommitsAfter(readTS kv.Timestamp) bool {
 func (t *lockTable) notifyWatchers(lock *Lock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry, _ := t.tree.Get(newLockEntry(lock.Key, nil)); entry.lock == lock {
+	if t.findLock(lock.Key) == lock {
 		lock.notifyWatchers()
 	}
 }

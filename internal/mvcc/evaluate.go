@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -190,7 +189,7 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 		transactionState, state.OwnCommitTS, 0, 0
 	if transactionState == pb.TransactionState_TRANSACTION_STATE_LOCKED {
 		response.MinCommitTs = state.lock.MinCommitTS
-		response.RemainingTtlMs = ConvertTTL(remainingTTL)
+		response.RemainingTtlMs = kv.ConvertToMilliseconds(remainingTTL)
 	}
 	switch {
 	case action == percolator.ActionRollback:
@@ -203,11 +202,6 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 		appendKeyEffect(effects, operationPush, key, startTS, pushTS)
 	}
 	return nil
-}
-
-// ConvertTTL returns the positive ttl in milliseconds, rounded up.
-func ConvertTTL(ttl time.Duration) uint32 {
-	return uint32(min((ttl + time.Millisecond - 1).Milliseconds(), math.MaxUint32))
 }
 
 // EvaluateBatchResolution fills response from the commit record of the anchor that lists request.BatchId. Without

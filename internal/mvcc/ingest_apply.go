@@ -80,15 +80,14 @@ func (r *Range) applyIngestion(encoded []byte) error {
 		return err
 	}
 	a, batch := &r.applier, r.getPendingBatch()
-	for _, table := range decoded.listTables() {
-		if isIngested {
-			break
-		}
-		if err := r.engine.visitTable(table, func(recordKey, value []byte) error {
-			setKey(batch, recordKey, value)
-			return nil
-		}); err != nil {
-			return err
+	if !isIngested {
+		for _, table := range decoded.listTables() {
+			if err := r.engine.visitTable(table, func(recordKey, value []byte) error {
+				setKey(batch, recordKey, value)
+				return nil
+			}); err != nil {
+				return err
+			}
 		}
 	}
 	a.versions, a.recordCount = decoded.versions, decoded.versions.count

@@ -138,9 +138,9 @@ func (t *lockTable) getLock(key []byte, keyHash uint64) *Lock {
 		return nil
 	}
 	t.mutex.Lock()
-	entry, _ := t.tree.Get(newLockEntry(key, nil))
+	lock := t.findLock(key)
 	t.mutex.Unlock()
-	return entry.lock
+	return lock
 }
 
 // findLock is getLock for the writer, or for a caller that holds the mutex.
@@ -236,7 +236,7 @@ func (r *Range) ListLocks(limit int, isSelected func(*Lock) bool) []*Lock {
 func (r *Range) WatchLock(lock *Lock) <-chan struct{} {
 	r.locks.mutex.Lock()
 	defer r.locks.mutex.Unlock()
-	if entry, _ := r.locks.tree.Get(newLockEntry(lock.Key, nil)); entry.lock != lock {
+	if r.locks.findLock(lock.Key) != lock {
 		closed := make(chan struct{})
 		close(closed)
 		return closed

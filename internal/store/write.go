@@ -212,7 +212,7 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 		return false, err
 	}
 	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, request.ReadTs+1
-	response.RemainingTtlMs = mvcc.ConvertTTL(remainingTTL)
+	response.RemainingTtlMs = kv.ConvertToMilliseconds(remainingTTL)
 	return view.isCurrent(), nil
 }
 

@@ -88,8 +88,9 @@ load without crashes (138 and 172 ms against 107 and 165 ms). The final runs the
 - Failover at 75% was measured under merchant skew only. The fix for the backlog on 32 CPUs was checked only on 7.
 
 ## On more CPUs
-With 8 vCPUs for the nodes and 6 for the clients, nine runs kept 87 to 102% of the peak. In all nine the p99 fell from over 1 s
-to 57 to 406 ms in the second after the surge. One failed the test in its last second, with 301 ms against a limit of 272. Rises of
+With 8 vCPUs for the nodes and 6 for the clients, nine runs kept 87 to 102% of the peak. The p99 was 537 to 1,253 ms in
+the first second after the surge, and 57 to 406 ms in the next.
+One failed the test in its last second, with 301 ms against a limit of 272. Rises of
 that size also come long after the rebuild in the runs below, on a disk that other tests were writing to; we did not trace them.
 
 With 10 vCPUs for 5 stores at 70% of the peak, replicas were rebuilt 6.0 to 7.3 s after a kill. The median p99 afterwards was

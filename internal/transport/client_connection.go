@@ -109,7 +109,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	pacing := detectPacing(socket)
 	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
-	stream, err := runClientHandshake(socket, p.address, pool.config.TLS, clusterID)
+	stream, err := runClientHandshake(newDirectSocket(socket), p.address, pool.config.TLS, clusterID)
 	if err != nil {
 		return err
 	}

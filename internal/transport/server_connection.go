@@ -34,7 +34,7 @@ type serverConnection struct {
 
 func (s *Server) serveConnection(socket net.Conn) {
 	ctx, abort := context.WithCancelCause(s.ctx)
-	c := &serverConnection{server: s, socket: socket, ctx: ctx, pacing: detectPacing(socket)}
+	c := &serverConnection{server: s, socket: newDirectSocket(socket), ctx: ctx, pacing: detectPacing(socket)}
 	c.queue = newSendQueue(&c.mutex)
 	c.queue.sharedSize = &s.replySize
 	s.admission.recordConnection(c.pacing != nil)

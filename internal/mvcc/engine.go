@@ -25,6 +25,7 @@ import (
 
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -70,18 +71,21 @@ type Engine struct {
 	recentVersions, recentLockRecords, recentRollbacks recentTable
 	lockFilter                                         lockFilter
 	readerPool                                         sync.Pool // Of *pointReader.
+	batchIndexes                                       batchIndexCache
 
 	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
 	deferredCheckpoints sync.Map     // The keys are the done channels of those that are not written yet.
 
 	safePoint          atomic.Uint64
-	safePointMutex     sync.Mutex
+	safePointMutex     syncutil.IOMutex
 	persistedSafePoint kv.Timestamp // Guarded by safePointMutex.
+
+	flushMutex sync.Mutex
+	lastFlush  *<-chan struct{} // Guarded by flushMutex.
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
 	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
-	lastFlush          atomic.Pointer[<-chan struct{}]
 	isMeasuring        atomic.Bool // A background goroutine measures a range.
 	collectedCount     atomic.Uint64
 
@@ -103,6 +107,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	slotCount := getPowerOfTwo(config.MemoryLimit>>11, 1<<12, 1<<19)
 	e := &Engine{
 		config:            config,
+		safePointMutex:    syncutil.NewIOMutex(),
 		cache:             newVersionCache(config.MemoryLimit / 5 * 2),
 		recentVersions:    make(recentTable, slotCount),
 		recentLockRecords: make(recentTable, slotCount/4),
@@ -128,12 +133,12 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
 	e.background.Go(func() { scheduler.run(e.lifetime) })
+	e.health.sampleMetrics(e.db)
+	e.background.Go(func() { e.health.runSampler(e.db) })
 	ranges, err := e.recoverState()
 	if err = errors.Join(err, e.health.getFailure()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
 	}
-	e.health.sampleMetrics(e.db)
-	e.background.Go(func() { e.health.runSampler(e.db) })
 	e.registerMetrics()
 	return e, ranges, nil
 }
@@ -186,7 +191,7 @@ func (e *Engine) checkIdentity() error {
 			return err
 		}
 	}
-	if err := e.db.Set([]byte(identityKey), e.appendIdentity(nil), pebble.NoSync); err != nil {
+	if err := e.writeRecord(identityKey, e.appendIdentity(nil)); err != nil {
 		return err
 	}
 	return e.Flush()
@@ -226,23 +231,49 @@ func (e *Engine) Flush() error {
 	if err := e.awaitDeferredCheckpoints(); err != nil {
 		return err
 	}
-	// While an earlier flush is failing, another would only add a memtable to the queue, and stall writes.
-	if previous := e.lastFlush.Load(); previous != nil {
+	// While an earlier flush is slow or failing, another would only add a memtable to the queue, and stall writes.
+	e.flushMutex.Lock()
+	previous := e.lastFlush
+	e.flushMutex.Unlock()
+	if previous != nil {
 		if err := e.health.waitForFlush(*previous); err != nil {
 			return err
 		}
 	}
-	e.hasUnflushedLayout.Store(false)
-	flushed, err := e.db.AsyncFlush()
+	flushed, err := e.startFlushAfter(previous)
 	if err != nil {
-		return classifyError(err)
+		return err
 	}
-	e.lastFlush.Store(&flushed)
 	return e.health.waitForFlush(flushed)
+}
+
+// startFlushAfter returns the end of a flush that began after previous. Concurrent callers share one.
+func (e *Engine) startFlushAfter(previous *<-chan struct{}) (<-chan struct{}, error) {
+	e.flushMutex.Lock()
+	defer e.flushMutex.Unlock()
+	if e.lastFlush == previous {
+		e.hasUnflushedLayout.Store(false)
+		flushed, err := e.db.AsyncFlush()
+		if err != nil {
+			return nil, classifyError(err)
+		}
+		e.lastFlush = &flushed
+	}
+	return *e.lastFlush, nil
+}
+
+// writeRecord sets a key of columnEngine.
+func (e *Engine) writeRecord(key string, value []byte) error {
+	batch := e.db.NewBatch()
+	setKey(batch, []byte(key), value)
+	return e.commitBatch(batch)
 }
 
 // commitBatch applies and closes batch.
 func (e *Engine) commitBatch(batch *pebble.Batch) error {
+	if err := e.health.admitBatch(batch); err != nil {
+		return errors.Join(err, batch.Close())
+	}
 	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return classifyError(err)
 	}
@@ -261,8 +292,8 @@ func (e *Engine) raiseSafePoint(safePoint kv.Timestamp) error {
 		return nil
 	}
 	raiseAtomic(&e.safePoint, safePoint)
-	if err := e.db.Set([]byte(safePointKey), appendUint64s(nil, safePoint), pebble.NoSync); err != nil {
-		return classifyError(err)
+	if err := e.writeRecord(safePointKey, appendUint64s(nil, safePoint)); err != nil {
+		return err
 	}
 	e.persistedSafePoint = safePoint
 	return nil

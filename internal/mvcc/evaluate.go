@@ -206,7 +206,8 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 
 // EvaluateBatchResolution fills response from the commit record of the anchor that lists request.BatchId. Without
 // one it writes a rollback record for the id, unless the anchor's lock lists the id: then it returns that lock.
-func (r *Range) EvaluateBatchResolution(effects *Effects, request *pb.ResolveBatchRequest,
+// search is a result of SearchBatchCommit for request, or zero.
+func (r *Range) EvaluateBatchResolution(effects *Effects, request *pb.ResolveBatchRequest, search BatchSearch,
 	response *pb.ResolveBatchResponse,
 ) (*Lock, error) {
 	key, batchID := request.AnchorKey, request.BatchId
@@ -222,8 +223,11 @@ func (r *Range) EvaluateBatchResolution(effects *Effects, request *pb.ResolveBat
 	}
 	reader := r.engine.acquireReader()
 	defer reader.release()
-	for _, column := range [...]byte{columnWrite, columnLockRecord} {
-		if err := reader.findBatchCommit(column, key, batchID, response); err != nil || response.CommitTs != 0 {
+	for index, column := range anchorColumns {
+		err := reader.visitAllRecordsAfter(column, key, max(batchID, search.searchedTS[index]), func() bool {
+			return !reader.record.matchBatch(batchID, response)
+		})
+		if err != nil || response.CommitTs != 0 {
 			return nil, err
 		}
 	}

@@ -38,7 +38,7 @@ type healthMonitor struct {
 	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
 	flushMutex     sync.Mutex
 	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
-	isStalled      atomic.Bool
+	stall          writeStall
 	metrics        atomic.Pointer[pebble.Metrics]
 	metricsChanged chan struct{}
 }
@@ -47,6 +47,7 @@ func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 	return &healthMonitor{
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure,
 		failed: make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
+		stall: writeStall{maxMemTableSize: maxMemTableCount * getMemTableSize(config.MemoryLimit)},
 	}
 }
 
@@ -89,11 +90,9 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 			_ = h.delayRetry() // The collector of table statistics rereads a corrupt table without a backoff.
 			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
-		FlushEnd:        h.handleFlushEnd,
-		CompactionEnd:   func(pebble.CompactionInfo) { syncutil.SendSignal(h.metricsChanged) },
-		TableIngested:   func(pebble.TableIngestInfo) { syncutil.SendSignal(h.metricsChanged) },
-		WriteStallBegin: func(pebble.WriteStallBeginInfo) { h.isStalled.Store(true) },
-		WriteStallEnd:   func() { h.isStalled.Store(false) },
+		FlushEnd:      h.handleFlushEnd,
+		CompactionEnd: func(pebble.CompactionInfo) { syncutil.SendSignal(h.metricsChanged) },
+		TableIngested: func(pebble.TableIngestInfo) { syncutil.SendSignal(h.metricsChanged) },
 	}
 }
 
@@ -136,12 +135,15 @@ func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
 }
 
 func (h *healthMonitor) isBacklogged() bool {
-	return h.isStalled.Load() || h.lastDiskFull.Load() != nil ||
+	return h.stall.isStalled.Load() || h.lastDiskFull.Load() != nil ||
 		h.metrics.Load().Levels[0].Sublevels >= backlogSublevelCount
 }
 
 func (h *healthMonitor) sampleMetrics(db *pebble.DB) {
-	h.metrics.Store(db.Metrics())
+	admittedSize := h.stall.admittedSize.Load()
+	metrics := db.Metrics()
+	h.metrics.Store(metrics)
+	h.stall.updateLimit(admittedSize, metrics)
 	if last := h.lastDiskFull.Load(); last != nil && time.Since(*last) > diskFullDuration {
 		h.lastDiskFull.CompareAndSwap(last, nil)
 	}
@@ -200,7 +202,7 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 		case err == nil:
 			return g.FS.Create(name, category)
 		case category == flushCategory:
-			// Ingestions and stalled writes wait for a flush and cannot be interrupted, so it ends without writing.
+			// An ingestion waits for a flush and cannot be interrupted, so the flush ends without writing.
 			return &guardedFile{vfs.NewMemFile(nil), g.health}, nil
 		default:
 			return nil, err

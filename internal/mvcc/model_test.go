@@ -342,7 +342,9 @@ func (m *modelMachine) resolveBatch(t *rapid.T) {
 	anchor, replica := m.keys[string(request.AnchorKey)], m.leader.findReplica(string(request.AnchorKey))
 	var effects Effects
 	var response pb.ResolveBatchResponse
-	lock, err := replica.EvaluateBatchResolution(&effects, request, &response)
+	search, err := replica.SearchBatchCommit(request, &response)
+	requireNoError(t, err)
+	lock, err := replica.EvaluateBatchResolution(&effects, request, search, &response)
 	actual, commitTS := describeOutcome(response.CommitTs, lock, err), anchor.getCommitTS(transaction.StartTs)
 	if anchor.isLockedBy(transaction.StartTs) {
 		expectOutcome(t, actual, "locked")

@@ -11,17 +11,22 @@ import (
 )
 
 const (
-	maxMemTableCount = 6 // Writes stall at this many full memtables.
+	maxMemTableCount = 6 // Writes stall at this many memtables.
 
 	// New transactions are refused long before level 0 stalls the writes of the running ones.
 	backlogSublevelCount = 40
 	stallSublevelCount   = 400
+
+	// pebbleStallThreshold is never reached, because writeStall delays writes first.
+	pebbleStallThreshold = 1 << 20
 )
+
+func getMemTableSize(memoryLimit int64) int64 { return min(max(memoryLimit/24, 512<<10), 256<<20) }
 
 // newPebbleOptions trades read time for fewer compactions: every replica writes, and only the leader reads.
 // journal/wide-workloads.md has the measurements.
 func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebble.Options {
-	memTableSize := min(max(memoryLimit/24, 512<<10), 256<<20)
+	memTableSize := getMemTableSize(memoryLimit)
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
 	options := &pebble.Options{
 		FS:                          &guardedFS{fs, health},
@@ -32,9 +37,9 @@ func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebb
 		DisableWAL:                  true,
 		CacheSize:                   memoryLimit / 20 * 11, // Pebble charges the memtables to it.
 		MemTableSize:                uint64(memTableSize),
-		MemTableStopWritesThreshold: maxMemTableCount,
+		MemTableStopWritesThreshold: pebbleStallThreshold,
 		L0CompactionThreshold:       8, // Compaction starts at half as many sublevels.
-		L0StopWritesThreshold:       stallSublevelCount,
+		L0StopWritesThreshold:       pebbleStallThreshold,
 		LBaseMaxBytes:               4 * memTableSize,
 		MaxOpenFiles:                16384,
 		FlushDelayDeleteRange:       10 * time.Second, // Returns the space of a destroyed range without further writes.

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -145,18 +144,10 @@ func (p *pointReader) findOwnCommit(column byte, key []byte, startTS kv.Timestam
 	return p.record.commitTS, nil
 }
 
-// findBatchCommit fills response if a commit record of key in column lists batchID.
-func (p *pointReader) findBatchCommit(column byte, key []byte, batchID kv.Timestamp,
-	response *pb.ResolveBatchResponse,
-) error {
-	if err := p.findCommitRecord(column, key, maxTimestamp); err != nil || p.record.commitTS <= batchID {
+// visitAllRecordsAfter is visitRecordsAfter for an iterator at any position.
+func (p *pointReader) visitAllRecordsAfter(column byte, key []byte, timestamp kv.Timestamp, visit func() bool) error {
+	if err := p.findCommitRecord(column, key, maxTimestamp); err != nil || p.record.commitTS <= timestamp {
 		return err
 	}
-	return p.visitRecordsAfter(column, key, batchID, func() bool {
-		index := slices.Index(decodeTimestampList(p.record.batchIDs), batchID)
-		if index >= 0 {
-			response.CommitTs, response.Sequence = p.record.commitTS, uint32(index)
-		}
-		return index < 0
-	})
+	return p.visitRecordsAfter(column, key, timestamp, visit)
 }

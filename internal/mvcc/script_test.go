@@ -129,7 +129,7 @@ func (s *scriptRunner) evaluate(effects *Effects) (result string, lock *Lock, er
 	case "resolve-batch":
 		var response pb.ResolveBatchResponse
 		request := &pb.ResolveBatchRequest{AnchorKey: keys[0], BatchId: s.getNumber("batch_id")}
-		lock, err = s.EvaluateBatchResolution(effects, request, &response)
+		lock, err = s.EvaluateBatchResolution(effects, request, BatchSearch{}, &response)
 		return fmt.Sprintf("commit_ts=%d sequence=%d", response.CommitTs, response.Sequence), lock, err
 	case "get":
 		var response pb.GetResponse

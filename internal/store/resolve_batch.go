@@ -14,6 +14,7 @@ const maxRoundResolutionCount = 1024
 // batchResolution is the evaluation of one batch id. It is constant once its round is done.
 type batchResolution struct {
 	request  *pb.ResolveBatchRequest
+	search   mvcc.BatchSearch
 	response pb.ResolveBatchResponse
 	lock     *mvcc.Lock // Of the undecided group that lists the id, or nil.
 	err      error
@@ -37,7 +38,9 @@ type resolutionTable struct {
 }
 
 // joinRound reports isNew if the caller must run the round.
-func (t *resolutionTable) joinRound(request *pb.ResolveBatchRequest) (round *resolutionRound, isNew bool) {
+func (t *resolutionTable) joinRound(request *pb.ResolveBatchRequest, search mvcc.BatchSearch) (
+	round *resolutionRound, isNew bool,
+) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	round = t.rounds[string(request.AnchorKey)]
@@ -49,7 +52,7 @@ func (t *resolutionTable) joinRound(request *pb.ResolveBatchRequest) (round *res
 		t.rounds[string(request.AnchorKey)] = round
 	}
 	if round.resolutions[request.BatchId] == nil {
-		round.resolutions[request.BatchId] = &batchResolution{request: request}
+		round.resolutions[request.BatchId] = &batchResolution{request: request, search: search}
 	}
 	return round, isNew
 }
@@ -71,7 +74,7 @@ func (s *store) runResolutionRound(anchorKey []byte, round *resolutionRound) {
 		round.view = view
 		for _, r := range round.resolutions {
 			r.response.Reset()
-			r.lock, r.err = view.columns.EvaluateBatchResolution(effects, r.request, &r.response)
+			r.lock, r.err = view.columns.EvaluateBatchResolution(effects, r.request, r.search, &r.response)
 			if r.err != nil && !kv.HasCode(r.err, pb.Code_CODE_INVALID_ARGUMENT) {
 				return r.err
 			}
@@ -80,9 +83,34 @@ func (s *store) runResolutionRound(anchorKey []byte, round *resolutionRound) {
 	})
 }
 
+// searchBatchCommit reads the anchor's commit records without its latch, so that an old id does not delay a hot key.
+func (s *store) searchBatchCommit(ctx context.Context, request *pb.ResolveBatchRequest, response *pb.ResolveBatchResponse) (
+	mvcc.BatchSearch, error,
+) {
+	for {
+		view, err := s.findLeader(ctx, request.AnchorKey)
+		if err != nil {
+			return mvcc.BatchSearch{}, err
+		}
+		response.Reset()
+		search, err := view.columns.SearchBatchCommit(request, response)
+		if !view.isCurrent() {
+			continue
+		}
+		if err == nil && response.CommitTs != 0 {
+			return search, view.confirmLeadership()
+		}
+		return search, s.checkEngineError(err)
+	}
+}
+
 func (s *store) serveResolveBatch(ctx context.Context, request *pb.ResolveBatchRequest, response *pb.ResolveBatchResponse) error {
 	for {
-		round, isNew := s.resolutions.joinRound(request)
+		search, err := s.searchBatchCommit(ctx, request, response)
+		if err != nil || response.CommitTs != 0 {
+			return err
+		}
+		round, isNew := s.resolutions.joinRound(request, search)
 		if isNew {
 			s.runResolutionRound(request.AnchorKey, round)
 		}

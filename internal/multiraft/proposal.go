@@ -47,8 +47,8 @@ type inflightEntry struct {
 	proposals []proposal
 }
 
-// Propose replicates data, which the caller must not modify, if the replica is serving in term. Proposals are applied
-// in the order of the calls. done receives Command.Result after the local apply, or ErrNotLeader, ErrOverloaded or
+// Propose replicates data, which the caller must not modify until done is called, if the replica is serving in term.
+// Proposals are applied in the order of the calls. done receives Command.Result after the local apply, or ErrNotLeader, ErrOverloaded or
 // ErrOutcomeUnknown.
 func (g *Group) Propose(term uint64, data []byte, done func(error)) {
 	if len(data) > MaxCommandSize {

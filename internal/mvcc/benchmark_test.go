@@ -69,8 +69,8 @@ func (w *walletBenchmark) readKeys(b *testing.B, keys [][]byte, bypassCache bool
 	}
 }
 
-func (w *walletBenchmark) scanPage(b *testing.B, request *pb.ScanRequest) *pb.ScanResponse {
-	var response pb.ScanResponse
+func (w *walletBenchmark) scanPage(b *testing.B, request *pb.ScanRequest) *ScanPage {
+	var response ScanPage
 	if _, err := w.Scan(request, ReadOptions{ReadTS: w.now}, &response); err != nil || len(response.Keys) == 0 {
 		b.Fatalf("scan returned %d rows: %v", len(response.Keys), err)
 	}
@@ -153,7 +153,7 @@ func BenchmarkWallets(b *testing.B) {
 		w.readKeys(b, w.balanceKeys[offset:][:1000], false)
 	}
 	b.Run("ReportCachedKey", w.measureReport)
-	runLoop("GetCached", func(*testing.B) { w.GetCachedValue(w.drawKey(), w.now) })
+	runLoop("GetCached", func(*testing.B) { w.GetCachedValue(w.drawKey(), w.now, nil) })
 	b.Run("Transfer", func(b *testing.B) { w.measureTransfers(b, 16) })
 	b.Run("TransferBacklog", func(b *testing.B) { w.measureTransfers(b, 256) })
 	b.Run("TransferBacklogWithReaders", func(b *testing.B) {
@@ -163,7 +163,7 @@ func BenchmarkWallets(b *testing.B) {
 		for range readerCount {
 			go func() {
 				for !isDone.Load() {
-					w.GetCachedValue(w.drawKey(), maxTimestamp)
+					w.GetCachedValue(w.drawKey(), maxTimestamp, nil)
 				}
 				stopped <- struct{}{}
 			}()
@@ -211,7 +211,7 @@ func BenchmarkManyVersions(b *testing.B) {
 				for _, version := range []uint64{0, versionCount / 2, versionCount - 1} {
 					options := ReadOptions{ReadTS: 2*version + 3, BypassCache: true}
 					var point pb.GetResponse
-					var forward, reverse pb.ScanResponse
+					var forward, reverse ScanPage
 					_, pointErr := f.GetValues([][]byte{[]byte("key")}, options, &point)
 					_, forwardErr := f.Scan(&pb.ScanRequest{}, options, &forward)
 					_, reverseErr := f.Scan(&pb.ScanRequest{IsReverse: true}, options, &reverse)

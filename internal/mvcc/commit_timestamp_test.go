@@ -20,9 +20,9 @@ func TestLeaderTimedLockBlocksOnlyReadsThatMayFollowItsCommitTimestamp(t *testin
 		for _, key := range listKeys(request.Mutations) {
 			lock, err := f.GetValues([][]byte{key}, ReadOptions{ReadTS: readTS}, new(pb.GetResponse))
 			requireNoError(t, err)
-			locks, err := f.Scan(&pb.ScanRequest{StartKey: key}, ReadOptions{ReadTS: readTS}, new(pb.ScanResponse))
+			locks, err := f.Scan(&pb.ScanRequest{StartKey: key}, ReadOptions{ReadTS: readTS}, new(ScanPage))
 			requireNoError(t, err)
-			_, _, isHit := f.GetCachedValue(key, readTS)
+			_, _, isHit := f.GetCachedValue(key, readTS, nil)
 			if (lock != nil) != expected || (len(locks) > 0) != expected || isHit == expected {
 				t.Fatalf("key=%q read_ts=%d get_lock=%v scan_lock_count=%d is_hit=%v: expected is_blocked=%v",
 					key, readTS, lock, len(locks), isHit, expected)

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,6 +52,9 @@ func (r *Range) deferWrites(effects [][]byte, ingestion []byte) error {
 		e.background.Go(r.applyWindows)
 	}
 	window := d.getOpenWindow()
+	if effectSize := size - len(ingestion); len(window.data)+effectSize > cap(window.data) {
+		window.data = slices.Grow(window.data, len(window.data)+effectSize) // Growth by append would allocate five times the size.
+	}
 	for _, encoded := range effects {
 		window.data = append(window.data, encoded...)
 	}

@@ -145,16 +145,28 @@ func (c *commitRecord) decode(encoded []byte, commitTS kv.Timestamp) error {
 }
 
 // byteArena carves many small slices from few allocations.
-type byteArena struct{ block []byte }
+type byteArena struct {
+	block       []byte
+	retiredSize int // Of the earlier blocks.
+}
 
 // reserve returns an empty slice with capacity size.
 func (a *byteArena) reserve(size int) []byte {
 	if size > cap(a.block)-len(a.block) || a.block == nil {
+		a.retiredSize += len(a.block)
 		a.block = make([]byte, 0, max(size, min(4*cap(a.block), 64<<10)))
 	}
 	offset := len(a.block)
 	a.block = a.block[:offset+size]
 	return a.block[offset : offset : offset+size]
+}
+
+// reuseMemory invalidates the slices of a, and prepares one block that would have held them, up to twice a page.
+func (a *byteArena) reuseMemory() {
+	size := min(a.retiredSize+len(a.block), 2*pageSize)
+	if a.block, a.retiredSize = a.block[:0], 0; size > cap(a.block) || cap(a.block) > 4*pageSize {
+		a.block = make([]byte, 0, size+size/4)
+	}
 }
 
 func (a *byteArena) copyBytes(source []byte) []byte { return append(a.reserve(len(source)), source...) }

@@ -136,12 +136,13 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 }
 
 // GetCachedValue reads key without touching Pebble. isHit is false if that is not possible, or a lock interferes.
-func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp) (value []byte, found, isHit bool) {
+// The value is in buffer if it fits its capacity.
+func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp, buffer []byte) (value []byte, found, isHit bool) {
 	keyHash := hashKey(key)
 	if options := (ReadOptions{ReadTS: readTS}); options.isBlockedBy(r.locks.getLock(key, keyHash), r.GetLock) {
 		return nil, false, false
 	}
-	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &byteArena{})
+	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &byteArena{block: buffer[:0]})
 	if !isHit || newest.commitTS > readTS {
 		return nil, false, false
 	}

@@ -40,7 +40,7 @@ func (m *modelMachine) checkGet(t *rapid.T) {
 		if keys = append(keys, []byte(key)); slices.Contains(expected, "locked") {
 			continue
 		}
-		if cached, found, isHit := replica.GetCachedValue([]byte(key), options.ReadTS); isHit {
+		if cached, found, isHit := replica.GetCachedValue([]byte(key), options.ReadTS, nil); isHit {
 			expectOutcome(t, describeValue(cached, found), value)
 		}
 		if m.keys[key].isBlocked(options) {
@@ -113,7 +113,7 @@ func (m *modelMachine) checkScan(t *rapid.T) {
 // scanRows follows the pages of request up to the first lock.
 func scanRows(t failer, r *Range, request *pb.ScanRequest, options ReadOptions) (rows []string, pageCount int) {
 	for request = request.CloneVT(); ; {
-		var response pb.ScanResponse
+		var response ScanPage
 		locks, err := r.Scan(request, options, &response)
 		requireNoError(t, err)
 		if pageCount++; request.Limit != 0 && len(response.Keys) > int(request.Limit) {

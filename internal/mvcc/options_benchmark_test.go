@@ -125,7 +125,7 @@ func (w *walletTree) runGroup() {
 	}
 	for range treeScanCount {
 		key = appendBalanceKey(key[:0], w.random.IntN(treeWalletCount))
-		s := scanner{engine: w.Engine, request: &pb.ScanRequest{Limit: 11}, response: new(pb.ScanResponse), readTS: w.now}
+		s := scanner{engine: w.Engine, request: &pb.ScanRequest{Limit: 11}, response: new(ScanPage), readTS: w.now}
 		start := time.Now()
 		if err := s.scanSpan(key, append(key[:13:13], 'm')); err != nil || len(s.response.Keys) == 0 {
 			w.b.Fatalf("scan from key=%q returned %d rows: %v", key, len(s.response.Keys), err)

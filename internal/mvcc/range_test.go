@@ -164,7 +164,7 @@ func TestConcurrentReadsSeeWholeSnapshots(t *testing.T) {
 			for readTS := uint64(0); readTS < lastTS && !t.Failed(); {
 				readTS = lockedTS.Load()
 				var fetched pb.GetResponse
-				var scanned pb.ScanResponse
+				var scanned ScanPage
 				_, getErr := f.GetValues(keys, ReadOptions{ReadTS: readTS}, &fetched)
 				_, scanErr := f.Scan(&pb.ScanRequest{}, ReadOptions{ReadTS: readTS}, &scanned)
 				for _, value := range append(fetched.Values, scanned.Values...) {

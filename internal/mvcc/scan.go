@@ -2,7 +2,7 @@ package mvcc
 
 import (
 	"bytes"
-	"slices"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,15 +14,15 @@ const (
 	maxSkippedKeyCount   = 16 << 10 // Keys without a visible value after which a page ends.
 	maxExaminedLockCount = 4 << 10  // Locks that one page examines, with the lock column's mutex held.
 	maxReturnedLockCount = 256
-	longPageRowCount     = 512 // Rows after which a page is expected to fill.
+	rowsPerYield         = 512 // A page takes milliseconds, for which other requests must not wait.
 	maxStepCount         = 4   // Steps over the versions of a key before a seek is cheaper.
 )
 
 // Scan fills response with one page of request, whose span lies inside the range. HasMore and ResumeKey refer to that
 // span. The work for a page is bounded. If locks that may commit at or before options.ReadTS cut the page short, Scan
 // returns the rows before the first of them, and some of those locks, in scan order.
-func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *pb.ScanResponse) ([]*Lock, error) {
-	response.Keys, response.Values, response.HasMore, response.ResumeKey = nil, nil, false, nil
+func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *ScanPage) ([]*Lock, error) {
+	response.prepareRows(request)
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil, nil
 	}
@@ -102,12 +102,11 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 type scanner struct {
 	engine   *Engine
 	request  *pb.ScanRequest
-	response *pb.ScanResponse
+	response *ScanPage
 	readTS   kv.Timestamp
 
 	iterator           *pebble.Iterator
 	reader             *pointReader // Supplies the key buffer, and reads long values from a clone of iterator.
-	arena              byteArena
 	size, skippedCount int
 	lastKey            []byte // Set when the page is full.
 }
@@ -207,12 +206,10 @@ func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) erro
 		return nil
 	}
 	response := s.response
-	if response.Keys == nil {
-		s.allocateRows(len(prefix), len(record.shortValue))
-	} else if len(response.Keys) == longPageRowCount {
-		s.growRows()
+	if len(response.Keys)%rowsPerYield == rowsPerYield-1 {
+		runtime.Gosched()
 	}
-	key := appendUserKey(s.arena.reserve(len(prefix)-3), prefix)
+	key := appendUserKey(response.arena.reserve(len(prefix)-3), prefix)
 	response.Keys = append(response.Keys, key)
 	s.size += len(key) + rowOverhead
 	if !s.request.IsKeyOnly {
@@ -229,37 +226,9 @@ func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) erro
 	return nil
 }
 
-// allocateRows sizes the response for a short page whose rows resemble the first.
-func (s *scanner) allocateRows(keySize, valueSize int) {
-	rowCount := 64
-	if s.request.Limit != 0 {
-		rowCount = int(min(s.request.Limit, 256))
-	}
-	s.response.Keys = make([][]byte, 0, rowCount)
-	if s.request.IsKeyOnly {
-		valueSize = 0
-	} else {
-		s.response.Values = make([][]byte, 0, rowCount)
-	}
-	s.arena.block = make([]byte, 0, min(rowCount*(keySize+valueSize), 16<<10))
-}
-
-// growRows sizes the response for a full page whose rows resemble those so far. Repeated appends would allocate five
-// times as much.
-func (s *scanner) growRows() {
-	rowCount := longPageRowCount * pageSize / s.size
-	if s.request.Limit != 0 {
-		rowCount = min(rowCount, int(s.request.Limit))
-	}
-	addedCount := rowCount + 1 - longPageRowCount
-	if s.response.Keys = slices.Grow(s.response.Keys, addedCount); !s.request.IsKeyOnly {
-		s.response.Values = slices.Grow(s.response.Values, addedCount)
-	}
-}
-
 func (s *scanner) readValue(key []byte, record *commitRecord) ([]byte, error) {
 	if record.kind == kindShortPut {
-		return s.arena.copyBytes(record.shortValue), nil
+		return s.response.arena.copyBytes(record.shortValue), nil
 	}
 	if s.reader.iterator == nil {
 		var err error
@@ -267,5 +236,5 @@ func (s *scanner) readValue(key []byte, record *commitRecord) ([]byte, error) {
 			return nil, classifyError(err)
 		}
 	}
-	return s.reader.readLongValue(key, record, &s.arena)
+	return s.reader.readLongValue(key, record, &s.response.arena)
 }

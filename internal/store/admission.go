@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -14,13 +15,13 @@ import (
 // never refuses the prewrite of a transaction that has read, or of a batch.
 func (s *store) registerNewWork() {
 	transport.Handle(s.listener, transport.MethodGet, transport.Handler[pb.GetRequest, pb.GetResponse]{
-		Serve: s.serveGet,
+		Serve: s.serveGet, ResetRequest: resetGetRequest,
 		ServeInline: func(request *pb.GetRequest, responder transport.Responder) bool {
 			return refuseRead(responder, request.ReadTs, request.IsBackground) || s.serveCachedGet(request, responder)
 		},
 	})
-	transport.Handle(s.listener, transport.MethodScan, transport.Handler[pb.ScanRequest, pb.ScanResponse]{
-		Serve: s.serveScan,
+	transport.Handle(s.listener, transport.MethodScan, transport.Handler[pb.ScanRequest, mvcc.ScanPage]{
+		Serve: s.serveScan, ResetRequest: (*pb.ScanRequest).Reset, ResetResponse: (*mvcc.ScanPage).ReleaseRows,
 		ServeInline: func(request *pb.ScanRequest, responder transport.Responder) bool {
 			return refuseRead(responder, request.ReadTs, request.IsBackground)
 		},

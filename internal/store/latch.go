@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,7 +33,7 @@ func (g *latchGuard) watchRelease() chan struct{} {
 // oracle call, both bounded, so the wait needs no cancellation.
 func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
 	guard := new(latchGuard)
-	guard.hashes = guard.inlineHashes[:0]
+	guard.hashes = slices.Grow(guard.inlineHashes[:0], len(keys))
 	for _, key := range keys {
 		guard.hashes = append(guard.hashes, xxhash.Sum64(key))
 	}

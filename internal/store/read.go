@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"sync"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
@@ -10,7 +11,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// cachedReply is the answer to a single-key read, in one allocation, while it waits for its confirmation.
+// cachedReply is the answer to a single-key read while it waits for its confirmation.
 type cachedReply struct {
 	response  pb.GetResponse
 	values    [1][]byte
@@ -18,6 +19,28 @@ type cachedReply struct {
 	view      *rangeView
 	responder transport.Responder
 	sample    requestSample
+	send      func(error) // sendReply, bound once.
+	buffer    [96]byte    // For a short value.
+}
+
+var cachedReplyPool sync.Pool
+
+func acquireCachedReply() *cachedReply {
+	reply, isFound := cachedReplyPool.Get().(*cachedReply)
+	if !isFound {
+		reply = new(cachedReply)
+		reply.response.Values, reply.response.Found, reply.send = reply.values[:], reply.found[:], reply.sendReply
+	}
+	return reply
+}
+
+// resetGetRequest keeps the memory of a list of one key.
+func resetGetRequest(request *pb.GetRequest) {
+	keys := request.Keys
+	if request.Reset(); cap(keys) == 1 {
+		clear(keys)
+		request.Keys = keys[:0]
+	}
 }
 
 // serveCachedGet answers a single-key read from the version cache without a goroutine hand-off, if it can.
@@ -29,20 +52,23 @@ func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Respo
 	if view == nil || !view.isReady() {
 		return false
 	}
-	value, found, isHit := view.columns.GetCachedValue(request.Keys[0], request.ReadTs)
+	reply := acquireCachedReply()
+	value, found, isHit := view.columns.GetCachedValue(request.Keys[0], request.ReadTs, reply.buffer[:])
 	if !isHit || !view.isCurrent() || request.ReadTs < s.getSafePoint() {
+		cachedReplyPool.Put(reply)
 		return false
 	}
-	reply := &cachedReply{values: [1][]byte{value}, found: [1]bool{found}, view: view, responder: responder}
-	reply.response.Values, reply.response.Found = reply.values[:], reply.found[:]
+	reply.values[0], reply.found[0], reply.view, reply.responder = value, found, view, responder
 	reply.sample = view.recordRead(request.Keys)
-	view.group.ConfirmLeadership(view.leadership.Term, reply.sendReply)
+	view.group.ConfirmLeadership(view.leadership.Term, reply.send)
 	return true
 }
 
 func (c *cachedReply) sendReply(confirmationError error) {
 	c.responder.Reply(&c.response, c.view.convertRaftError(confirmationError))
 	c.sample.finishSample()
+	c.view, c.responder, c.sample = nil, transport.Responder{}, requestSample{}
+	cachedReplyPool.Put(c)
 }
 
 func (s *store) serveGet(ctx context.Context, request *pb.GetRequest, response *pb.GetResponse) error {
@@ -79,7 +105,7 @@ func (v *rangeView) readValues(keys [][]byte, options mvcc.ReadOptions, response
 	return v.listTransactionLocks(first, keys[len(response.Found):]), nil
 }
 
-func (s *store) serveScan(ctx context.Context, request *pb.ScanRequest, response *pb.ScanResponse) error {
+func (s *store) serveScan(ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage) error {
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil
 	}
@@ -91,7 +117,7 @@ func (s *store) serveScan(ctx context.Context, request *pb.ScanRequest, response
 }
 
 // scanRange reads one page from the range in which the scan begins.
-func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response *pb.ScanResponse) error {
+func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage) error {
 	var located *rangeView
 	if request.IsReverse {
 		located = s.replicas.findByEndKey(request.EndKey)
@@ -112,7 +138,6 @@ func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response
 	}
 	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
 	err = view.runRead(ctx, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
-		response.Keys, response.Values, response.HasMore, response.ResumeKey = nil, nil, false, nil
 		if request.IsBackground {
 			s.scanSemaphore <- struct{}{}
 			defer func() { <-s.scanSemaphore }()

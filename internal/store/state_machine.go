@@ -27,8 +27,11 @@ var errViewChanged = errors.New("range changed during the request")
 
 // newCommand returns a command header, with room for payloadSize more bytes.
 func (v *rangeView) newCommand(kind byte, payloadSize int) []byte {
-	command := append(make([]byte, 0, 1+binary.MaxVarintLen64+payloadSize), kind)
-	return binary.AppendUvarint(command, v.descriptor.Version)
+	return v.appendCommandHeader(make([]byte, 0, 1+binary.MaxVarintLen64+payloadSize), kind)
+}
+
+func (v *rangeView) appendCommandHeader(buffer []byte, kind byte) []byte {
+	return binary.AppendUvarint(append(buffer, kind), v.descriptor.Version)
 }
 
 func (v *rangeView) proposeMessage(kind byte, payload transport.Message) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -14,8 +15,16 @@ import (
 // errLockFound ends an evaluation that met a foreign lock. It is not an answer, so it needs no confirmation.
 var errLockFound = errors.New("key has a foreign lock")
 
-// smallEffectSize is the initial capacity of a command. It fits a commit of a few short keys.
-const smallEffectSize = 100
+// maxPooledEffectSize bounds the capacity of a command that is reused.
+const maxPooledEffectSize = 16 << 10
+
+var effectsPool = sync.Pool{New: func() any { return new(mvcc.Effects) }}
+
+func releaseEffects(effects *mvcc.Effects) {
+	if cap(effects.Data) <= maxPooledEffectSize {
+		effectsPool.Put(effects)
+	}
+}
 
 // evaluator computes the effects of a request while its keys are latched. It may run again after a split.
 type evaluator func(view *rangeView, effects *mvcc.Effects) error
@@ -38,7 +47,9 @@ func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evalua
 
 func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 	guard := v.latches.acquireLatches(keys)
-	effects := &mvcc.Effects{Data: v.newCommand(commandEffects, smallEffectSize)}
+	effects := effectsPool.Get().(*mvcc.Effects)
+	defer releaseEffects(effects) // Propose retains the data only until it has reported the result.
+	effects.Data = v.appendCommandHeader(effects.Data[:0], commandEffects)
 	headerSize := len(effects.Data)
 	err := errViewChanged
 	if v.isCurrent() {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -23,6 +24,34 @@ type Handler[Request, Response any] struct {
 	// block. It returns true if it has called, or will call, responder.Reply, and false to pass the request to Serve.
 	// The requests that it retains are bounded only if it calls responder.RefuseIfOverloaded first.
 	ServeInline func(request *Request, responder Responder) bool
+
+	// ResetRequest and ResetResponse, if not nil, let the server reuse the messages of remote calls. Each empties its
+	// message and may keep its memory. The handler must then not retain the message, or its repeated fields, after it
+	// returns. The bytes that a request's fields refer to are never reused.
+	ResetRequest  func(*Request)
+	ResetResponse func(*Response)
+}
+
+// messagePool supplies empty messages. It reuses them only if reset is not nil.
+type messagePool[T any] struct {
+	reset func(*T)
+	pool  sync.Pool
+}
+
+func (p *messagePool[T]) acquireMessage() *T {
+	if p.reset != nil {
+		if message, isFound := p.pool.Get().(*T); isFound {
+			return message
+		}
+	}
+	return new(T)
+}
+
+func (p *messagePool[T]) releaseMessage(message *T) {
+	if p.reset != nil {
+		p.reset(message)
+		p.pool.Put(message)
+	}
 }
 
 // methodHandler is a Handler without its type parameters.
@@ -36,17 +65,21 @@ type methodHandler struct {
 func Handle[Request, Response any, RequestPointer MessagePointer[Request], ResponsePointer MessagePointer[Response]](
 	server *Server, method Method, handler Handler[Request, Response],
 ) {
-	serveJob := func(request Message, responder Responder) (Message, error) {
-		response := new(Response)
-		return ResponsePointer(response), handler.Serve(responder.GetContext(), request.(RequestPointer), response)
+	requests, responses := &messagePool[Request]{reset: handler.ResetRequest}, &messagePool[Response]{reset: handler.ResetResponse}
+	serveJob := func(request Message, responder Responder) {
+		response := responses.acquireMessage()
+		responder.Reply(ResponsePointer(response), handler.Serve(responder.GetContext(), request.(RequestPointer), response))
+		responses.releaseMessage(response)
+		requests.releaseMessage(request.(RequestPointer))
 	}
 	server.handlers[method].Store(&methodHandler{
 		serveRemote: func(payload []byte, responder Responder) {
-			request := RequestPointer(new(Request))
+			request := RequestPointer(requests.acquireMessage())
 			err := decodeRequest(payload, request, responder)
 			switch {
 			case err != nil:
 			case handler.ServeInline != nil && handler.ServeInline(request, responder):
+				requests.releaseMessage(request)
 			case handler.Serve == nil:
 				err = newNoHandlerError(method)
 			default:

@@ -12,7 +12,7 @@ import (
 
 // job is a request for a blocking handler.
 type job struct {
-	serve        func(request Message, responder Responder) (Message, error)
+	serve        func(request Message, responder Responder) // Sends the reply.
 	request      Message
 	requestBytes int
 	responder    Responder
@@ -74,7 +74,7 @@ func (p *workerPool) startWorker() chan job {
 	jobs := make(chan job, 1)
 	p.goroutines.Go(func() {
 		for current := range jobs {
-			current.responder.Reply(current.serve(current.request, current.responder))
+			current.serve(current.request, current.responder)
 			p.releaseWorker(jobs, current.responder.method, current.requestBytes)
 		}
 	})

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -80,12 +81,22 @@ func (p *Peer) newDownError(err error) *pb.Error {
 	return p.newError(pb.Code_CODE_NOT_SENT, "not connected: %v", err)
 }
 
+// openSocket dials the Peer's address. The server of this process gets a pipe, which needs no system call and no TLS.
+func (p *Peer) openSocket() (net.Conn, *tls.Config, error) {
+	if p.IsLocal() {
+		socket, err := p.pool.local.Load().server.openPipe()
+		return socket, nil, err
+	}
+	ctx, cancel := context.WithTimeout(p.pool.ctx, dialTimeout)
+	defer cancel()
+	socket, err := p.pool.config.Network.Dial(ctx, p.address)
+	return socket, p.pool.config.TLS, err
+}
+
 // runConnection dials and transfers frames. It returns the cause of the failure once the socket is closed.
 func (p *Peer) runConnection(connection *clientConnection) error {
 	pool := p.pool
-	dialCtx, cancelDial := context.WithTimeout(pool.ctx, dialTimeout)
-	socket, err := pool.config.Network.Dial(dialCtx, p.address)
-	cancelDial()
+	socket, tlsConfig, err := p.openSocket()
 	if err != nil {
 		return err
 	}
@@ -109,7 +120,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	pacing := detectPacing(socket)
 	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
-	stream, err := runClientHandshake(newDirectSocket(socket), p.address, pool.config.TLS, clusterID)
+	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID)
 	if err != nil {
 		return err
 	}

@@ -126,10 +126,10 @@ func startClientTLS(socket net.Conn, address string, config *tls.Config) (net.Co
 }
 
 // runHandshake sets c.stream, c.role and c.clusterID.
-func (c *serverConnection) runHandshake() error {
+func (c *serverConnection) runHandshake(config *tls.Config) error {
 	_ = c.socket.SetDeadline(time.Now().Add(serverHandshakeTimeout))
 	c.stream, c.role = c.socket, security.RoleNode
-	if config := c.server.config.TLS; config != nil {
+	if config != nil {
 		stream := tls.Server(c.socket, config)
 		if err := stream.Handshake(); err != nil {
 			if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && record.Conn != nil {

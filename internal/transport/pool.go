@@ -63,6 +63,7 @@ func (p *Pool) SetClusterID(clusterID uint64) {
 }
 
 // SetLocalServer makes Call to address invoke server's Handle handlers on the caller's goroutine, without encoding.
+// StartCall and Send reach server through a pipe.
 func (p *Pool) SetLocalServer(address string, server *Server) {
 	p.local.Store(&localServer{address, server})
 }

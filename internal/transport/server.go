@@ -118,10 +118,23 @@ func (s *Server) acceptConnections() {
 			s.connectionCount.Add(1)
 			s.goroutines.Go(func() {
 				defer s.connectionCount.Add(-1)
-				s.serveConnection(socket)
+				s.serveConnection(socket, s.config.TLS)
 			})
 		}
 	}
+}
+
+// openPipe returns a plaintext connection from this process, which has the node role.
+func (s *Server) openPipe() (net.Conn, error) {
+	if !s.addGoroutine() {
+		return nil, net.ErrClosed
+	}
+	callerEnd, serverEnd := net.Pipe()
+	go func() {
+		defer s.goroutines.Done()
+		s.serveConnection(serverEnd, nil)
+	}()
+	return callerEnd, nil
 }
 
 // logWarning is rate limited, because callers control how often it runs.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ type serverConnection struct {
 	queue *sendQueue
 }
 
-func (s *Server) serveConnection(socket net.Conn) {
+func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 	ctx, abort := context.WithCancelCause(s.ctx)
 	c := &serverConnection{server: s, socket: newDirectSocket(socket), ctx: ctx, pacing: detectPacing(socket)}
 	c.queue = newSendQueue(&c.mutex)
@@ -47,7 +48,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 		c.queue.close()
 	})
 
-	err := c.runHandshake()
+	err := c.runHandshake(tlsConfig)
 	isEstablished := err == nil
 	if isEstablished {
 		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })

@@ -4,9 +4,12 @@ package benchmarks
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -133,4 +137,19 @@ func (c *cluster) runCase(b *testing.B, name, unit string, unitCount int, operat
 	if !isPassed {
 		b.FailNow() // Later cases read what this one wrote.
 	}
+}
+
+// runWalletProcess runs "perkv bench wallet", whose latencies do not include this process's garbage collections.
+func (c *cluster) runWalletProcess(b *testing.B, flags ...string) *workload.Result {
+	command := exec.CommandContext(b.Context(), c.options.Executable, append([]string{
+		"bench", "wallet", "--json", "--quiet", "--endpoints", strings.Join(c.processes.Endpoints, ","),
+	}, flags...)...)
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	requireNoError(b, err)
+	var result workload.Result
+	if requireNoError(b, json.Unmarshal(output, &result)); result.ErrorCount > 0 {
+		b.Fatalf("wallet mix had errors %q: expected none", result.Errors)
+	}
+	return &result
 }

@@ -15,10 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/workload"
 )
 
-var maxVersionCount = flag.Int("version-count", 10_000, "versions of the larger case of BenchmarkVersions")
+var (
+	maxVersionCount = flag.Int("version-count", 10_000, "versions of the larger case of BenchmarkVersions")
+	transferRate    = flag.Int("transfer-rate", 1000, "transfers per second of BenchmarkScanBesideTransfers")
+)
 
 // BenchmarkScan reads rows of 22 bytes in 8 ranges at one snapshot.
 func BenchmarkScan(b *testing.B) {
@@ -125,18 +127,13 @@ func verifySingleKey(ctx context.Context, reader client.Reader, key, expected []
 	return verifyValue(ctx, reader, key, expected)
 }
 
-// BenchmarkScanBesideTransfers runs the wallet mix alternately alone and beside full scans of another table, which a
-// second client reads from 8 ranges at once.
+// BenchmarkScanBesideTransfers runs the wallet mix alternately alone and beside full scans of another table, which
+// another process reads from 8 ranges at once.
 func BenchmarkScanBesideTransfers(b *testing.B) {
 	const rowCount, rangeCount = 2_000_000, 8
 	c, t := startCluster(b, clusterConfig{}), table{"scan0", 8}
 	c.loadTable(b, t, rowCount, rangeCount)
-	scanClient, err := client.NewClient(b.Context(), client.Config{Endpoints: c.processes.Endpoints})
-	requireNoError(b, err)
-	defer scanClient.Close()
-	snapshot, err := scanClient.OpenSnapshot(b.Context())
-	requireNoError(b, err)
-	defer snapshot.Close()
+	snapshot := c.openSnapshot(b)
 	for _, scannerCount := range []int{0, rangeCount, 0, rangeCount, 0, rangeCount} {
 		b.Run(fmt.Sprint("Scanners/", scannerCount), func(b *testing.B) {
 			var scanners errgroup.Group
@@ -152,9 +149,8 @@ func BenchmarkScanBesideTransfers(b *testing.B) {
 					return err
 				})
 			}
-			result := c.runWalletMix(b, workload.Config{
-				WalletCount: 100_000, RangeCount: 12, Rate: 1000, Warmup: time.Second, Duration: 10 * time.Second,
-			})
+			result := c.runWalletProcess(b, "--wallet-count=100000", "--range-count=12", "--warmup=2s", "--duration=8s",
+				fmt.Sprint("--rate=", *transferRate))
 			isDone.Store(true)
 			requireNoError(b, scanners.Wait())
 			b.ReportMetric(float64(scannedCount.Load())/time.Since(start).Seconds(), "rows/s")

@@ -106,6 +106,7 @@ func (g *Group) handleFollowerTick() bool {
 		remainingTicks += electionSyncCount * int(g.host.syncDelayTicks.Load())
 	}
 	if remainingTicks <= 0 {
+		g.host.metrics.electionTimeoutCount.Inc()
 		g.campaign()
 	}
 	return true

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	replicaCount, leaderCount, logSize                    prometheus.Gauge
 	electionCount, entryCount, commandCount, snapshotSize prometheus.Counter
+	electionTimeoutCount                                  prometheus.Counter
 	snapshotCount                                         *prometheus.CounterVec
 	syncLatency                                           prometheus.Histogram
 }
@@ -25,9 +26,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		leaderCount:   newGauge("leaders", "Groups that this node leads."),
 		logSize:       newGauge("log_size_bytes", "Bytes in the live segments of the log."),
 		electionCount: newCounter("elections_total", "Terms in which a local replica was a candidate."),
-		entryCount:    newCounter("proposed_entries_total", "Entries that local leaders proposed."),
-		commandCount:  newCounter("proposed_commands_total", "Commands in the entries that local leaders proposed."),
-		snapshotSize:  newCounter("snapshot_sent_bytes_total", "Bytes of snapshot data sent."),
+		electionTimeoutCount: newCounter("election_timeouts_total",
+			"Times that a replica tried to campaign for lack of a leader, and not after a transfer or a split."),
+		entryCount:   newCounter("proposed_entries_total", "Entries that local leaders proposed."),
+		commandCount: newCounter("proposed_commands_total", "Commands in the entries that local leaders proposed."),
+		snapshotSize: newCounter("snapshot_sent_bytes_total", "Bytes of snapshot data sent."),
 		snapshotCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "perkv_raft_snapshots_total", Help: "Snapshots by result: sent, failed to send, or installed.",
 		}, []string{"result"}),

@@ -146,8 +146,11 @@ func (e *Executor) runAttempt(m *member) error {
 	if m.isQueued {
 		e.Host.AddQueuedBatches(1)
 		defer e.Host.AddQueuedBatches(-1)
+	} else {
+		// The start timestamp arrives together with the values. That of a queued batch arrives with the previous group's
+		// commit timestamp, which another request in flight would delay.
+		e.Meta.StartPrefetch()
 	}
-	e.Meta.StartPrefetch() // The start timestamp arrives together with the values.
 	h.fetchClaims(unread, m.priority, m.request.MayRedirect)
 	for <-m.signals == signalLead {
 		h.runGroup(m)

@@ -33,42 +33,107 @@ func (s *store) getExpectedWait(lock *mvcc.Lock) time.Duration {
 	return s.statistics.getExpectedLockTime() - lock.GetAge()
 }
 
-// settleLocksForRead makes progress on locks, which stopped a read: it waits for the first, or has their primaries
-// decide. It adds the transactions that cannot commit at or before options.ReadTS to options.IgnoredStartTS.
-// The caller has confirmed the view's leadership, and discards the set if the view changes.
-func (v *rangeView) settleLocksForRead(ctx context.Context, locks []*mvcc.Lock, options mvcc.ReadOptions) error {
-	first := locks[0]
-	// The primary of a leader-timed lock answers without a write, which is sooner than the lock is released. A latch on
-	// the key is most likely its resolution. A failed look-up is repeated below.
-	if first.IsLeaderTimed && !kv.ContainsKey(v.descriptor, first.PrimaryKey) && !v.latches.isLatched(first.Key) &&
-		v.store.getExpectedWait(first) > 0 {
-		status, err := v.store.getStatus(first, statusQuery{readTS: options.ReadTS})
-		if err == nil && (status.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED || status.CommitTs > options.ReadTS) {
-			options.IgnoredStartTS[first.StartTS] = struct{}{}
-			return nil
-		}
-	}
-	if v.waitForRelease(ctx, first, v.store.getExpectedWait(first)) {
-		// A successor was applied after the read arrived, so its commit timestamp is fetched after ReadTS was.
-		// Ignoring it keeps a reader of a hot key from waiting for one transaction after another.
-		if successor := v.columns.GetLock(first.Key); successor != nil && successor.StartTS != first.StartTS {
-			options.IgnoredStartTS[successor.StartTS] = struct{}{}
-		}
+// startLookup asks the primary of lock, in the background, whether its transaction can commit at or before readTS. The
+// result is closed if it cannot. That is a fact about the primary's range, whose leader confirms it, so the request
+// need not wait for the confirmation of v. The result is nil if no request is sent.
+//
+// The primary of a leader-timed lock answers without a write, which is usually sooner than the lock is released. A latch
+// on the key is most likely its resolution. settleLocksForRead repeats a failed look-up.
+func (v *rangeView) startLookup(lock *mvcc.Lock, readTS kv.Timestamp) <-chan struct{} {
+	if !lock.IsLeaderTimed || kv.ContainsKey(v.descriptor, lock.PrimaryKey) || v.latches.isLatched(lock.Key) ||
+		v.store.getExpectedWait(lock) <= 0 {
 		return nil
 	}
-	if ctx.Err() != nil {
-		return v.store.newInterruptedError()
+	commitsLater := make(chan struct{})
+	v.store.tasks.Go(func() {
+		status, err := v.store.getStatus(lock, statusQuery{readTS: readTS})
+		if err == nil && (status.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED || status.CommitTs > readTS) {
+			close(commitsLater)
+		}
+	})
+	return commitsLater
+}
+
+// waitForReadLock waits for the first event that lets a read pass lock, and reports whether one occurred before a
+// healthy transaction would have ended. commitsLater is the result of startLookup.
+func (v *rangeView) waitForReadLock(
+	ctx context.Context, lock *mvcc.Lock, commitsLater <-chan struct{}, options mvcc.ReadOptions,
+) bool {
+	if v.columns.GetLock(lock.Key) != lock {
+		return true
 	}
-	statuses, err := v.store.settleLocks(locks, statusQuery{readTS: options.ReadTS})
-	for startTS, status := range statuses {
-		if !isDecided(status) {
-			options.IgnoredStartTS[startTS] = struct{}{}
+	watched := lock
+	if primary := v.columns.GetLock(lock.PrimaryKey); lock.IsLeaderTimed && primary != nil && primary.StartTS == lock.StartTS {
+		watched = primary // Only a primary announces the commit timestamp.
+	}
+	// The commit timestamp may have arrived since the read, so the check follows the registration. It is the check that
+	// the read makes, under the same confirmation.
+	changed := v.columns.WatchLock(watched)
+	if !watched.CommitsAfter(options.ReadTS) {
+		timer := time.NewTimer(v.store.getExpectedWait(lock))
+		defer timer.Stop()
+		select {
+		case <-commitsLater:
+		case <-changed:
+			return true
+		case <-timer.C:
+			return false
+		case <-ctx.Done():
+			return false
 		}
 	}
-	if kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
-		return errViewChanged
+	options.IgnoredStartTS[lock.StartTS] = struct{}{}
+	return true
+}
+
+// settleLocksForRead makes progress on locks, which stopped a read: it waits for the first, or has their primaries
+// decide. It adds the transactions that cannot commit at or before options.ReadTS to options.IgnoredStartTS.
+// commitsLater is the result of startLookup for the first lock.
+// The caller has confirmed the view's leadership, and discards the set if the view changes.
+func (v *rangeView) settleLocksForRead(
+	ctx context.Context, locks []*mvcc.Lock, commitsLater <-chan struct{}, options mvcc.ReadOptions,
+) error {
+	first := locks[0]
+	if !v.waitForReadLock(ctx, first, commitsLater, options) {
+		if ctx.Err() != nil {
+			return v.store.newInterruptedError()
+		}
+		if err := v.settleOverdueLocks(locks, options); err != nil {
+			return err
+		}
 	}
-	return err
+	// A successor was applied after the read arrived, so its commit timestamp is fetched after ReadTS was.
+	// Ignoring it keeps a reader of a hot key from waiting for one transaction after another.
+	if successor := v.columns.GetLock(first.Key); successor != nil && successor.StartTS != first.StartTS {
+		options.IgnoredStartTS[successor.StartTS] = struct{}{}
+	}
+	return nil
+}
+
+// settleOverdueLocks has the primaries of locks decide. It returns early if the first lock changes meanwhile: its
+// transaction is usually only slow, and on a hot key each step of the settlement waits for a successor's latch.
+func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOptions) error {
+	var statuses map[kv.Timestamp]*pb.CheckStatusResponse
+	query, result := statusQuery{readTS: options.ReadTS}, make(chan error, 1)
+	v.store.tasks.Go(func() {
+		var err error
+		statuses, err = v.store.settleLocks(locks, query)
+		result <- err
+	})
+	select {
+	case <-v.columns.WatchLock(locks[0]):
+		return nil
+	case err := <-result:
+		for startTS, status := range statuses {
+			if !isDecided(status) {
+				options.IgnoredStartTS[startTS] = struct{}{}
+			}
+		}
+		if kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
+			return errViewChanged
+		}
+		return err
+	}
 }
 
 // settleLockForWrite returns nil once lock is gone, and CODE_KEY_LOCKED if the transaction that started at startTS

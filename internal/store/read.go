@@ -173,12 +173,21 @@ func clampScan(request *pb.ScanRequest, descriptor *pb.RangeDescriptor) (clamped
 	return request, nil
 }
 
-// runRead repeats read until it meets no lock. The leadership confirmation overlaps it.
+// runRead repeats read until it meets no lock. The leadership confirmation overlaps the first read and the look-up
+// of its lock, and precedes every use of their results.
 func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),
 ) error {
 	confirmation := v.startConfirmation()
-	locks, err := read(options)
+	var commitsLater <-chan struct{}
+	readAndLookUp := func() ([]*mvcc.Lock, error) {
+		locks, err := read(options)
+		if len(locks) > 0 {
+			commitsLater = v.startLookup(locks[0], options.ReadTS)
+		}
+		return locks, err
+	}
+	locks, err := readAndLookUp()
 	if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
 		return confirmationError
 	}
@@ -195,10 +204,10 @@ func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
 		if options.IgnoredStartTS == nil {
 			options.IgnoredStartTS = make(map[kv.Timestamp]struct{})
 		}
-		if err := v.settleLocksForRead(ctx, locks, options); err != nil {
+		if err := v.settleLocksForRead(ctx, locks, commitsLater, options); err != nil {
 			return err
 		}
-		locks, err = read(options)
+		locks, err = readAndLookUp()
 	}
 }
 

@@ -212,14 +212,16 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 	if lock == nil || lock.StartTS != request.StartTs {
 		return false, nil
 	}
+	if !lock.IsFetchingCommitTS() && !lock.CommitsAfter(request.ReadTs) {
+		return false, nil
+	}
+	// The confirmation must follow the allocation of ReadTs, which preceded the request. It may precede the check.
+	confirmation := view.startConfirmation()
 	if lock.IsFetchingCommitTS() {
 		view.waitForRelease(ctx, lock, s.statistics.getExpectedLockTime())
 	}
-	remainingTTL := lock.GetRemainingTTL()
-	if remainingTTL <= 0 || !lock.CommitsAfter(request.ReadTs) {
-		return false, nil
-	}
-	if err := view.confirmLeadership(); err != nil {
+	remainingTTL, commitsLater := lock.GetRemainingTTL(), lock.CommitsAfter(request.ReadTs)
+	if err := view.awaitResult(confirmation); err != nil || remainingTTL <= 0 || !commitsLater {
 		return false, err
 	}
 	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, request.ReadTs+1

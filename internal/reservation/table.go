@@ -6,6 +6,7 @@
 //     enforces isolation. Readers never consult them.
 //  2. Waiters are served in the order of their priorities, which a writer keeps across attempts, so none starves.
 //     A group of batches at its home key waits only for the current holder, so groups take every second turn.
+//     The other turns alternate between interactive writers and batches of other homes while both wait.
 //  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
 //     therefore acquires all of its keys, which rules out deadlock.
 package reservation
@@ -53,6 +54,8 @@ type Ticket struct {
 	// OutranksHome marks batches whose home key outranks this key. A group at this key does not revoke them: that would
 	// abort their whole group, and waits in the order of the ranks form no cycle. Other older writers revoke them late.
 	OutranksHome bool
+	// IsInteractive marks a transaction, as opposed to batches.
+	IsInteractive bool
 }
 
 func compareTickets(a, b Ticket) int {
@@ -74,6 +77,8 @@ type keyQueue struct {
 	waiters   []*waiter     // In the order of compareTickets, except that IsHome comes first.
 	timer     *time.Timer   // Armed while there are waiters.
 	released  chan struct{} // Created by CheckWrite, and closed when the holder changes.
+	// isBatchTurn is set from the turn of an interactive writer until that of batches of another home.
+	isBatchTurn bool
 }
 
 // getRemainingTime returns the time until the holder has to give way.
@@ -214,7 +219,20 @@ func (s *tableShard) updateQueue(hash KeyHash) {
 	}
 }
 
-// replaceHolder grants the key to the first waiter, or removes queue if there is none.
+// selectHolder returns the waiter whose turn is next. One turn serves one transaction but any number of batches, so an
+// overload of transactions must not delay batches by its whole queue.
+func (q *keyQueue) selectHolder() Ticket {
+	next := q.waiters[0]
+	if next.IsInteractive && q.isBatchTurn {
+		next = q.waiters[max(slices.IndexFunc(q.waiters, func(w *waiter) bool { return !w.IsInteractive }), 0)]
+	}
+	if !next.IsHome {
+		q.isBatchTurn = next.IsInteractive
+	}
+	return next.Ticket
+}
+
+// replaceHolder grants the key to the next waiter, or removes queue if there is none.
 func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
 	if queue.released != nil {
 		close(queue.released)
@@ -224,7 +242,7 @@ func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
 		*s.findLink(hash) = queue.next
 		return
 	}
-	queue.holder, queue.grantTime = queue.waiters[0].Ticket, time.Now()
+	queue.holder, queue.grantTime = queue.selectHolder(), time.Now()
 	queue.removeWaiters(queue.holder.Owner, true)
 }
 
@@ -244,6 +262,14 @@ func (t *Table) Release(hash KeyHash, owner uint64) {
 	if queue.timer != nil {
 		shard.updateQueue(hash)
 	}
+}
+
+// IsHolder reports whether owner holds the key.
+func (t *Table) IsHolder(hash KeyHash, owner uint64) bool {
+	shard := t.lockShard(hash)
+	defer shard.mutex.Unlock()
+	queue := *shard.findLink(hash)
+	return queue != nil && queue.holder.Owner == owner
 }
 
 // CheckWrite reports whether a writer other than owner holds the key. If no writer waits behind that holder, released

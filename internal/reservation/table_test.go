@@ -186,3 +186,27 @@ func TestHolderOfAHotterHomeIsRevokedLateAndNeverByTheKeysOwnGroup(t *testing.T)
 		})
 	}
 }
+
+func TestBatchesOfAnotherHomeAlternateWithOlderTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const firstBatchOwner = 10
+		table, owners := new(Table), make(chan uint64, 6)
+		table.TryAcquire(testKey, newTicket(1))
+		for _, owner := range []uint64{2, 3, 4, 5, 10, 11} {
+			go func() {
+				ticket := newTicket(owner)
+				ticket.IsInteractive = owner < firstBatchOwner
+				if isGranted, _ := table.Acquire(t.Context(), testKey, ticket, time.Now().Add(time.Second)); isGranted {
+					owners <- owner
+				}
+				table.Release(testKey, owner)
+			}()
+		}
+		synctest.Wait()
+		table.Release(testKey, 1)
+		order, expected := []uint64{<-owners, <-owners, <-owners, <-owners, <-owners, <-owners}, []uint64{2, 10, 3, 11, 4, 5}
+		if !slices.Equal(order, expected) {
+			t.Fatalf("order=%v: expected %v", order, expected)
+		}
+	})
+}

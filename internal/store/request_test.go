@@ -249,3 +249,22 @@ func TestOP1LargeRangeSplitsOnlyBetweenKeys(t *testing.T) {
 		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return status.RangeCount >= 4 })
 	})
 }
+
+func TestReservationReleasedDuringALockWaitStaysReleased(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a", "b")
+		writer := s.BeginTransaction("a", "locked", longTTL).LockKeys("a")
+		leader, owner, keys := s.FindLeader("a"), s.GetTimestamp(), [][]byte{[]byte("a"), []byte("b")}
+		var waiter errgroup.Group
+		waiter.Go(func() error {
+			request := &pb.ReserveKeysRequest{Keys: keys, Owner: owner, Priority: owner, TtlMs: 5000}
+			return s.CallNode(s.Context, leader, transport.MethodReserveKeys, request, new(pb.ReserveKeysResponse))
+		})
+		time.Sleep(shortWait)
+		s.Require(s.CallNode(s.Context, leader, transport.MethodReleaseKeys, &pb.ReleaseKeysRequest{Keys: keys, Owner: owner}, nil))
+		_, err := writer.CommitPrimary(s.GetTimestamp())
+		s.Require(err)
+		s.Require(waiter.Wait())
+		s.RequireDuration(shortWait, func() { s.SetValues("new", "a", "b") })
+	})
+}

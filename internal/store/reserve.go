@@ -42,7 +42,7 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 	call := reserveCall{store: s, request: request, ticket: reservation.Ticket{
 		Owner: request.Owner, Priority: request.Priority,
 		TTL:    min(time.Duration(max(request.TtlMs, 1))*time.Millisecond, reservation.MaxTTL),
-		IsHome: bytes.Equal(request.Keys[0], request.HomeKey),
+		IsHome: bytes.Equal(request.Keys[0], request.HomeKey), IsInteractive: len(request.HomeKey) == 0,
 	}}
 	var reads []pb.ReservedKey
 	if len(request.HomeKey) > 0 {
@@ -127,6 +127,10 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 		}
 		if mayContinue, err := c.waitForKey(ctx, view, key, isHolder); !mayContinue {
 			return pb.ReserveStatus_RESERVE_STATUS_TIMED_OUT, err
+		}
+		if c.ticket.IsInteractive && !c.reservations.IsHolder(hash, request.Owner) {
+			// The caller may have given up and released the key during the wait. Nothing would release it again.
+			return pb.ReserveStatus_RESERVE_STATUS_TIMED_OUT, nil
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -26,6 +27,8 @@ type fakeRanges struct {
 	firstRanges map[string]bool // The distinct first ranges that stores have received.
 	// unsettledRangeID is a range whose locks are never settled.
 	unsettledRangeID kv.RangeID
+	// copyEndTime, if set, is the time until which every change of replicas reports a copy in progress.
+	copyEndTime atomic.Pointer[time.Time]
 }
 
 type fakeRange struct {
@@ -242,6 +245,9 @@ func (s *fakeStore) updateLedRange(key []byte, update func(*fakeRange) error) er
 }
 
 func (s *fakeStore) changeReplicas(_ context.Context, request *pb.ChangeReplicasRequest, _ *pb.Empty) error {
+	if endTime := s.copyEndTime.Load(); endTime != nil && time.Now().Before(*endTime) {
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "the copy continues")
+	}
 	return s.updateLedRange(request.Key, func(r *fakeRange) error {
 		voters := directory.ListNodes(r.Range.Membership.Voters)
 		if request.RemoveNodeId == s.nodeID && len(voters) > 1 {

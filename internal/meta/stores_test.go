@@ -230,3 +230,16 @@ func TestLeaderlessReplicaLearnsNewerDescriptor(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairWaitsForACopyThatAdvances(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		const copyDuration = 2 * time.Minute
+		old := c.startServing(nil, "a", "b", "c")[0]
+		c.ranges.copyEndTime.Store(new(time.Now().Add(copyDuration)))
+		old.stopStore()
+		c.addStore(old.host, "a", old.nodeID)
+		time.Sleep(copyDuration)
+		// A failed action would defer the range for up to 16 s.
+		c.waitUntil("the range is repaired", time.Second, func() bool { return c.getStatus().UnderReplicatedRangeCount == 0 })
+	})
+}

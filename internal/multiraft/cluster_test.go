@@ -42,6 +42,7 @@ type testNode struct {
 	disk      *vfs.MemFS
 	flushed   map[uint64]listState // What the next process recovers.
 	syncDelay atomic.Int64         // Nanoseconds.
+	isBusy    atomic.Bool
 	process   atomic.Pointer[testProcess]
 }
 
@@ -139,7 +140,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		NodeID: n.id, ClusterID: 1, Address: getAddress(n.id), Directory: "log", Server: server, Pool: p.pool,
 		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delaySync)),
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
-		OnFailure: func(err error) { p.failure.Store(&err) },
+		IsBusy: n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
 	}
 	if os.Getenv("PERKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node_id", n.id)

@@ -37,13 +37,15 @@ type Config struct {
 	// GetServiceSilence, if not nil, returns how long a service that leaders need has not answered this node. The node
 	// then yields to voters that do reach the service. It must not block.
 	GetServiceSilence func() time.Duration
-	LoopCount         int
-	LogSegmentSize    int64 // 0 selects the default.
-	MaxLogSize        int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
-	LogCacheSize      int64 // 0 selects the default.
-	MinVoterCount     int   // ChangeReplicas refuses to reduce a group to fewer voters.
-	Logger            *slog.Logger
-	Metrics           prometheus.Registerer
+	// IsBusy, if not nil, reports whether requests wait for this node's resources. Snapshots from and to it then yield.
+	IsBusy         func() bool
+	LoopCount      int
+	LogSegmentSize int64 // 0 selects the default.
+	MaxLogSize     int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
+	LogCacheSize   int64 // 0 selects the default.
+	MinVoterCount  int   // ChangeReplicas refuses to reduce a group to fewer voters.
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 	// OnFailure is called once when the node must stop: a disk or state machine error, or ErrStaleDisk.
 	OnFailure func(error)
 }

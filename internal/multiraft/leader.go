@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -49,8 +50,9 @@ type follower struct {
 	isNoticeQueued     bool
 	isUninitialized    bool
 
-	snapshotIndex uint64 // The index of the snapshot in flight, or 0.
-	snapshotTick  int    // The loop's tick before which no snapshot starts.
+	snapshotIndex uint64       // The index of the snapshot in flight, or 0.
+	copiedSize    atomic.Int64 // Bytes sent by the transfer that got furthest.
+	snapshotTick  int          // The loop's tick before which no snapshot starts.
 	stopSnapshot  context.CancelFunc
 }
 

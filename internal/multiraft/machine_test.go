@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,8 +57,9 @@ type testProcess struct {
 	isCrashed atomic.Bool
 
 	// onStep, if set, is called before each step of a state machine or snapshot sink. It may block.
-	onStep       atomic.Pointer[func(step string)]
-	installCount atomic.Int64
+	onStep          atomic.Pointer[func(step string)]
+	snapshotPadding atomic.Int64 // Bytes of white space that precede the data of a snapshot.
+	installCount    atomic.Int64
 
 	mutex            sync.Mutex
 	machines         map[uint64]*listMachine
@@ -191,7 +193,7 @@ func (m *listMachine) WriteCheckpoint() error {
 
 func (m *listMachine) OpenSnapshot() (SnapshotSource, error) {
 	data, err := json.Marshal(m.getState().Values)
-	return &listSnapshot{data: data}, err
+	return &listSnapshot{data: data, paddingSize: int(m.process.snapshotPadding.Load())}, err
 }
 
 func (m *listMachine) Destroy() error {
@@ -221,14 +223,19 @@ func (m *listMachine) confirmLeadership() error { return <-m.startConfirmation(m
 
 // listSnapshot is both ends of a snapshot.
 type listSnapshot struct {
-	data    []byte
-	machine *listMachine
+	paddingSize int
+	data        []byte
+	machine     *listMachine
 }
 
 func (s *listSnapshot) GetHeader() []byte { return []byte("header") }
 func (s *listSnapshot) Close()            {}
 
 func (s *listSnapshot) ReadChunk() ([]byte, error) {
+	if size := min(s.paddingSize, 256<<10); size > 0 {
+		s.paddingSize -= size
+		return bytes.Repeat([]byte{' '}, size), nil
+	}
 	if len(s.data) == 0 {
 		return nil, io.EOF
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -205,12 +206,14 @@ func (g *Group) leaveJointMembership() {
 // ChangeReplicas adds a voter on addNodeID and removes the replica on removeNodeID; either may be 0. The new replica
 // catches up as a learner first, a swap uses joint consensus, and the old replica leaves as a learner. The call is
 // idempotent, and an interrupted one may leave a learner. To remove the leader, it transfers leadership and returns
-// ErrNotLeader, so that the caller repeats the call on the new leader.
+// ErrNotLeader, so that the caller repeats the call on the new leader. During a long copy that advances, it returns
+// CODE_OVERLOADED every copyReportInterval; the copy continues, and the caller repeats the call with a new timeout.
 func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.NodeID) error {
 	if addNodeID != 0 && addNodeID == removeNodeID {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is both added and removed", addNodeID)
 	}
 	var learnerID kv.ReplicaID
+	watch := copyWatch{reportTime: time.Now().Add(copyReportInterval)}
 	return g.host.pollUntil(ctx, pollInterval, func() (bool, error) {
 		return callOnLoop(ctx, g.loop, func() (bool, error) {
 			if !g.isLeader() {
@@ -227,6 +230,9 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 			learnerID = kv.FindReplica(g.membership, addNodeID)
 			if learnerID == 0 && addNodeID != 0 && g.leader.changeIndex > g.appliedIndex {
 				learnerID = kv.NewReplicaID(g.membership.NextReplicaNumber, addNodeID) // It has just been proposed.
+			}
+			if !isDone && err == nil {
+				err = watch.checkProgress(g, learnerID)
 			}
 			return isDone, err
 		})

@@ -38,6 +38,7 @@ func (h *Host) serveSnapshot(_ context.Context, request *pb.RaftSnapshotRequest,
 	case s.requests <- request:
 		var isOpen bool
 		if reply.IsComplete, isOpen = <-s.results; isOpen {
+			reply.IsBusy = !reply.IsComplete && h.isBusy()
 			return nil
 		}
 	case <-s.ctx.Done():

@@ -112,7 +112,7 @@ func (g *Group) startSnapshot(f *follower) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	f.snapshotIndex, f.stopSnapshot = g.appliedIndex, cancel
 	if !h.startGoroutine(func() {
-		err := h.sendSnapshot(ctx, f.peer, start, source)
+		err := h.sendSnapshot(ctx, f, start, source)
 		cancel()
 		source.Close()
 		h.snapshots.releaseSendSlot()
@@ -145,14 +145,14 @@ func (g *Group) finishSnapshot(f *follower, err error) {
 	}
 }
 
-func (h *Host) sendSnapshot(ctx context.Context, p *peer, start *pb.RaftSnapshotStart, source SnapshotSource) error {
-	route := p.getRoute()
+func (h *Host) sendSnapshot(ctx context.Context, f *follower, start *pb.RaftSnapshotStart, source SnapshotSource) error {
+	route := f.peer.getRoute()
 	if route == nil {
-		return fmt.Errorf("node_id=%d has no known address", p.nodeID)
+		return fmt.Errorf("node_id=%d has no known address", f.peer.nodeID)
 	}
 	connection := h.config.Pool.GetPeer(route.address, transport.LaneBulk)
 	request := &pb.RaftSnapshotRequest{TransferId: rand.Uint64(), Start: start, Data: source.GetHeader()}
-	for {
+	for sentSize := int64(0); ; {
 		if err := h.snapshots.sendLimiter.WaitN(ctx, len(request.Data)); err != nil {
 			return err
 		}
@@ -164,6 +164,12 @@ func (h *Host) sendSnapshot(ctx context.Context, p *peer, start *pb.RaftSnapshot
 		h.metrics.snapshotSize.Add(float64(len(request.Data)))
 		if response.IsComplete {
 			return nil
+		}
+		if sentSize += int64(len(request.Data)); sentSize > f.copiedSize.Load() {
+			f.copiedSize.Store(sentSize)
+		}
+		if err := h.yieldToRequests(ctx, len(request.Data), response.IsBusy); err != nil {
+			return err
 		}
 		chunk, err := source.ReadChunk()
 		if err != nil && !errors.Is(err, io.EOF) {

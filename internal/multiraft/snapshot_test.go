@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -179,6 +180,64 @@ func TestTruncationSparesASnapshotInFlight(t *testing.T) {
 		c.waitForVoters(1, 1, 2)
 		if count := c.getProcess(2).installCount.Load(); count != 1 {
 			t.Errorf("install_count=%d: expected 1", count)
+		}
+	})
+}
+
+func TestSnapshotYieldsToABusyNodeAndReportsItsProgress(t *testing.T) {
+	const snapshotSize = 24 << 20
+	for name, busyID := range map[string]kv.NodeID{"neither": 0, "sender": 1, "receiver": 2} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, func(t *testing.T, c *testCluster) {
+				leader := c.bootstrapGroup(1, 1)
+				leader.process.snapshotPadding.Store(snapshotSize)
+				if busyID != 0 {
+					c.nodes[busyID].isBusy.Store(true)
+				}
+				startTime, reportCount := time.Now(), -1
+				var err error
+				for isCopying := true; isCopying; isCopying = kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+					ctx, cancel := context.WithTimeout(t.Context(), copyReportInterval+time.Second)
+					err, reportCount = leader.group.ChangeReplicas(ctx, 2, 0), reportCount+1
+					cancel()
+				}
+				checkNoError(t, err)
+				duration, busyDuration := time.Since(startTime), snapshotSize/busySnapshotBytesPerSecond*time.Second
+				if isSlow := busyID != 0; isSlow != (duration >= busyDuration) || isSlow != (reportCount > 0) {
+					t.Fatalf("the copy took %v with %d reports: a busy node allows %v at least", duration, reportCount, busyDuration)
+				}
+				c.waitForVoters(1, 1, 2)
+			})
+		})
+	}
+}
+
+func TestStalledSnapshotReportsNoProgress(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		leader, resumed := c.bootstrapGroup(1, 1), make(chan struct{})
+		defer close(resumed)
+		c.getProcess(2).setStepHook(func(string) { <-resumed })
+		ctx, cancel := context.WithTimeout(t.Context(), 3*copyReportInterval)
+		defer cancel()
+		checkErrorIs(t, leader.group.ChangeReplicas(ctx, 2, 0), context.DeadlineExceeded)
+	})
+}
+
+func TestSnapshotDoesNotYieldWhileItPinsTheLog(t *testing.T) {
+	const maxLogSize = 256 << 10
+	runSeededCluster(t, 2, 1, maxLogSize, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1)
+		leader.process.snapshotPadding.Store(24 << 20)
+		c.nodes[2].isBusy.Store(true)
+		result := make(chan error)
+		go func() { result <- leader.group.ChangeReplicas(t.Context(), 2, 0) }()
+		for range 3 * maxLogSize / (4 << 10) {
+			c.fillLog(leader, 1)
+			time.Sleep(30 * time.Millisecond)
+		}
+		checkNoError(t, <-result)
+		if count := c.getProcess(2).installCount.Load(); count != 1 {
+			t.Fatalf("install_count=%d: expected 1", count)
 		}
 	})
 }

@@ -47,3 +47,6 @@ func refuseRead(responder transport.Responder, readTS kv.Timestamp, isBackground
 func (s *store) refuseBatch(request *pb.ExecuteBatchRequest, responder transport.Responder) bool {
 	return s.executor.RefuseDuplicate(request, responder) || responder.RefuseIfOverloaded(request.BatchId)
 }
+
+// isBusy reports whether replica copies from and to the store should yield to its requests.
+func (s *store) isBusy() bool { return s.engine.IsBacklogged() || s.listener.IsBusy() }

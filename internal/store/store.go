@@ -117,6 +117,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
 		MinVoterCount: int(s.settings.ReplicaCount),
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		IsBusy:            s.isBusy,
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 	})
 	if err != nil {

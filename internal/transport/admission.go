@@ -28,7 +28,9 @@ const (
 	minOverloadPendingCount = 512
 	// controlledPendingCount starts the controller, which then knows the completion rate before an overload.
 	controlledPendingCount = 128
-	burstFactor            = 2 // The limit on pending requests, as a multiple of the target.
+	// minBusyPendingCount keeps background work from yielding to itself.
+	minBusyPendingCount = 16
+	burstFactor         = 2 // The limit on pending requests, as a multiple of the target.
 
 	controlInterval         = 100 * time.Millisecond
 	probesPerInterval       = 5
@@ -116,6 +118,18 @@ func (r Responder) RefuseIfOverloaded(ts kv.Timestamp) bool {
 // GetRefusalCount returns the number of requests that RefuseIfOverloaded has refused.
 func (s *Server) GetRefusalCount() int64 { return s.admission.refusalCount.Load() }
 
+// IsBusy reports whether requests are waiting for the server's CPUs at this moment, so that background work should
+// yield. It waits for the runnable goroutines.
+func (s *Server) IsBusy() bool {
+	return s.admission.getPendingCount() >= minBusyPendingCount && measureRunQueueDelay() >= saturatedRunQueueDelay
+}
+
+func measureRunQueueDelay() time.Duration {
+	yieldTime := time.Now()
+	runtime.Gosched() // Returns after the goroutines that were already runnable.
+	return time.Since(yieldTime)
+}
+
 // controlAdmission runs until everything is admitted and few requests are pending.
 func (s *Server) controlAdmission() {
 	a := &s.admission
@@ -152,9 +166,7 @@ func (a *admissionControl) sampleLoad() (sample loadSample, refusalCount int64) 
 	arrivalCount, replyCount := a.arrivalCount.Load(), a.replyCount.Load()
 	for range probesPerInterval {
 		time.Sleep(controlInterval / probesPerInterval)
-		yieldTime := time.Now()
-		runtime.Gosched() // Returns after the goroutines that were already runnable.
-		sample.runQueueDelay += time.Since(yieldTime) / probesPerInterval
+		sample.runQueueDelay += measureRunQueueDelay() / probesPerInterval
 		sample.pendingCount += float64(a.getPendingCount()) / probesPerInterval
 	}
 	sample.duration, refusalCount = time.Since(startTime), a.refusalCount.Load()-refusalCount

@@ -478,6 +478,7 @@ func (x *RaftSnapshotStart) GetMembership() *Membership {
 type RaftSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsComplete    bool                   `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"` // The receiver's synced log covers applied_index.
+	IsBusy        bool                   `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`             // The receiver's requests wait for its CPUs or its disk, so the sender should slow down.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +516,13 @@ func (*RaftSnapshotResponse) Descriptor() ([]byte, []int) {
 func (x *RaftSnapshotResponse) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *RaftSnapshotResponse) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
 	}
 	return false
 }
@@ -568,10 +576,11 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\fapplied_term\x18\x06 \x01(\x04R\vappliedTerm\x129\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x19.perkv.cluster.MembershipR\n" +
-	"membership\"7\n" +
+	"membership\"P\n" +
 	"\x14RaftSnapshotResponse\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
-	"isCompleteB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"isComplete\x12\x17\n" +
+	"\ais_busy\x18\x02 \x01(\bR\x06isBusyB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_raft_proto_rawDescOnce sync.Once

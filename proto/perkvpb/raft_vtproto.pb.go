@@ -162,6 +162,7 @@ func (m *RaftSnapshotResponse) CloneVT() *RaftSnapshotResponse {
 	}
 	r := new(RaftSnapshotResponse)
 	r.IsComplete = m.IsComplete
+	r.IsBusy = m.IsBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -377,6 +378,9 @@ func (this *RaftSnapshotResponse) EqualVT(that *RaftSnapshotResponse) bool {
 		return false
 	}
 	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	if this.IsBusy != that.IsBusy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -830,6 +834,16 @@ func (m *RaftSnapshotResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -1006,6 +1020,9 @@ func (m *RaftSnapshotResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.IsComplete {
+		n += 2
+	}
+	if m.IsBusy {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2018,6 +2035,26 @@ func (m *RaftSnapshotResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3047,6 +3084,26 @@ func (m *RaftSnapshotResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

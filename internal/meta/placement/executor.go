@@ -17,7 +17,8 @@ import (
 
 const (
 	transferTimeout = 3 * time.Second
-	// A step times out after stepTimeout plus the time to copy the range at minCopyBytesPerSecond.
+	// A step times out after stepTimeout plus the time to copy the range at minCopyBytesPerSecond, unless the
+	// leader reports that the copy advances.
 	stepTimeout           = 15 * time.Second
 	minCopyBytesPerSecond = 1 << 20
 	// reportTimeout bounds the wait for the directory to show the result of an action.
@@ -160,13 +161,23 @@ func (e *Executor) startAction(roundContext context.Context, action Action) {
 	})
 }
 
+func getMaxCopyTime(entry *directory.Range) time.Duration {
+	return time.Duration(entry.SizeBytes/minCopyBytesPerSecond) * time.Second
+}
+
 func (e *Executor) runAction(ctx context.Context, action Action) error {
 	key, leader := action.Range.Descriptor.StartKey, action.Range.Leader
-	copyTimeout := stepTimeout + time.Duration(action.Range.SizeBytes/minCopyBytesPerSecond)*time.Second
+	copyTimeout := stepTimeout + getMaxCopyTime(action.Range)
 	for _, step := range action.Steps {
 		request := &pb.ChangeReplicasRequest{Key: key, AddNodeId: step.AddNodeID, RemoveNodeId: step.RemoveNodeID}
-		if err := e.callLeader(ctx, key, &leader, transport.MethodChangeReplicas, request, copyTimeout); err != nil {
-			return err
+		for {
+			err := e.callLeader(ctx, key, &leader, transport.MethodChangeReplicas, request, copyTimeout)
+			if err == nil {
+				break
+			}
+			if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) || retry.Sleep(ctx, minRetryDelay) != nil {
+				return err
+			}
 		}
 	}
 	if action.Leader != 0 && action.Leader != action.Range.Leader && action.Leader != leader {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// learnerTimeout is the age at which a learner that no action has added counts as left over. A younger one may
-	// belong to an administrator's move, unless the range inherited it in a split.
+	// learnerTimeout plus the time of a slow copy is the age at which a learner that no action has added counts as left
+	// over. A younger one may belong to an administrator's move, unless the range inherited it in a split.
 	learnerTimeout = 30 * time.Second
 	// repairCopyPenalty is the score difference, as a fraction of the mean, that justifies one more copy in a repair.
 	repairCopyPenalty = 0.2
@@ -196,7 +196,7 @@ func (p *planner) repairRanges(copysets []*copyset) {
 }
 
 func (p *planner) hasLeftoverLearner(state *rangeState) bool {
-	return p.cluster.Now.Sub(state.MembershipChangeTime) >= learnerTimeout ||
+	return p.cluster.Now.Sub(state.MembershipChangeTime) >= learnerTimeout+getMaxCopyTime(state.Range) ||
 		slices.ContainsFunc(directory.ListNodes(state.Descriptor.Membership.Learners), func(nodeID kv.NodeID) bool {
 			return p.getStore(nodeID).IsLeaving
 		})

@@ -15,6 +15,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/localcluster"
@@ -142,6 +146,34 @@ func (c coalescingClient) CommitTransaction(
 	return result.GetCommitTransaction(), err
 }
 
+// grpcGoClient calls through grpc-go, whose HTTP/2 client costs less than that of net/http.
+type grpcGoClient struct{ connection *grpc.ClientConn }
+
+func newGRPCGoClient(b *testing.B, address string) transactionClient {
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	requireSuccess(b, err)
+	b.Cleanup(func() { connection.Close() })
+	return grpcGoClient{connection}
+}
+
+func (c grpcGoClient) BeginTransaction(
+	ctx context.Context, request *pb.BeginTransactionRequest,
+) (*pb.BeginTransactionResponse, error) {
+	response := &pb.BeginTransactionResponse{}
+	return response, c.connection.Invoke(ctx, pb.GatewayBeginTransactionProcedure, request, response)
+}
+
+func (c grpcGoClient) CommitTransaction(
+	ctx context.Context, request *pb.CommitTransactionRequest,
+) (*pb.CommitTransactionResponse, error) {
+	response := &pb.CommitTransactionResponse{}
+	err := c.connection.Invoke(ctx, pb.GatewayCommitTransactionProcedure, request, response)
+	if status.Code(err) == codes.Aborted {
+		err = client.ErrConflict
+	}
+	return response, err
+}
+
 func newGatewayTransfer(newClient func() transactionClient) transferFunction {
 	var clients []transactionClient
 	for range connectionCount {
@@ -183,6 +215,10 @@ func BenchmarkTransfer(b *testing.B) {
 	}
 	requireSuccess(b, database.SplitRanges(b.Context(), splitKeys))
 	b.Run("native", func(b *testing.B) { runTransfers(b, cluster, newNativeTransfer(database)) })
+	b.Run("grpc-go", func(b *testing.B) {
+		runTransfers(b, cluster,
+			newGatewayTransfer(func() transactionClient { return newGRPCGoClient(b, cluster.GatewayAddress) }))
+	})
 	for _, protocol := range []string{"grpc", "json"} {
 		newClient := func() pb.GatewayClient {
 			if protocol == "grpc" {

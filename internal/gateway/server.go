@@ -64,7 +64,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer s.releaseResources()
 
 	server := &http.Server{
-		Handler: s.newHandler(), Protocols: &http.Protocols{}, MaxHeaderBytes: 64 << 10,
+		Handler: s.newHandler(), Protocols: &http.Protocols{}, MaxHeaderBytes: 64 << 10, ConnContext: withSocket,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: 2 * time.Minute,
 		WriteTimeout: 2*transferTimeout + config.RequestTimeout,
 		ErrorLog:     slog.NewLogLogger(config.Logger.Handler(), slog.LevelInfo),
@@ -72,6 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(config.TLS == nil)
+	listener = socketListener{listener}
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -64,9 +63,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &service{config: config, transactions: newTransactionTable(config), connectSlot: make(chan struct{}, 1)}
 	defer s.releaseResources()
 
-	if os.Getenv("PERKV_GRPC_PROTOTYPE") != "" && config.TLS == nil {
-		return s.serveGRPCPrototype(ctx, listener)
-	}
 	server := &http.Server{
 		Handler: s.newHandler(), Protocols: &http.Protocols{}, MaxHeaderBytes: 64 << 10, ConnContext: withSocket,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: 2 * time.Minute,

@@ -57,6 +57,8 @@ type Config struct {
 	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.
 	// The engine never exits the process.
 	OnFailure func(error)
+	// IsBusy, if not nil, reports whether requests wait for the CPUs. Flushes and compactions then give way to them.
+	IsBusy func() bool
 }
 
 // Engine is the storage of one store. It is safe for concurrent use.

@@ -31,6 +31,7 @@ type healthMonitor struct {
 	lifetime  context.Context
 	logger    *slog.Logger
 	onFailure func(error)
+	isBusy    func() bool
 
 	failure atomic.Pointer[error]
 	failed  chan struct{} // Closed once failure is set.
@@ -38,6 +39,7 @@ type healthMonitor struct {
 	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
 	flushMutex     sync.Mutex
 	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
+	ingestionCount atomic.Int32  // In progress.
 	stall          writeStall
 	metrics        atomic.Pointer[pebble.Metrics]
 	metricsChanged chan struct{}
@@ -45,7 +47,7 @@ type healthMonitor struct {
 
 func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 	return &healthMonitor{
-		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure,
+		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
 		failed: make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
 		stall: writeStall{maxMemTableSize: maxMemTableCount * getMemTableSize(config.MemoryLimit)},
 	}
@@ -200,7 +202,10 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 	if isTableFile(name) {
 		switch err := g.health.delayRetry(); {
 		case err == nil:
-			return g.FS.Create(name, category)
+			if file, err = g.FS.Create(name, category); err == nil && g.health.isBusy != nil {
+				file = &pacedFile{file, g.health, time.Now()}
+			}
+			return file, err
 		case category == flushCategory:
 			// An ingestion waits for a flush and cannot be interrupted, so the flush ends without writing.
 			return &guardedFile{vfs.NewMemFile(nil), g.health}, nil

@@ -155,7 +155,7 @@ func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
 		}
 	}
 	if err == nil {
-		err = e.db.Ingest(e.lifetime, paths)
+		err = e.ingestFiles(paths)
 	}
 	if err == nil {
 		return true, e.health.getFailure()

@@ -244,7 +244,7 @@ func (s *SnapshotSink) ingestTables(replaced *Range, replacedSpan *pb.KeySpan) e
 	raiseAtomic(&e.safePoint, s.header.safePoint)
 	// Pebble first flushes the memtables that overlap the tables, so no earlier write to their bounds can be lost
 	// while the ingestion survives.
-	if err := e.db.Ingest(e.lifetime, s.paths); err != nil {
+	if err := e.ingestFiles(s.paths); err != nil {
 		return err
 	}
 	s.paths = nil

@@ -105,7 +105,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	var err error
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
-		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
 	})
 	if err != nil {
 		return err

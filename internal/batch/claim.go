@@ -200,14 +200,41 @@ func (m *member) hasFailedClaim() bool {
 // refetchClaim renews c, which a group has consumed, for the members that remain. Each claim has a request of its own,
 // so that a busy key delays only the members that use it.
 func (h *home) refetchClaim(c *claim) {
+	priority := h.getOldestPriority(c)
+	c.state = claimFetching
+	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, false) })
+}
+
+// renewal is a local claim that a group has consumed and that further members need.
+type renewal struct {
+	claim    *claim
+	priority kv.Timestamp
+}
+
+// renewClaim reserves the key of r at once if it is free, so that its members join the very next group. Otherwise it
+// calls refetchClaim. The caller does not hold the mutex.
+func (h *home) renewClaim(r renewal) {
+	exchange := h.newExchange(r.priority, false)
+	exchange.request.Keys = append(exchange.request.Keys, r.claim.key)
+	err := h.Host.ReserveKeys(h.noWaitContext, &exchange.request, &exchange.response)
+	if checkReservation(&exchange.response, 1, err) == nil {
+		h.completeClaims([]*claim{r.claim}, &exchange.response, nil)
+		return
+	}
+	h.shard.mutex.Lock()
+	defer h.shard.mutex.Unlock()
+	h.refetchClaim(r.claim)
+}
+
+// getOldestPriority returns the priority of the oldest member that uses c.
+func (h *home) getOldestPriority(c *claim) kv.Timestamp {
 	priority := ^kv.Timestamp(0)
 	for _, m := range h.members {
 		if !m.hasLeft && m.priority < priority && slices.Contains(m.claims, c) {
 			priority = m.priority
 		}
 	}
-	c.state = claimFetching
-	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, false) })
+	return priority
 }
 
 // releaseKeys releases reservations that no prewrite has consumed. It reorders keys.

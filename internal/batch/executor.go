@@ -66,14 +66,15 @@ type Config struct {
 // Executor coordinates the batches whose home keys one store leads. It is safe for concurrent use.
 type Executor struct {
 	Config
-	coordinator *coordinator.Coordinator
-	ownerSeed   uint64
-	batchCount  atomic.Int32
-	signals     sync.Pool // Of chan signal, with capacity 1 and empty.
-	goroutines  sync.WaitGroup
-	shards      [homeShardCount]homeShard
-	ids         idFilter
-	minID       atomic.Uint64 // 0 until AdmitNewIDs has set it.
+	coordinator   *coordinator.Coordinator
+	noWaitContext context.Context // Has ended, so that a reservation that would wait fails.
+	ownerSeed     uint64
+	batchCount    atomic.Int32
+	signals       sync.Pool // Of chan signal, with capacity 1 and empty.
+	goroutines    sync.WaitGroup
+	shards        [homeShardCount]homeShard
+	ids           idFilter
+	minID         atomic.Uint64 // 0 until AdmitNewIDs has set it.
 }
 
 // NewExecutor returns an Executor.
@@ -81,6 +82,9 @@ func NewExecutor(config Config) *Executor {
 	e := &Executor{
 		Config: config, coordinator: coordinator.NewCoordinator(config.Router, config.Meta), ownerSeed: rand.Uint64(),
 	}
+	var cancel context.CancelFunc
+	e.noWaitContext, cancel = context.WithCancel(context.Background())
+	cancel()
 	e.signals.New = func() any { return make(chan signal, 1) }
 	return e
 }

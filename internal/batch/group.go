@@ -275,16 +275,27 @@ func (g *group) finishGroup(err error) {
 			m.abortCount++
 		}
 	}
+	var renewals []renewal
 	for index := 1; index < len(g.cells); index++ {
 		c := g.cells[index].claim
 		switch c.cellIndex = 0; {
 		case c.state != claimInGroup:
+		case c.readerCount > 0 && IsSharedHomeKey(g.key) && g.Host.IsLeader(c.key):
+			c.state, renewals = claimFetching, append(renewals, renewal{c, g.getOldestPriority(c)})
 		case c.readerCount > 0:
 			g.refetchClaim(c)
 		default:
 			c.state = claimUnread
 			g.dropUnusedClaim(c, &d)
 		}
+	}
+	if len(renewals) > 0 {
+		g.advanceAndUnlock(&d) // No group starts while leader is set.
+		for _, r := range renewals {
+			g.renewClaim(r)
+		}
+		d = departure{}
+		g.shard.mutex.Lock()
 	}
 	g.leader = nil
 	g.advanceAndUnlock(&d)

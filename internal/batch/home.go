@@ -70,6 +70,9 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 			if c.state == claimUnread && c.readerCount > 0 {
 				c.state, unread = claimFetching, append(unread, c)
 			}
+			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.keyIndexes[m.request.HomeIndex] {
+				e.Ranks.RecordContention(reservation.HashKey(c.key)) // A hot key stays hot while it shares a home.
+			}
 		}
 		m.claims = append(m.claims, c)
 	}

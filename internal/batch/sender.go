@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ func (e *UnknownError) Error() string {
 type hotKey struct {
 	rank       uint32
 	updateTime time.Time
+	load       *hotKeyLoad
 }
 
 // Sender is the client side of batches. It is safe for concurrent use.
@@ -69,7 +71,7 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 	for retryCount, redirectCount, overloadCount := 0, 0, 0; ; response.Reset() {
 		request.Priority = cmp.Or(request.Priority, request.BatchId)
 		request.MayRedirect = redirectCount < maxRedirectCount
-		err := s.sendAttempt(ctx, request, response)
+		err := s.sendAttempt(ctx, request, response, retryCount > 0)
 		switch {
 		case err == nil && response.IsRedirected:
 			redirectCount++
@@ -110,20 +112,32 @@ func isUnknown(err error) bool {
 
 // sendAttempt sends request once, under a new id, and resolves an unknown outcome.
 func (s *Sender) sendAttempt(
-	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse,
+	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse, isRetry bool,
 ) error {
-	request.HomeIndex, request.HomeRank = s.selectHome(request.Operations)
+	var load *hotKeyLoad
+	request.HomeIndex, request.HomeRank, load = s.selectHome(request.Operations)
 	homeKey := request.Operations[request.HomeIndex].Key
 	route, err := s.connection.Router.LocateKey(ctx, homeKey)
 	if err != nil {
 		return err
 	}
 	// Only a first attempt shares a home, so that a retry depends on no unrelated batch.
-	if request.SharedHomeKey = nil; request.HomeRank == 0 && request.Priority == 0 {
-		counter := s.inFlight.getCounter(route.Range.RangeId)
-		defer counter.Add(-1)
-		if counter.Add(1) >= minSharingCount || s.isSharingForced {
-			request.SharedHomeKey = selectSharedHome(route.Range, request.Operations)
+	request.SharedHomeKey = nil
+	switch rangeCount := s.inFlight.getCounter(route.Range.RangeId); {
+	case isRetry:
+	case request.HomeRank == 0:
+		defer rangeCount.Add(-1)
+		if rangeCount.Add(1) >= minSharingCount || s.isSharingForced {
+			request.SharedHomeKey = selectSharedHome(route.Range, request.Operations, rand.Uint64())
+		}
+	case load != nil:
+		defer load.finishBatch()
+		if load.startBatch(rangeCount.Load()) || s.isSharingForced && rand.N(2) == 0 {
+			defer rangeCount.Add(-1)
+			rangeCount.Add(1)
+			// The batches of one key meet at one home. The key outranks that home, so a redirect would lead back to it.
+			request.SharedHomeKey = selectSharedHome(route.Range, request.Operations, uint64(reservation.HashKey(homeKey)))
+			request.MayRedirect = request.MayRedirect && request.SharedHomeKey == nil
 		}
 	}
 	if request.SharedHomeKey != nil {
@@ -186,21 +200,26 @@ func (s *Sender) resolveAttempt(ctx context.Context, unknown *UnknownError, resp
 }
 
 // selectHome returns the operation on the preferred hot key. Without one it guesses the key that is most likely to
-// become hot: the first that is incremented.
-func (s *Sender) selectHome(operations []*pb.BatchOperation) (homeIndex, homeRank uint32) {
+// become hot: the first that is incremented. load is not nil if the home is the only hot key and may share a home.
+func (s *Sender) selectHome(operations []*pb.BatchOperation) (homeIndex, homeRank uint32, load *hotKeyLoad) {
 	homeIndex = uint32(max(slices.IndexFunc(operations, func(o *pb.BatchOperation) bool { return isAddition(o.Kind) }), 0))
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if len(s.hotKeys) == 0 {
-		return homeIndex, 0
+		return homeIndex, 0, nil
 	}
+	hasSeveralHotKeys := false
 	for index, operation := range operations {
-		rank := s.hotKeys[reservation.HashKey(operation.Key)].rank
-		if reservation.IsPreferredHome(operation.Key, rank, operations[homeIndex].Key, homeRank) {
-			homeIndex, homeRank = uint32(index), rank
+		key, isHot := s.hotKeys[reservation.HashKey(operation.Key)]
+		hasSeveralHotKeys = hasSeveralHotKeys || isHot && load != nil && key.load != load
+		if reservation.IsPreferredHome(operation.Key, key.rank, operations[homeIndex].Key, homeRank) {
+			homeIndex, homeRank, load = uint32(index), key.rank, key.load
 		}
 	}
-	return homeIndex, homeRank
+	if hasSeveralHotKeys || homeRank > maxSharingRank {
+		load = nil
+	}
+	return homeIndex, homeRank, load
 }
 
 // learnRanks records the pb.ExecuteBatchResponse.Ranks of operations.
@@ -232,6 +251,7 @@ func (s *Sender) setRank(hash reservation.KeyHash, rank uint32) {
 			return now.Sub(key.updateTime) > hotKeyTTL
 		})
 	}
+	load := s.hotKeys[hash].load
 	if delete(s.hotKeys, hash); rank == 0 {
 		return
 	}
@@ -241,5 +261,5 @@ func (s *Sender) setRank(hash reservation.KeyHash, rank uint32) {
 			break
 		}
 	}
-	s.hotKeys[hash] = hotKey{rank, now}
+	s.hotKeys[hash] = hotKey{rank, now, cmp.Or(load, new(hotKeyLoad))}
 }

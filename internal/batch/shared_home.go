@@ -3,7 +3,6 @@ package batch
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -23,6 +22,11 @@ const (
 	// A larger batch gains little, and would delay the rest of its group.
 	maxSharedOperationCount = 16
 	maxSharedSize           = 4 << 10
+	// maxSharingRank is that of a key with one hot partner. A key with more needs its own home, where they all meet.
+	maxSharingRank = 2
+	// A hot key joins a shared home once its range has this many batches in flight for each of its own, and returns to its
+	// own home below the second ratio. The gap keeps a key from using both homes, whose groups would take turns.
+	joinSharingRatio, leaveSharingRatio = 16, 4
 )
 
 // IsSharedHomeKey reports whether key is a shared home.
@@ -38,15 +42,37 @@ func WithSharedHomes(ctx context.Context) context.Context {
 	return context.WithValue(ctx, sharingKey{}, true)
 }
 
-// inFlightCounts counts a client's uncontended batches by a hash of their range.
+// inFlightCounts counts a client's batches that may share a home, by a hash of their range.
 type inFlightCounts [1024]atomic.Int32
 
 func (c *inFlightCounts) getCounter(rangeID kv.RangeID) *atomic.Int32 {
 	return &c[rangeID%kv.RangeID(len(c))]
 }
 
-// selectSharedHome returns a shared home of descriptor's range for operations, or nil if they are too large for one.
-func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation) []byte {
+// hotKeyLoad decides whether a client's batches for one hot key share a home. Most hot keys have only a few batches in
+// flight, and groups of their own would cost about as much as single batches. See journal/hot-keys.md.
+type hotKeyLoad struct {
+	inFlightCount atomic.Int32
+	isSharing     atomic.Bool
+}
+
+// startBatch counts a batch and reports whether it shares a home. rangeCount is the entry of inFlightCounts.
+func (l *hotKeyLoad) startBatch(rangeCount int32) bool {
+	keyCount := l.inFlightCount.Add(1)
+	switch {
+	case rangeCount >= joinSharingRatio*keyCount:
+		l.isSharing.Store(true)
+	case rangeCount < leaveSharingRatio*keyCount, rangeCount < minSharingCount/2:
+		l.isSharing.Store(false)
+	}
+	return l.isSharing.Load()
+}
+
+func (l *hotKeyLoad) finishBatch() { l.inFlightCount.Add(-1) }
+
+// selectSharedHome returns the shared home of descriptor's range that hash selects, or nil if operations are too large
+// for one.
+func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation, hash uint64) []byte {
 	if len(operations) > maxSharedOperationCount {
 		return nil
 	}
@@ -54,7 +80,7 @@ func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOper
 	for _, operation := range operations {
 		size += len(operation.Key) + len(operation.Value)
 	}
-	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + rand.N[byte](sharedHomeCount)})
+	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + byte(hash%sharedHomeCount)})
 	if size > maxSharedSize || len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
 		return nil
 	}

@@ -5,12 +5,14 @@ import (
 	"flag"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -23,7 +25,7 @@ var (
 )
 
 // runMix runs the wallet mix on 3 stores. It calls probe every 2 ms of the measured interval, in a new goroutine.
-func runMix(t *testing.T, cluster *testcluster.Cluster, skew string, probe func(*client.Client)) *workload.Result {
+func runMix(t *testing.T, cluster *testcluster.Cluster, skew string, probe func(*client.Client)) {
 	database := cluster.MustNewClient(t)
 	config := workload.Config{WalletCount: *mixWalletCount, RangeCount: 12, Rate: 1, Duration: 10 * time.Second, Skew: skew}
 	if _, err := workload.Run(t.Context(), database, config); err != nil { // Loads, and lets placement spread the leaders.
@@ -32,10 +34,17 @@ func runMix(t *testing.T, cluster *testcluster.Cluster, skew string, probe func(
 	cluster.Network.SetDefaultLink(simnet.Link{Latency: (*roundTrip - *mixJitter) / 2, Jitter: *mixJitter})
 	config.Rate, config.Warmup, config.Duration = *mixRate, *warmupDuration, *loadDuration
 	config.StartTime, config.Concurrency = time.Now().Add(time.Second), 8192
+	var prewriteCount atomic.Int64
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() {
 		time.Sleep(time.Until(config.StartTime) + config.Warmup)
+		cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if frame.Method == transport.MethodPrewrite && !frame.IsReply() {
+				prewriteCount.Add(1)
+			}
+			return simnet.Action{}
+		})
 		for endTime := time.Now().Add(config.Duration); time.Now().Before(endTime); time.Sleep(2 * time.Millisecond) {
 			probes.Go(func() { probe(database) })
 		}
@@ -50,7 +59,7 @@ func runMix(t *testing.T, cluster *testcluster.Cluster, skew string, probe func(
 	t.Logf("%s: transfer p50 %.1f ms, p99 %.1f ms, busiest payee's p99 %.1f ms; read p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms",
 		skew, result.TransferP50MS, result.TransferP99MS, result.MerchantP99MS,
 		result.ReadP50MS, result.ReadP99MS, result.ReadP999MS)
-	return result
+	t.Logf("%.2f prewrites between stores for each transfer", float64(prewriteCount.Load())/float64(result.TransferCount))
 }
 
 func TestReadOfAHotWalletNeedsNoExtraRoundTrip(t *testing.T) {

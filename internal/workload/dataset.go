@@ -65,8 +65,12 @@ func retryBulkStep(ctx context.Context, timeout time.Duration, step func(context
 
 // processInParallel calls process for every index in [0, count), and stops at the first error.
 func processInParallel(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
+	return processWithWorkers(ctx, bulkWorkerCount, count, process)
+}
+
+func processWithWorkers(ctx context.Context, workerCount, count int, process func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(bulkWorkerCount)
+	group.SetLimit(workerCount)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
 		group.Go(func() error { return process(groupContext, index) })
 	}

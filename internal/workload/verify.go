@@ -14,12 +14,14 @@ import (
 const (
 	maxWalletsPerScan = 20_000
 	rowsPerScanPage   = 50_000 // Each page has its own timeout, because one wallet's ledger has no size limit.
+	// resolutionWorkerCount is high because a store resolves the waiting batches of one anchor key in one command.
+	resolutionWorkerCount = 1024
 )
 
 // verifyLedgers resolves the unknown outcomes and checks the invariants at one snapshot. Other runs may continue
 // meanwhile, since the invariants hold at every snapshot and each run answers only for its own transfers.
 func (r *runner) verifyLedgers(ctx context.Context) error {
-	if err := processInParallel(ctx, len(r.unknownCommits), r.resolveUnknownCommit); err != nil {
+	if err := processWithWorkers(ctx, resolutionWorkerCount, len(r.unknownCommits), r.resolveUnknownCommit); err != nil {
 		return fmt.Errorf("resolve an unknown outcome: %w", err)
 	}
 	snapshot, record, err := r.openDatasetSnapshot(ctx)

@@ -45,7 +45,7 @@ func TestMalformedRequestIsRefused(t *testing.T) {
 			pb.Code_CODE_TOO_LARGE,
 		},
 	} {
-		if _, err := newMember(test.request, nil); !kv.HasCode(err, test.expected) {
+		if err := new(member).initialize(test.request, nil); !kv.HasCode(err, test.expected) {
 			t.Errorf("%s: err=%v: expected %s", name, err, test.expected)
 		}
 	}

@@ -34,6 +34,7 @@ const (
 	claimFetching                   // A request for the reservation and the value is in flight.
 	claimReady
 	claimInGroup // The running group consumes the reservation. Other members need a new one afterwards.
+	claimRemoved // The claim has left its home.
 )
 
 // claim is a key, other than the home key, that members of a home use. They share one reservation and one read.
@@ -51,7 +52,12 @@ type claim struct {
 func (h *home) attachClaim(key []byte, needsReservation bool) *claim {
 	c := h.claims[string(key)]
 	if c == nil {
-		c = &claim{key: key}
+		if free := h.shard.freeClaims; len(free) > 0 {
+			c, h.shard.freeClaims = free[len(free)-1], free[:len(free)-1]
+		} else {
+			c = new(claim)
+		}
+		*c = claim{key: key}
 		h.claims[viewAsString(key)] = c
 	}
 	c.memberCount++
@@ -68,6 +74,9 @@ func (h *home) dropUnusedClaim(c *claim, d *departure) {
 	}
 	if c.state == claimUnread && c.memberCount == 0 {
 		delete(h.claims, string(c.key))
+		if *c = (claim{state: claimRemoved}); len(h.shard.freeClaims) < maxFreeClaimCount {
+			h.shard.freeClaims = append(h.shard.freeClaims, c)
+		}
 	}
 }
 
@@ -75,8 +84,8 @@ func (h *home) dropUnusedClaim(c *claim, d *departure) {
 type reserveExchange struct {
 	request  pb.ReserveKeysRequest
 	response pb.ReserveKeysResponse
-	keys     [2][]byte
-	reads    [2]*pb.ReservedKey
+	keys     [inlineKeyCount][]byte
+	reads    [inlineKeyCount]*pb.ReservedKey
 }
 
 // getReservationTTL follows the latency of the home's batches, which grows with the queue. A reservation that is lost
@@ -87,11 +96,13 @@ func (h *home) getReservationTTL() time.Duration {
 	return min(minReservationTTL+4*(lockTime+latency), maxReservationTTL)
 }
 
+// newExchange returns an exchange without keys, which the caller passes to releaseExchange.
 func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExchange {
-	exchange := &reserveExchange{request: pb.ReserveKeysRequest{
+	exchange := h.spares.acquireExchange()
+	exchange.request = pb.ReserveKeysRequest{
 		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash), MayRedirect: mayRedirect,
 		TtlMs: uint32(h.getReservationTTL().Milliseconds()),
-	}}
+	}
 	exchange.request.Keys, exchange.response.Keys = exchange.keys[:0], exchange.reads[:0]
 	return exchange
 }
@@ -118,9 +129,12 @@ func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect b
 	if local := claims[:localCount]; len(local) > 0 {
 		exchange := prepareExchange(local)
 		h.completeClaims(local, &exchange.response, h.Host.ReserveKeys(ctx, &exchange.request, &exchange.response))
+		h.spares.releaseExchange(exchange)
 	}
 	if remote := claims[localCount:]; len(remote) > 0 {
-		reservation.SendRequest(ctx, h.Router, &prepareExchange(remote).request,
+		exchange := prepareExchange(remote)
+		defer h.spares.releaseExchange(exchange)
+		reservation.SendRequest(ctx, h.Router, &exchange.request,
 			func(start, end int, response *pb.ReserveKeysResponse, err error) {
 				h.completeClaims(remote[start:end], response, err)
 			})
@@ -215,6 +229,7 @@ type renewal struct {
 // calls refetchClaim. The caller does not hold the mutex.
 func (h *home) renewClaim(r renewal) {
 	exchange := h.newExchange(r.priority, false)
+	defer h.spares.releaseExchange(exchange)
 	exchange.request.Keys = append(exchange.request.Keys, r.claim.key)
 	err := h.Host.ReserveKeys(h.noWaitContext, &exchange.request, &exchange.response)
 	if checkReservation(&exchange.response, 1, err) == nil {

@@ -70,7 +70,7 @@ type Executor struct {
 	noWaitContext context.Context // Has ended, so that a reservation that would wait fails.
 	ownerSeed     uint64
 	batchCount    atomic.Int32
-	signals       sync.Pool // Of chan signal, with capacity 1 and empty.
+	spares        pools
 	goroutines    sync.WaitGroup
 	shards        [homeShardCount]homeShard
 	ids           idFilter
@@ -85,7 +85,6 @@ func NewExecutor(config Config) *Executor {
 	var cancel context.CancelFunc
 	e.noWaitContext, cancel = context.WithCancel(context.Background())
 	cancel()
-	e.signals.New = func() any { return make(chan signal, 1) }
 	return e
 }
 
@@ -100,8 +99,9 @@ func (e *Executor) Close() {
 func (e *Executor) ExecuteBatch(
 	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse,
 ) error {
-	m, err := newMember(request, response)
-	if err != nil {
+	m := e.spares.acquireMember()
+	defer e.spares.releaseMember(m)
+	if err := m.initialize(request, response); err != nil {
 		return err
 	}
 	if err := e.Host.CheckLeader(ctx, m.getHomeKey()); err != nil {
@@ -116,8 +116,6 @@ func (e *Executor) ExecuteBatch(
 		// Ids are fetched in advance, so they do not give the order of arrival.
 		m.priority = max(request.BatchId, e.Meta.GetHighestTimestamp())
 	}
-	m.signals = e.signals.Get().(chan signal)
-	defer e.signals.Put(m.signals)
 
 	for m.deadline = time.Now().Add(retryTimeout); ; {
 		if err := e.runAttempt(m); err != nil {

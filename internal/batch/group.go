@@ -3,6 +3,7 @@ package batch
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
@@ -40,10 +41,6 @@ type group struct {
 	startTime   time.Time
 	isContended bool
 	transaction coordinator.Transaction
-
-	inlineMembers   [1]*member
-	inlineMutations [4]*pb.Mutation
-	inlineIDs       [1]kv.Timestamp
 }
 
 // runGroup commits the members that are ready. The caller is the goroutine of leader, which is ready.
@@ -62,6 +59,9 @@ func (h *home) runGroup(leader *member) {
 	}
 	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()*7/8))
 	g.finishGroup(err)
+	if err == nil { // A failed commit may still read its transaction.
+		h.spares.releaseGroup(g)
+	}
 }
 
 // reserveHomeKey waits for the home key until leader expires. A failure makes every ready member reserve its keys again.
@@ -70,11 +70,13 @@ func (h *home) reserveHomeKey(leader *member) (*pb.ReservedKey, error) {
 		exchange := h.newExchange(leader.priority, false)
 		exchange.request.Keys = append(exchange.request.Keys, h.key)
 		err := h.Host.ReserveKeys(h.Host.GetCallContext(), &exchange.request, &exchange.response)
-		switch err = checkReservation(&exchange.response, 1, err); {
-		case err == nil:
-			return exchange.response.Keys[0], nil
-		case !errors.Is(err, errKeyBusy) || leader.isExpired(time.Now()):
-			return nil, err
+		var read *pb.ReservedKey
+		if err = checkReservation(&exchange.response, 1, err); err == nil {
+			read = exchange.response.Keys[0]
+		}
+		h.spares.releaseExchange(exchange)
+		if !errors.Is(err, errKeyBusy) || leader.isExpired(time.Now()) {
+			return read, err
 		}
 	}
 }
@@ -83,8 +85,8 @@ func (c *cell) setRead(read *pb.ReservedKey) { c.read, c.value = read, Value{rea
 
 // collectGroup takes the ready members, in order, up to the limits.
 func (h *home) collectGroup() *group {
-	g := &group{home: h, startTime: time.Now()}
-	g.members = g.inlineMembers[:0]
+	g := h.spares.acquireGroup()
+	g.home, g.startTime = h, time.Now()
 	h.shard.mutex.Lock()
 	defer h.shard.mutex.Unlock()
 	g.isContended = len(h.members) > 1 || h.Ranks.GetRank(h.hash) > 0 // A hot key can be idle for a moment.
@@ -104,7 +106,7 @@ func (h *home) collectGroup() *group {
 		}
 		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)
 	}
-	g.cells = make([]cell, 1, keyCount)
+	g.cells = slices.Grow(g.cells, keyCount)[:1]
 	g.cells[0].mutation.Key = h.key
 	for _, m := range g.members {
 		for _, c := range m.claims {
@@ -132,7 +134,7 @@ func (g *group) getCell(m *member, keyIndex int) *cell {
 
 // evaluateMembers applies the members to the cells in order, and lists the ids of those that succeed.
 func (g *group) evaluateMembers() {
-	g.transaction.BatchIDs = g.inlineIDs[:0]
+	g.transaction.BatchIDs = make([]kv.Timestamp, 0, len(g.members))
 	values := make([]Value, 0, 8)
 	for _, m := range g.members {
 		if m.isExpired(g.startTime) {
@@ -197,7 +199,7 @@ func (g *group) commitMembers(ctx context.Context) (err error) {
 
 func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, err error) {
 	transaction := &g.transaction
-	transaction.Mutations, transaction.ReservationOwner = g.inlineMutations[:0], g.owner
+	transaction.ReservationOwner = g.owner
 	homeCell := &g.cells[0]
 	homeCell.isUsed = true // The primary is the anchor of every member, also if no operation uses it.
 	var newestTS kv.Timestamp

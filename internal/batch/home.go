@@ -11,14 +11,19 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// maxReusedClaimCount is the number of claims that the map of a reused home may have held.
-const maxReusedClaimCount = 64
+const (
+	// maxReusedClaimCount is the number of claims that the map of a reused home may have held.
+	maxReusedClaimCount = 64
+	maxFreeClaimCount   = 512 // In each shard.
+)
 
 type homeShard struct {
 	mutex sync.Mutex // Guards the shard's homes, with their claims and queued members.
 	homes map[string]*home
 	// spareClaims is the empty map of a former home. Most homes serve a single batch.
 	spareClaims map[string]*claim
+	// freeClaims lists unused claims. It is not a sync.Pool, because a removed claim is read until the mutex is released.
+	freeClaims []*claim
 	// lockRecordTS is the commit timestamp of a recent group that only locked its home key. A read of the key does not
 	// show that record, and the next group conflicts with it unless it starts later.
 	lockRecordTS atomic.Uint64
@@ -62,7 +67,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	}
 	m.isQueued, h.members = len(h.members) > 0, append(h.members, m)
 	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
-	unread = make([]*claim, 0, len(m.Keys)-1)
+	unread = m.inlineUnread[:0]
 	for index, planKey := range m.Keys {
 		var c *claim
 		if index != m.homeKeyIndex {

@@ -34,43 +34,50 @@ type member struct {
 	deadline     time.Time
 	signals      chan signal
 
-	claims       []*claim // For each of Keys. Nil for the home key.
-	inlineClaims [4]*claim
-	isQueued     bool // The home had other members when the attempt began.
-	isInGroup    bool
-	hasLeft      bool
-	abortCount   int
-	retryCause   error // Not nil if the attempt had no effect and another may succeed.
+	claims     []*claim // For each of Keys. Nil for the home key.
+	isQueued   bool     // The home had other members when the attempt began.
+	isInGroup  bool
+	hasLeft    bool
+	abortCount int
+	retryCause error // Not nil if the attempt had no effect and another may succeed.
 
 	// A failed condition holds at failureTS if the keys of unvalidated have their values there.
 	failureTS   kv.Timestamp
 	unvalidated []keyValue
+
+	inlineKeys                 [inlineKeyCount]PlanKey
+	inlineKeyIndexes           [inlineKeyCount]int
+	inlineClaims, inlineUnread [inlineKeyCount]*claim
 }
 
-func newMember(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (*member, error) {
+// inlineKeyCount is the number of operations up to which a member needs no further memory.
+const inlineKeyCount = 4
+
+// initialize makes the unused m the batch of request.
+func (m *member) initialize(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
 	operationCount := len(request.Operations)
 	if request.BatchId == 0 || int(request.HomeIndex) >= operationCount {
-		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 			"batch has batch_id=%d and home_index=%d: expected an oracle timestamp and an index below %d",
 			request.BatchId, request.HomeIndex, operationCount)
 	}
-	plan, err := NewPlan(request.Operations)
+	plan, err := buildPlan(request.Operations, m.inlineKeys[:0], m.inlineKeyIndexes[:0])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if operationCount > MaxOperationCount || plan.Size > MaxSize {
-		return nil, kv.NewError(pb.Code_CODE_TOO_LARGE,
+		return kv.NewError(pb.Code_CODE_TOO_LARGE,
 			"batch has %d operations and %d bytes: the limits of one request are %d operations and %d bytes",
 			operationCount, plan.Size, MaxOperationCount, MaxSize)
 	}
-	m := &member{Plan: plan, request: request, response: response, homeKeyIndex: plan.keyIndexes[request.HomeIndex]}
+	m.Plan, m.request, m.response, m.homeKeyIndex = plan, request, response, plan.keyIndexes[request.HomeIndex]
 	if m.hasSharedHome() {
 		m.homeKeyIndex = slices.IndexFunc(plan.Keys, func(key PlanKey) bool {
 			return bytes.Equal(key.Key, request.SharedHomeKey)
 		})
-		return m, kv.ValidateKey(request.SharedHomeKey)
+		return kv.ValidateKey(request.SharedHomeKey)
 	}
-	return m, nil
+	return nil
 }
 
 func (m *member) hasSharedHome() bool { return len(m.request.SharedHomeKey) > 0 }

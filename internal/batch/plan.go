@@ -67,13 +67,18 @@ func ValidateOperations(operations []*pb.BatchOperation) (size int, err error) {
 
 // NewPlan validates operations and lists their keys.
 func NewPlan(operations []*pb.BatchOperation) (Plan, error) {
+	return buildPlan(operations, nil, nil)
+}
+
+// buildPlan is NewPlan in the empty slices keys and keyIndexes, if their capacity suffices.
+func buildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int) (Plan, error) {
 	size, err := ValidateOperations(operations)
 	if err != nil {
 		return Plan{}, err
 	}
+	count := len(operations)
 	plan := Plan{
-		Keys: make([]PlanKey, 0, len(operations)), Size: size,
-		operations: operations, keyIndexes: make([]int, len(operations)),
+		Keys: slices.Grow(keys, count), Size: size, operations: operations, keyIndexes: slices.Grow(keyIndexes, count)[:count],
 	}
 	var indexByKey map[string]int
 	if len(operations) > maxUnindexedCount {

@@ -16,7 +16,8 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// Transaction is the input of two-phase commit. Commit may read it in the background after it returns.
+// Transaction is the input of two-phase commit. Commit may read it in the background after it returns; after a success,
+// only the bytes of its keys.
 type Transaction struct {
 	StartTS          kv.Timestamp
 	Mutations        []*pb.Mutation // Distinct keys. The first is the primary.

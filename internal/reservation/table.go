@@ -81,6 +81,9 @@ type keyQueue struct {
 	isBatchTurn bool
 }
 
+// spareQueues holds removed queues that never had a waiter, so that no goroutine or timer refers to them.
+var spareQueues = sync.Pool{New: func() any { return new(keyQueue) }}
+
 // getRemainingTime returns the time until the holder has to give way.
 func (q *keyQueue) getRemainingTime() time.Duration {
 	ttl := q.holder.TTL
@@ -147,7 +150,9 @@ func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
 	queue := *s.findLink(hash)
 	switch {
 	case queue == nil:
-		s.first = &keyQueue{hash: hash, next: s.first, holder: ticket, grantTime: time.Now()}
+		queue = spareQueues.Get().(*keyQueue)
+		*queue = keyQueue{hash: hash, next: s.first, holder: ticket, grantTime: time.Now()}
+		s.first = queue
 	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:
 		queue.holder, queue.grantTime = ticket, time.Now()
 	default:
@@ -255,7 +260,10 @@ func (t *Table) Release(hash KeyHash, owner uint64) {
 		return
 	}
 	if queue.holder.Owner == owner {
-		shard.replaceHolder(hash, queue)
+		if shard.replaceHolder(hash, queue); queue.waiters == nil {
+			spareQueues.Put(queue)
+			return
+		}
 	} else {
 		queue.removeWaiters(owner, false)
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/process"
 )
 
 var (
@@ -134,6 +135,7 @@ func BenchmarkScanBesideTransfers(b *testing.B) {
 	c, t := startCluster(b, clusterConfig{}), table{"scan0", 8}
 	c.loadTable(b, t, rowCount, rangeCount)
 	snapshot := c.openSnapshot(b)
+	process.SetHeapHeadroom(1 << 30) // Otherwise this process's collector takes every free core.
 	for _, scannerCount := range []int{0, rangeCount, 0, rangeCount, 0, rangeCount} {
 		b.Run(fmt.Sprint("Scanners/", scannerCount), func(b *testing.B) {
 			var scanners errgroup.Group

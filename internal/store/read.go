@@ -60,7 +60,11 @@ func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Respo
 	}
 	reply.values[0], reply.found[0], reply.view, reply.responder = value, found, view, responder
 	reply.sample = view.recordRead(request.Keys)
-	view.group.ConfirmLeadership(view.leadership.Term, reply.send)
+	if view.hasLease(request.ReadTs) {
+		reply.sendReply(nil)
+	} else {
+		view.group.ConfirmLeadership(view.leadership.Term, reply.send)
+	}
 	return true
 }
 
@@ -178,7 +182,10 @@ func clampScan(request *pb.ScanRequest, descriptor *pb.RangeDescriptor) (clamped
 func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),
 ) error {
-	confirmation := v.startConfirmation()
+	var confirmation *waiter
+	if !v.hasLease(options.ReadTS) {
+		confirmation = v.startConfirmation()
+	}
 	var commitsLater <-chan struct{}
 	readAndLookUp := func() ([]*mvcc.Lock, error) {
 		locks, err := read(options)
@@ -188,8 +195,10 @@ func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
 		return locks, err
 	}
 	locks, err := readAndLookUp()
-	if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
-		return confirmationError
+	if confirmation != nil {
+		if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
+			return confirmationError
+		}
 	}
 	for {
 		if !v.isCurrent() {

@@ -141,12 +141,13 @@ func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response
 		sample = view.recordRead([][]byte{clamped.StartKey})
 	}
 	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
-	err = view.runRead(ctx, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
+	err = view.runRead(ctx, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
+		readPage := func() { locks, err = view.columns.Scan(clamped, options, response) }
 		if request.IsBackground {
-			s.scanSemaphore <- struct{}{}
-			defer func() { <-s.scanSemaphore }()
+			s.scans.runPage(readPage)
+		} else {
+			readPage()
 		}
-		locks, err := view.columns.Scan(clamped, options, response)
 		if len(response.Keys) >= partialPageRowCount {
 			return nil, err // The next page starts at the lock, so these rows are not read twice.
 		}

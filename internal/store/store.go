@@ -53,9 +53,7 @@ type store struct {
 	tasks       sync.WaitGroup
 	callContext atomic.Pointer[context.Context]
 	waiters     sync.Pool // Of *waiter.
-	// scanSemaphore leaves half of the processors free of long scans. A page takes milliseconds, and the runtime polls
-	// the network only every 10 ms while all processors are busy.
-	scanSemaphore chan struct{}
+	scans       scanLimiter
 
 	replicas      replicaIndex
 	addresses     *addressBook
@@ -86,9 +84,9 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	s.logger = config.Logger.With("node_id", s.nodeID)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.waiters.New = newWaiter
-	s.scanSemaphore = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	s.reporter.wake = make(chan struct{}, 1)
 	s.statistics = newStatistics(s.metrics)
+	s.scans = newScanLimiter(&s.statistics.commits)
 	s.registerDiskMetrics()
 	s.renewCallContext()
 	return s

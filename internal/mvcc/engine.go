@@ -87,8 +87,9 @@ type Engine struct {
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
-	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
-	isMeasuring        atomic.Bool // A background goroutine measures a range.
+	hasUnflushedLayout atomic.Bool   // A range was split or destroyed since the last Flush began.
+	isMeasuring        atomic.Bool   // A background goroutine measures a range.
+	applyCount         atomic.Uint64 // Batches of applied writes.
 	collectedCount     atomic.Uint64
 
 	collectors []prometheus.Collector

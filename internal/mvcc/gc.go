@@ -114,6 +114,7 @@ type garbagePass struct {
 	rangeCapture
 	r         *Range
 	safePoint kv.Timestamp
+	pacer     *garbagePacer // Nil if the garbage is overdue.
 
 	batch           *pebble.Batch
 	batchVersions   versionTotals
@@ -137,7 +138,11 @@ func (r *Range) beginPass(safePoint kv.Timestamp) (*garbagePass, error) {
 		return nil, err
 	}
 	r.garbage.isRunning, r.garbage.oldestVersionTS, r.garbage.oldestGarbageTS = true, maxTimestamp, maxTimestamp
-	return &garbagePass{rangeCapture: captured, r: r, safePoint: safePoint, oldestGarbageTS: maxTimestamp}, nil
+	pass := &garbagePass{rangeCapture: captured, r: r, safePoint: safePoint, oldestGarbageTS: maxTimestamp}
+	if safePoint-r.statistics.oldestGarbageTS < 2*maxGarbageAge {
+		pass.pacer = &garbagePacer{pacer: pacer{time.Now()}, engine: r.engine, applyCount: r.engine.applyCount.Load()}
+	}
+	return pass, nil
 }
 
 func (r *Range) endPass(pass *garbagePass, isComplete bool) {
@@ -197,7 +202,7 @@ func (p *garbagePass) visitVersion(recordKey, value []byte, isNewKey bool) error
 		p.oldestGarbageTS = min(p.oldestGarbageTS, p.newerTS)
 	}
 	p.newerTS = commitTS
-	return p.commitBatch(garbageBatchSize)
+	return p.finishRecord()
 }
 
 func (p *garbagePass) deletePendingMarker() {
@@ -214,7 +219,7 @@ func (p *garbagePass) visitRecord(recordKey, _ []byte, _ bool) error {
 	} else {
 		p.oldestGarbageTS = min(p.oldestGarbageTS, max(timestamp, p.safePoint+1))
 	}
-	return p.commitBatch(garbageBatchSize)
+	return p.finishRecord()
 }
 
 func (p *garbagePass) deleteRecord(recordKey []byte) {
@@ -223,6 +228,14 @@ func (p *garbagePass) deleteRecord(recordKey []byte) {
 	}
 	deleteKey(p.batch, recordKey)
 	p.deletedSize += int64(len(recordKey))
+}
+
+// finishRecord follows the visit of each record.
+func (p *garbagePass) finishRecord() error {
+	if p.pacer != nil {
+		p.pacer.countRecord()
+	}
+	return p.commitBatch(garbageBatchSize)
 }
 
 // commitBatch commits the batch if it has at least minSize bytes, and the captured state still justifies it.

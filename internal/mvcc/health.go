@@ -203,7 +203,7 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 		switch err := g.health.delayRetry(); {
 		case err == nil:
 			if file, err = g.FS.Create(name, category); err == nil && g.health.isBusy != nil {
-				file = &pacedFile{file, g.health, time.Now()}
+				file = &pacedFile{file, pacer{time.Now()}, g.health}
 			}
 			return file, err
 		case category == flushCategory:

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,9 @@ const (
 	// Beyond these the engine is falling behind, and nothing is paced.
 	maxPacedMemTableCount = 3
 	maxPacedSublevelCount = 10
+
+	garbageShareDivisor = 16 // Garbage collection takes at most this fraction of the processors.
+	recordsPerCheck     = 256
 )
 
 // shouldPause reports whether a flush or compaction can and should give way to requests.
@@ -24,21 +28,48 @@ func (h *healthMonitor) shouldPause() bool {
 		int64(metrics.MemTable.Size) <= h.stall.maxMemTableSize/maxMemTableCount*maxPacedMemTableCount && h.isBusy()
 }
 
+// pacer inserts pauses into a long task.
+type pacer struct{ checkTime time.Time }
+
+// pauseIfDue sleeps for factor times the work since the last check, if a check is due and shouldPause returns true.
+func (p *pacer) pauseIfDue(factor time.Duration, shouldPause func() bool) {
+	if workTime := time.Since(p.checkTime); workTime >= pacingInterval {
+		if shouldPause() {
+			time.Sleep(min(factor*workTime, maxPause))
+		}
+		p.checkTime = time.Now()
+	}
+}
+
 // pacedFile is a table that a flush or compaction writes.
 type pacedFile struct {
 	vfs.File
-	health    *healthMonitor
-	checkTime time.Time
+	pacer
+	health *healthMonitor
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if workTime := time.Since(f.checkTime); workTime >= pacingInterval {
-		if f.health.shouldPause() {
-			time.Sleep(min(pauseFactor*workTime, maxPause))
-		}
-		f.checkTime = time.Now()
-	}
+	f.pauseIfDue(pauseFactor, f.health.shouldPause)
 	return f.File.Write(data)
+}
+
+// garbagePacer limits garbage collection to a share of the processors while the engine applies writes. All ranges
+// become due together, and a later pass costs no more than an early one. See journal/single-machine.md.
+type garbagePacer struct {
+	pacer
+	engine                  *Engine
+	recordCount, applyCount uint64
+}
+
+// countRecord follows the visit of each record.
+func (p *garbagePacer) countRecord() {
+	if p.recordCount++; p.recordCount%recordsPerCheck == 0 {
+		p.pauseIfDue(time.Duration(max(garbageShareDivisor/runtime.GOMAXPROCS(0)-1, 0)), func() bool {
+			previousCount := p.applyCount
+			p.applyCount = p.engine.applyCount.Load()
+			return p.applyCount != previousCount
+		})
+	}
 }
 
 // ingestFiles adds tables to Pebble. It may wait for a flush and runs on an event loop, so it suspends the pacing.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -41,5 +42,32 @@ func TestTableWritesPauseOnlyWhileBusyAndNotBehind(t *testing.T) {
 		expectPause("behind on compactions", 0)
 		health.metrics.Store(&manyMemTables)
 		expectPause("behind on flushes", 0)
+	})
+}
+
+func TestGarbageCollectionPausesOnlyBesideWritesAndUntilItIsOverdue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.writeVersions("a", 2, 10, getIndexValue)
+		measurePause := func(safePoint, writeTS uint64) time.Duration {
+			pass, err := f.beginPass(safePoint)
+			requireNoError(t, err)
+			defer f.endPass(pass, false)
+			defer pass.iterator.Close()
+			if writeTS != 0 {
+				f.write(writeTS, newPut("b", "value"))
+			}
+			time.Sleep(pacingInterval)
+			startTime := time.Now()
+			for range recordsPerCheck {
+				requireNoError(t, pass.finishRecord())
+			}
+			return time.Since(startTime)
+		}
+		idle, busy, overdue := measurePause(20, 0), measurePause(20, 30), measurePause(3*maxGarbageAge, 4*maxGarbageAge)
+		if idle != 0 || busy != 7*pacingInterval || overdue != 0 {
+			t.Fatalf("pauses are idle=%v busy=%v overdue=%v: expected 0, 7 ms and 0", idle, busy, overdue)
+		}
 	})
 }

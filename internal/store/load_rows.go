@@ -80,9 +80,6 @@ func (l *rowLoad) listLockedKeys(view *rangeView) (keys [][]byte) {
 
 // ingestRows runs steps 2 to 4 for a prefix of load.rows. The barrier is rejected unless v has the current bounds.
 func (v *rangeView) ingestRows(load *rowLoad) error {
-	if err := v.awaitEarlierLeases(v.store.ctx); err != nil {
-		return err
-	}
 	if err := v.proposeCommand(v.newCommand(commandBarrier, 0)); err != nil {
 		return err
 	}

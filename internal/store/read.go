@@ -60,11 +60,7 @@ func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Respo
 	}
 	reply.values[0], reply.found[0], reply.view, reply.responder = value, found, view, responder
 	reply.sample = view.recordRead(request.Keys)
-	if view.hasLease(request.ReadTs) {
-		reply.sendReply(nil)
-	} else {
-		view.group.ConfirmLeadership(view.leadership.Term, reply.send)
-	}
+	view.group.ConfirmLeadership(view.leadership.Term, reply.send)
 	return true
 }
 
@@ -183,10 +179,7 @@ func clampScan(request *pb.ScanRequest, descriptor *pb.RangeDescriptor) (clamped
 func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),
 ) error {
-	var confirmation *waiter
-	if !v.hasLease(options.ReadTS) {
-		confirmation = v.startConfirmation()
-	}
+	confirmation := v.startConfirmation()
 	var commitsLater <-chan struct{}
 	readAndLookUp := func() ([]*mvcc.Lock, error) {
 		locks, err := read(options)
@@ -196,10 +189,8 @@ func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
 		return locks, err
 	}
 	locks, err := readAndLookUp()
-	if confirmation != nil {
-		if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
-			return confirmationError
-		}
+	if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
+		return confirmationError
 	}
 	for {
 		if !v.isCurrent() {

@@ -21,7 +21,6 @@ type replica struct {
 	group    *multiraft.Group // Set before the replica enters the index.
 	latches  latchTable
 	load     loadMeter
-	lease    readLease
 
 	viewMutex sync.Mutex // Serializes changes of view.
 	view      atomic.Pointer[rangeView]

@@ -39,9 +39,6 @@ func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evalua
 		if err != nil {
 			return err
 		}
-		if err := view.awaitEarlierLeases(ctx); err != nil {
-			return err
-		}
 		if err := view.executeLatched(keys, evaluate); err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
 		}

@@ -47,6 +47,43 @@ one-round-trip oracle, 300 clients went from 84/s to 121/s; one client alone rea
 reservations stayed. At a simulated round trip of 3.5 ms and 5,000 transfers/s into one wallet, read-ahead lowers the
 transfer p99 from 79 ms to 48 ms.
 
+## Against the baseline
+
+Real processes: 3 stores and 3 meta members on 4 vCPUs, the client on 2 others, and a fresh cluster for each run. Three rounds
+ran all rows in turn. None had an error or a violation. Each row adds one mechanism; the two rows of batches that lack one were
+temporary builds, as above. The second row also contains every other change since the tag `baseline`.
+
+```sh
+perkv bench wallet --skew single --wallet-count 100000 --warmup 2s --duration 5s --timeout 60s --api API --concurrency CLIENTS
+```
+
+| Clients | Variant | Transfers/s | Transfer p99, ms | Median rate against the baseline | Against the row above |
+| --- | --- | --- | --- | --: | --: |
+| 100 | `baseline`, interactive | 126, 115, 114 | 3,207, 3,871, 3,969 | | |
+| 100 | Reservations, interactive | 186, 238, 219 | 620, 496, 552 | 1.9 | 1.9 |
+| 100 | Batches with read-ahead, in groups of one | 370, 338, 305 | 382, 343, 401 | 2.9 | 1.5 |
+| 100 | Batches in groups, without read-ahead | 4,057, 3,754, 3,184 | 32, 35, 41 | 33 | |
+| 100 | Batches in groups, with read-ahead | 3,698, 4,798, 3,787 | 64, 22, 40 | 33 | 1.0 |
+| 1,000 | `baseline`, interactive | 40, 34, 32 | 19,628, 22,577, 24,822 | | |
+| 1,000 | Reservations, interactive | 227, 173, 147 | 4,600, 5,902, 7,029 | 5.0 | 5.0 |
+
+Grouping gains 11 times over groups of one. Read-ahead gains 0.91, 1.28 and 1.19 times in the three rounds, and 16 to 17% of the
+server CPU. It saves round trips, which are short on loopback; the simulated figures above show it on a network.
+
+## Ten wallets and a hot payer, on real processes
+
+On the same cluster, `bench wallet --wallet-count 10 --skew uniform --duration 8s`, one run each, with no error or violation:
+
+| Clients | Transfers/s | Longest transfer, s | Longest time without a commit, ms |
+| --- | --: | --: | --: |
+| 1,000 with batches | 6,547 | 0.86 | 73 |
+| 1,000 interactive | 209 | 5.0 | 52 |
+| 500 with batches, beside | 1,025 | 3.5 | 139 |
+| 500 interactive | 22 | 9.7 | 266 |
+
+`go test ./test/hotkeys -run RunningCluster -endpoints ...` lets 1,000 callers empty one payer 50 times. In each of three runs
+exactly the 75,000 funded payments committed, and each of the 50,000 refusals was followed by a read of 0.
+
 ## The wallet mix with batches
 
 Loopback, 1,024 closed-loop clients, three runs:
@@ -158,3 +195,37 @@ the next.
 
 With a slow store and 40 merchants, the p99 of `test/hotkeys` was 1,301 to 2,474 ms before and 1,324 to 2,880 ms after, three
 runs each.
+
+## Hot keys with few batches
+
+On three machines the merchant skew reached 85% of the uniform one. Three waits in two seconds make a key hot, so under load
+hundreds of merchants were hot, and each committed groups of a few batches. A group costs a prewrite for each range that it
+touches. In virtual time, a transfer needed 0.45 prewrites between stores under merchant skew, and 0.21 under uniform skew:
+
+```sh
+go test ./test/hotkeys -v -run ReadOfAHotWallet -mix-skew merchant -mix-rate 10000 -mix-wallet-count 1000000 \
+  -round-trip 20ms -mix-jitter 4ms -warmup 2s -duration 2s
+```
+
+A higher threshold was rejected on paper: the batches of a key that is not hot go to their payers' homes, which then queue
+for it. Instead the client sends them all to one shared home of the key's own range, where they share one reservation. The
+home renews that reservation before its next group starts. The key leaves for a home of its own when it has a quarter of the
+range's batches in flight, or more than one hot partner. The count fell to 0.23, and the busiest merchant's p99 was 530 and
+514 ms against 538.
+
+Real processes, servers on 4 vCPUs and the client on 2, 1,000,000 wallets, 4,096 callers, 10 s after 3 s. Three rounds:
+
+| Code | Skew | Transfers/s | Server CPU, us | Busiest merchant's p99 / overall p99 |
+| --- | --- | --- | --- | --- |
+| Before | uniform | 17,291, 17,495, 16,528 | 215, 213, 222 | |
+| Before | merchant | 14,346, 13,868, 12,671 | 261, 269, 287 | 1.2, 1.2, 1.2 |
+| Shared homes for hot keys | merchant | 16,364, 16,405, 15,470 | 227, 225, 236 | 1.3, 1.6, 1.1 |
+| And reused memory | merchant | 16,507, 17,838, 15,307 | 228, 207, 233 | 1.2, 1.3, 1.4 |
+| And reused memory | uniform | 17,103, 16,527, 16,265 | 220, 226, 223 | |
+
+With a slow store and 40 merchants (`test/hotkeys`), the p99 of all transfers was 1,173 to 2,355 ms in 9 runs before, and 1,128
+to 2,315 ms in 28 of 30 runs after. The other two had 4,027 and 4,919 ms, and the latter exceeded the test's limit on the
+median. Their cause was not found. In the 15 of those runs that logged it, no batch used a shared home.
+
+**Reused memory.** Members, groups, claims, reservation requests and queues now come from pools. They went from 21% to 7% of the
+bytes that a store allocates, not counting the growth of the version cache. The effect on CPU time is within the noise above.

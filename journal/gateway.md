@@ -19,35 +19,66 @@ Problem: other languages need the client API without a port of the commit protoc
 
 ## Throughput
 
-`BenchmarkTransfer` in `internal/gateway`: 256 callers, 100,000 uniform wallets, 2 reads and 4 writes per transfer,
-3 stores, 40,000 transfers per run (6,000 with large entries), modes alternated. Callers, gateway and cluster shared 16
-AMD EPYC vCPUs with unrelated jobs at a load average of 83 to 153, so only ratios and CPU times mean much.
+The target is half the rate of the Go client. `BenchmarkTransfer` in `internal/gateway` has 100,000 uniform wallets, 2 reads
+and 4 writes per transfer, and 3 stores. On 20 vCPUs, shared by callers, gateway and cluster, small transfers reached 28 to
+41% over gRPC and 41 to 51% over JSON. Everything below ran on 8 vCPUs of a busy machine, where the same gateway reached 28
+to 45% over gRPC. CPU is microseconds per transfer, and the callers use connect-go unless grpc-go is named.
 
-| Ledger entry | Path | Transfers/s, 3 runs | Of native | Caller CPU | Gateway CPU |
+Wrong guess: that gRPC would beat JSON. The gateway's own methods take 15% of its CPU. About half is the HTTP/2 server of
+`net/http`, which passes every frame through one goroutine's `select`.
+
+### Options
+
+Consecutive runs of one binary differ by 20%, which hides small gains. So two gateways, one with the option and one
+without, served the same cluster at the same time, each with 512 callers and then with 128. Each cell is one such run.
+
+| Option, alone | Gateway CPU, 512 callers | 128 callers | Decision |
+|---|---|---|---|
+| Buffered reads and writes of HTTP/2 connections (`socket.go`) | 406 to 378 | 516 to 451 | Kept. |
+| 1,024 streams on a connection instead of 250 | 361 to 356 | 424 to 409 | Neither limit was reached, so this row shows the noise. |
+| No flush before the trailers, and no `Date` header | 394 to 382 | 543 to 520 | Within the noise. |
+| Huge pages | 370 to 358; JSON 310 to 338 | 485 to 434 | No consistent gain. |
+| GOMAXPROCS 3 | 396 to 346 | 459 to 388 | The rate fell by 4 to 10%. |
+| The server of grpc-go | 374 to 184 | 437 to 251 | Not kept; see below. |
+
+In alternating runs of 5 s the buffers raised the gRPC rate from 5,366, 5,203 and 4,830 to 5,837, 5,598 and 5,421 with 256
+callers, and from 6,151, 6,587 and 6,784 to 7,318, 6,682 and 7,818 with 1,024. Waiting 1 ms before each write added nothing.
+
+Wrong guess: that starting calls in bursts would enlarge the stores' batches enough to pay. Intervals of 3 to 25 ms left
+the rate within the noise. At 50 ms, on the grpc-go server, the nodes fell from 420 to 303 us, and the rate from 8,021 to 7,307.
+
+**The server of grpc-go** (commit `9ce690a`, removed in `f286732`) is the only large gain. With 1,024 callers it reached 55 to
+57% with grpc-go callers and 37 to 45% with connect-go; with 256, 47 to 53% with connect-go. It does nothing for JSON, and:
+- It takes whole connections, so it needs a second port, or a guess from the first request that fails when a proxy or an
+  HTTP client sends JSON on the same connection later.
+- It reads a whole message before the handler runs, so the limit on the bytes in flight would not cover partial requests.
+- Roles, errors, transfer timeouts and reflection would each exist twice.
+
+An HTTP/2 server of our own would avoid these. It was not built: the gateway is meant to be a thin layer, and at the cost
+of grpc-go's server two of the three libraries would still miss the target.
+
+### The bound
+
+With 1,024 callers and a gateway changed to return fixed replies, one run each. A native transfer took 343 us in all, at
+20,081 transfers/s. The estimate adds those 343 us to the protocol's cost, as if the nodes' cost stayed the same.
+
+| Caller | Server | Transfers/s | Caller CPU | Server CPU | Estimated best share |
 |---|---|---|---|---|---|
-| 64 B | Go client | 8,620, 7,185, 5,570 | | 71-83 us | |
-| 64 B | gRPC | 3,446, 3,008, 2,918 | 40%, 42%, 52% | 164-212 us | 269-332 us |
-| 64 B | JSON, HTTP/1.1 | 4,148, 2,891, 3,420 | 48%, 40%, 61% | 171-193 us | 228-252 us |
-| 16 KiB | Go client | 2,730, 2,318, 2,405 | | 149-197 us | |
-| 16 KiB | gRPC | 1,522, 1,540, 1,910 | 56%, 66%, 79% | 257-323 us | 365-445 us |
-| 16 KiB | JSON, HTTP/1.1 | 1,254, 1,516, 1,638 | 46%, 65%, 68% | 384-474 us | 438-572 us |
+| connect-go, gRPC | `net/http` | 15,354 | 217 | 226 | 44% |
+| connect-go, JSON | `net/http` | 20,945 | 199 | 159 | 49% |
+| grpc-go | `net/http` | 20,864 | 109 | 221 | 51% |
+| connect-go, gRPC | grpc-go | 18,796 | 220 | 120 | 50% |
+| grpc-go | grpc-go | 43,120 | 91 | 73 | 68% |
 
-One earlier round at a load average of 31 to 42 gave 7,772 native, 4,016 gRPC (52%) and 4,532 JSON (58%).
-
-The target of half the native rate is borderline for small transfers. Wrong guess: that gRPC would beat JSON. In a
-profile of gRPC, the gateway's own methods and the client below them take 16% of the CPU; most of the rest is the HTTP/2
-server of `net/http` and Connect's framing (system calls 19%, `select` 12%, scheduling). Not tried: coalescing socket
-writes, which could save at most a tenth of the gateway's CPU, and another HTTP/2 stack, which would end the single service.
+The real shares are lower, because the nodes take 350 to 520 us at these rates, against 230 to 270 at the native one.
 
 ## Many calls in one request
 
-Repeated with everything on 5 vCPUs. The profile is flat: the gateway's own methods and the client are 16% of its CPU, and
-no other function has more than 15%. The cost is the HTTP request itself, on both sides.
+The cost is the HTTP request itself, on both sides. These runs had everything on 5 vCPUs, and no buffered sockets.
 
 | Option | Result |
 |---|---|
 | The gateway writes to each store at most once in 1 or 3 ms | No gain: 2,813 transfers/s became 2,853 and 2,857 over gRPC. Not kept. |
-| The server of grpc-go for gRPC connections | Not built. The protocol is known only from a connection's first request, and a proxy may mix protocols on one. |
 | A stream for each caller | Not built. It cannot serve JSON over HTTP/1.1. |
 | `ExecuteCalls`: up to 128 independent calls in a request | Kept. |
 

@@ -31,45 +31,47 @@ caller its 30 s timeout.
 region error `RaftEntryTooLarge`, which the client reports with its message instead of retrying.
 
 ## Measurements
-`TestMeasureRate`: 3 stores (GOMAXPROCS 4) and 3 meta members, 6 ranges, 1,000,000 uniform wallets, a closed loop of
-begin, batch get, set and commit. Everything shared 16 cores with other work (load average 80 to 130), so the rates are
-low and noisy, and follow total CPU. Each row is three alternating runs; CPU is microseconds per transaction.
+The target is half the native rate. `TestMeasureRate` has 3 stores, 3 meta members, 6 ranges, 1,000,000 uniform wallets and a
+closed loop of begin, batch get, set and commit. Everything shared 8 vCPUs of a busy machine. Each row is three alternating
+runs of 5 s; CPU is microseconds per transaction.
 
-| Load | Client | Transactions/s | Ratio | Nodes | Front end | Client |
-| --- | --- | --- | --- | --- | --- | --- |
-| 2 keys, 256 workers | native | 5,756, 6,174, 6,237 | | 308-339 | | 65-67 |
-| | client-go | 3,002, 3,035, 3,222 | 0.52, 0.49, 0.52 | 400-451 | 138-142 | 174-180 |
-| the same, later | native | 9,101, 8,487, 9,630 | | 255-273 | | 59-68 |
-| | client-go | 4,170, 4,870, 6,532 | 0.46, 0.57, 0.68 | 336-380 | 128-145 | 160-174 |
-| 2 keys, 1,024 workers | native | 20,010, 14,209, 17,905 | | 142-182 | | 39-44 |
-| | client-go | 7,663, 6,128, 7,197 | 0.38, 0.43, 0.40 | 208-312 | 89-100 | 135-161 |
-| 100 keys, 8 workers | native | 298, 219, 254 | | 6,152-8,196 | | 1,012-1,179 |
-| | client-go | 222, 213, 238 | 0.74, 0.97, 0.94 | 7,666-8,335 | 1,472-1,695 | 1,214-1,374 |
+| Load | Client | Transactions/s | Nodes | Front end | Client |
+| --- | --- | --- | --- | --- | --- |
+| 2 keys, 256 workers | native | 12,764, 13,207, 12,641 | 388-420 | | 90-98 |
+| | client-go | 7,276, 6,477, 6,802 | 481-524 | 193-214 | 238-258 |
+| 2 keys, 1,024 workers | native | 24,803, 26,614, 23,533 | 194-217 | | 62-65 |
+| | client-go | 9,622, 9,805, 10,127 | 300-326 | 134-144 | 213-228 |
+| 100 keys, 8 workers | native | 615, 620, 552 | 8,005-9,678 | | 1,212-1,331 |
+| | client-go | 436, 421, 451 | 8,885-9,522 | 2,321-2,544 | 2,084-2,225 |
 
-The target of half the native rate is met narrowly with 256 workers and missed with 1,024. There client-go alone takes
-about 110 us more than the native client, and the front end is a fifth of the total: with a free front end, the ratio of
-total CPU would still be only about 0.5.
+On 20 vCPUs the three loads gave 43 to 51%, 34 to 40% and 72 to 88%. The share follows the side that is short of CPU: with
+the nodes on 2 vCPUs and the rest on 3, the first two gave 85 to 135%.
 
-Repeated on 5 vCPUs, as shares of the native rate:
+**The bound with 1,024 workers.** Against a front end changed to answer gets, prewrites and commits without a store,
+client-go reached 17,747, 21,716 and 22,331 transactions/s, which is 66 to 77% of the native rate. It took 196 to 218 us and
+the front end 50 to 61, against 228 to 252 for a whole native transaction. Adding the native cost gives a best share of 47
+to 49%, and of 52 to 54% if the front end's protocol cost nothing.
 
-| CPUs | 2 keys, 256 workers | 2 keys, 1,024 workers | 100 keys, 8 workers |
-| --- | --- | --- | --- |
-| All shared | 53, 45, 43% | 36, 45, 45% | 76, 81, 99% |
-| Nodes on 3, client and front end on 2 | | 35, 50, 52% | |
-| Nodes on 2, client and front end on 3 | 89, 85, 114% | 86, 135, 122% | |
+**A server cannot tune client-go.** It has one send loop and four connections for each store address. It ignores
+`transport_layer_load` unless the application sets `MaxBatchWaitTime`, and health feedback does not affect its batching. One
+client stops at 16,000 to 22,000 transactions/s; its goroutines contend for the channels of that send loop. Several
+advertised stores would spread them, but need several regions, and so more requests for each transaction; this was not
+built. Four clients of each kind on 14 vCPUs gave 46, 43 and 45%.
 
-The share follows the side that is short of CPU. In the last row that is the nodes, whose GOMAXPROCS was set for 5 vCPUs.
-With 1,024 workers a transfer costs 221 to 288 us in client-go, 130 to 178 in the front end and 371 to 448 in the nodes,
-against 321 to 376 in all for the native client. Pacing the front end's writes to the stores at 1 or 3 ms changed nothing.
+The front end's profile is flat: system calls 29%, allocation 18%, the scheduler 15%. No option was kept. Each row is one run
+with 1,024 workers; unchanged runs gave 34 to 45%. The last column divides out the machine's noise, and was 0.66 to 0.70.
 
-On 14 to 20 vCPUs one client-go stops at 16,000 to 21,000 transfers/s with 256 or 1,024 workers, while CPUs are idle. Its
-goroutines contend for the channels of its one connection pool, by its mutex profile. Four clients of each kind on 14 vCPUs
-gave 46, 43 and 45% of the native rate, and were limited by total CPU. Advertising several stores would spread the pools,
-but needs several regions, and so more prewrites for each transaction; it was not built.
+| Option | Share | Front end CPU / client CPU |
+| --- | --- | --- |
+| Timestamps answered every 5 ms; every 20 ms | 43; 37% | 0.70; 0.68 |
+| Writes started every 10 ms | 36% | 0.72 |
+| Responses sent every 5 ms | 35% | 0.71 |
+| Huge pages | 39% | 0.65 |
+| Huge pages, no timeout context for each command, no `select` in idle workers | 38% | 0.61 |
+| GOMAXPROCS 2, which would cap one front end | 38% | 0.50 |
 
-The front end's profile is flat: system calls 21%, the scheduler 17%, allocation 11%.
-- Yielding before each response message, to fill it: front end 124-151 us against 128-145. Not kept.
-- GOMAXPROCS 2 instead of 16: 103-119 us, with no clear change in rate. Not the default, because it caps one front end.
+Wrong guess: that bursts would bring the nodes' cost down to the native one. With timestamps and writes aligned to 20 ms it
+stayed near 400 us, against 250 to 280 for the native client in the same runs.
 
 The servers' binary links kvproto, etcd's API and gRPC, and is 57 MB unstripped. client-go is linked only into tests.
 

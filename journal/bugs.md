@@ -126,5 +126,25 @@ loop never returned. The store had left its groups and lost nothing, but it neit
 have hung the same way. After a failure, a flush now ends without writing a file. Test:
 `TestWaitForAFlushEndsAfterTheEngineHasFailed`.
 
-Seed 2335 of that run stopped virtual time: an ingestion waited for Pebble's commit mutex, whose holder waited for a slow
-simulated sync. A real store only waits there. The mutex is Pebble's, so this limit of the simulation remains.
+## A write stall held Pebble's commit mutex
+- **Found:** seeds 2335 and 3480 stopped virtual time. A forced flush waited in a write stall while it held the commit mutex,
+  a write or an ingestion waited for that `sync.Mutex`, and the flush that would end the stall waited for a simulated sync.
+- **Cause:** each concurrent `Engine.Flush` added a memtable, and Pebble stalls under its mutex. A real store only waits
+  there, but that wait also blocks ingestions and cannot be interrupted.
+- **Fix:** concurrent flushes share one. Pebble's stall is disabled, and the engine applies the same limits before a batch
+  enters Pebble. Pebble's metrics are too slow for each write, so a sample grants the free bytes and writes count them off.
+- **Test:** `TestHungFlushStallsWritesOutsidePebble`.
+
+## Resolving an old batch id read the anchor's whole history under its latch
+- **Found:** a ledger check after a long run on a hot key was stopped after 11 minutes.
+- **Cause:** only the absence of an id from every later commit record proves that it never committed, and each id read them all.
+- **Fix:** the search runs before the latch, which then covers only the records that were written meanwhile. After 256 records it
+  uses an in-memory index of the anchor: for each run of 64 records, the lowest id that it or any later run lists. The ids of an anchor
+  share the pass that builds the index, and each reads only up to the last run that can list it. 500 ids on 100,000 records, in the worst
+  order, read 9,835 blocks; one pass reads 1,014, and each id used to need half a pass on average.
+- **Rejected without a run:** refusing a prewrite whose id is much older than its start timestamp would also bound the search, but
+  existing data does not obey that rule. A record for each id would add a write to every batch.
+- **Tests:** `TestUncommittedBatchIDsShareOnePassOutsideTheLatch`, `TestBatchSearchFindsEveryCommitHoweverLate`.
+
+## A transaction that timed out kept a hot key reserved for up to 5 s
+See [overload.md](overload.md#batches-beside-overloaded-transactions). **Test:** `TestReservationReleasedDuringALockWaitStaysReleased`.

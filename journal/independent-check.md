@@ -234,8 +234,8 @@ Limits and observations:
 - **The separate machines were overloaded, for a cause that was not isolated.** Batch transfers averaged 3,349/s of
   10,165, with 4.6 million failed or timed-out transfers and reads. Samples of the last 25 s, which began about 30 s after the last
   fault, showed 3,400 to 4,700/s. Timeouts began before the first fault. The capacity was measured with batches alone, so the
-  audit, its bursts and interactive transfers on the hottest keys raised the load above 70% by an unknown amount. Measure
-  that mix without faults next.
+  audit, its bursts and interactive transfers on the hottest keys raised the load above 70% by an unknown amount. Two causes
+  were later found in virtual time ([overload.md](overload.md#batches-beside-overloaded-transactions)).
 - The batch benchmark then took over 4 minutes to verify, probably because it resolves unknown outcomes 16 at a time.
 - Outages are recorded only on one machine, so only that run checks that nothing succeeds without a majority.
 - The audit's hold outlives a run by 6 minutes, during which GC of the cluster waits.

@@ -56,4 +56,7 @@ with those fixed, all 5,000 passed.
 With the product code of `845ee95`, 4,998 of 5,000 seeds passed. Seed 2184 found a store that could not stop after its engine
 had failed, and seed 2335 stopped virtual time (see `bugs.md`). With the fix, `ad42826`, 4,999 passed and none had a violation.
 Seed 3480 stopped virtual time as 2335 had, so it has no verdict: a forced flush waited in a write stall while it held Pebble's
-commit mutex. An `Engine.Flush` that waits for the stall to end before it calls Pebble might remove this; it was not tried.
+commit mutex.
+
+Making only `Engine.Flush` wait would have left the same wait in any stalled write, so the stall moved out of Pebble
+([bugs.md](bugs.md#a-write-stall-held-pebbles-commit-mutex)). Seeds 3400 to 3559 then passed.

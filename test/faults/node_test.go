@@ -47,12 +47,23 @@ func (n *node) getDataDirectory() string { return filepath.Join(n.cluster.direct
 
 func (n *node) getLogPath() string { return n.getDataDirectory() + ".log" }
 
+// assignedAddresses has the results of findFreeAddress as keys. The kernel offers a port again until its node binds it.
+var assignedAddresses sync.Map
+
 func findFreeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+	for {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return "", err
+		}
+		address := listener.Addr().String()
+		if err := listener.Close(); err != nil {
+			return "", err
+		}
+		if _, isAssigned := assignedAddresses.LoadOrStore(address, true); !isAssigned {
+			return address, nil
+		}
 	}
-	return listener.Addr().String(), listener.Close()
 }
 
 // startProcess does nothing if the node is running. It does not wait until the node serves.

@@ -79,10 +79,6 @@ With 5 stores on 5 CPUs at 4,000 transfers/s, the orphan test failed its bound o
 load without crashes (138 and 172 ms against 107 and 165 ms). The final runs therefore use 3 stores at 2,000/s.
 
 ## Not solved
-- Replica copies run at up to 200 MiB/s whatever the load. With 4 million wallets and one CPU for each store, a rebuild of 4 s
-  raised the transfer p99 from 0.2 s to 1.9 s for 7 s; with 2 million, to 0.5, 0.6 and 1.3 s. The senders moved only about
-  10 MB/s each, so a throttle that helps here would be near the 1 MiB/s for each range at which meta times a copy out. Such a
-  throttle needs that timeout to follow the copy's progress first.
 - In all three runs the p99 was 1.4 to 1.9 s about 3 s after a killed store had restarted. A paused store at 4,500
   transfers/s showed no such rise. The cause is not known; leaders return to the store after 2 s, when its caches are cold.
 - Failover at 75% was measured under merchant skew only. The fix for the backlog on 32 CPUs was checked only on 7.
@@ -95,3 +91,80 @@ that size also come long after the rebuild in the runs below, on a disk that oth
 
 With 10 vCPUs for 5 stores at 70% of the peak, replicas were rebuilt 6.0 to 7.3 s after a kill. The median p99 afterwards was
 144, 125 and 160 ms, against 127, 141 and 134 before; the worst second had 1,671, 897 and 942 ms.
+
+## Batches beside overloaded transactions
+In the audit on separate machines, batches stayed at 3,400 to 4,700 of 10,165 transfers/s long after the last fault. The same
+mix was run in virtual time, with 5% interactive transfers and all stores down for 12 s
+(`TestBatchesRecoverBesideOverloadedTransactions`).
+
+The interactive transfers alone overload the busiest merchant: at a round trip of 3.5 ms and without a fault, their p99 grew by
+0.4 s every second. Two defects passed that overload on to the batches.
+
+1. **A reservation outlived its caller.** In an overloaded queue a transaction gets its turn close to its deadline. If it gave up while
+   its request waited for the key's lock, its release arrived first and the request then acquired the key again. The key stayed
+   blocked for the TTL, which follows the previous attempt's duration and was 5 s after an outage. More transactions timed out
+   meanwhile, and the batches of that key occupied the generator's workers. The request now ends if it no longer holds the key.
+2. **Batches of another home waited behind every older transaction.** A cashback payment to the busiest merchant timed out for as long
+   as the queue was 10 s old. Such batches now alternate with the transactions.
+
+Batch transfers/s in seconds 3 to 7 after the restart, while the generator had a backlog. One run each:
+
+| Offered; round trip | Before | After |
+| --- | --- | --- |
+| 2,000/s; 11.5 ms | 1,416 to 2,950, with 15 to 98 errors/s | 4,209 to 4,404, no error |
+| 10,165/s; 5.5 ms | 15,119 to 33,643, with 6 to 527 errors/s | 33,358 to 34,082, no error (seconds 3 to 5, with the first option below) |
+
+The alternation has a cost. In a model with only the contended transfers, interactive commits on the overloaded keys fell from
+about 35 to 32/s, and from 10 to 8/s with 15 ms of jitter.
+
+Two options were dropped. Capping the TTL at the caller's deadline was not needed once the request ended. Leaving the queue 500 ms
+before the deadline gained no interactive commits in that model. The model itself never collapsed, which cost time: it began
+with a backlog but without an outage, so its TTLs were short.
+
+**Limits.** In virtual time CPUs are free, and the old code recovered by itself after about 7 s. The collapse of 30 s was not
+reproduced, and the audit has not been repeated on separate machines, so these may not be its only causes.
+
+## Replica copies yield
+Copies ran at up to 200 MiB/s whatever the load; with 4 million wallets and one CPU for each store, a rebuild had raised the p99 from
+0.2 to 1.9 s. Sender and receiver now check at each chunk whether 16 requests are pending and a runnable goroutine waits 1 ms, or the
+engine is backlogged. If so, the next chunk waits as at 1 MiB/s. The rate thus follows the busy share of the time without a controller.
+
+- Meta's timeout assumed 1 MiB/s. The leader now answers `CODE_OVERLOADED` every 10 s while the copy advances, and meta repeats the call.
+  A call without a timeout would have waited for good after a lost frame.
+- A slow copy pins the log, and is wasted once that is truncated. Copies therefore stop yielding at 9/8 of the log's limit.
+- Placement removed an administrator's learner after 30 s. That time now grows with the range's size.
+
+`TestLatencyRecoversWhileReplicasAreRebuilt`, alternating, at 4,500 transfers/s with 3 million wallets on 5 + 3 vCPUs:
+
+| Copies | Rebuilt after the kill, with a repair delay of 5 s | Worst p99 of a second in the rebuild | Median p99 before |
+| --- | --- | --- | --- |
+| At full speed | 5.9, 6.1, 6.0 s | 238, 251, 236 ms | 113, 81, 92 ms |
+| Yielding | 10.5, 13.0, 10.0 s | 135, 208, 97 ms | 103, 123, 50 ms |
+
+The gain is modest at this size, and the range lacks a replica for 4 to 7 s longer.
+
+## Flushes and compactions yield
+The late rises of the p99 in `TestOP5OverloadKeepsThroughputAndRecovers` do not come from the surge. Sampling each store once a second
+showed them at flushes and compactions, which the three replicas start together and which take one of a store's two processors. At half
+of the peak the nodes already use about 85% of 5 CPUs, because batches are small. A steady load has the same rises.
+
+Table writes now pause for 3 ms after each 1 ms of work while the store is busy, unless the engine has over 3 memtables or 10 sublevels.
+At a steady 8,500 transfers/s for 32 s, alternating, while another process loaded the disk:
+
+| Table writes | Transfer p99 | Worst second | Read p99 |
+| --- | --- | --- | --- |
+| At full speed | 492, 241, 267 ms | 627, 328, 375 ms | 73, 56, 59 ms |
+| Paced | 149, 148, 164 ms | 209, 186, 228 ms | 39, 37, 40 ms |
+
+Every run of the overload test on 5 + 3 vCPUs, on the disk. A miss gives its p99 and the highest one before the surge.
+
+| Code | Uniform | Merchant | Interactive |
+| --- | --- | --- | --- |
+| `07a2eff`, not paced | 0.99 (miss: 569, 175 ms), 0.81, 0.96 (miss: 385, 128 ms) | 1.02 | 0.90 |
+| `1fb571a`, paced; another process loaded the disk for the first six | 1.09, 0.87, 1.02 | 0.89, 1.05, 1.01 | 0.87 (miss: 172, 69 ms), 0.93, 0.92 |
+| `3d5b3fe`, paced | 0.94, 1.03 (miss: 211, 100 ms), 1.03 | 1.01, 0.88, 0.90 (miss: 211, 93 ms) | 0.92, 0.85, 0.98 |
+
+The misses are smaller and **not gone**. The last two fell on a flush, with a normal sync latency. In the interactive one, the mean sync
+latency of all three stores rose from 2 to 8 ms for a second, during a compaction. I suspected the deletion of tables on a file system
+with `discard`, but writing or deleting 48 MiB did not slow the syncs of a separate file. Flushes that are staggered between the
+replicas, and pacing by the measured queueing delay, were not tried.

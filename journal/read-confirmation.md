@@ -49,5 +49,17 @@ was measured with a temporary switch that skipped every confirmation, at 30,000 
 | Confirmed by a quorum | 3.1 / 9.0 | 1.3 ms | 614 |
 | Not confirmed | 2.1 / 6.0 | 0.45 ms | 608 |
 
-It saves one round trip and no CPU. A real lease adds renewals for every range, which ends quiescence, and makes a new
-leader wait until the oracle has passed the old one's bound. It was not built.
+A real lease was then built (`619aaff`) and removed (`0360403`). The leader fetches a timestamp X, confirms its term, and serves reads
+up to X plus 200 ms. A new leader fetches Y and writes only once the oracle has passed Y plus 200 ms. It needs no clock and no log
+entry, and only ranges that are read renew it. Three alternating pairs at 40,000 transfers/s, on 32 vCPUs of a contended host:
+
+| Reads | Read p50, ms | Read p99, ms | Server CPU per transfer, µs |
+| --- | --- | --- | --- |
+| Confirmed by a quorum | 8.1, 8.5, 4.5 | 445, 63, 21 | 380, 380, 420 |
+| Lease | 2.8, 2.9, 2.9 | 18, 25, 15 | 410, 406, 420 |
+
+The contention inflates the gain, since each hop then waits for a vCPU. The lease was not measured between machines.
+
+With it, 6 of 30 simulation seeds failed. Three had reads that succeeded without a majority, as expected. One had reads of 2.3 s,
+and two had locks that were never settled. The likely cause of those three is that the wait for an old lease is in oracle time, which
+nearly stops after a clock has jumped back. No seed had a wrong value. Every split and leader transfer also delays writes by 200 ms.

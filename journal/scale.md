@@ -106,6 +106,24 @@ and 18,676 and 18,297/s under merchant skew, which is 85%. The busiest merchant'
 one. The servers used 400 to 413 us for a transfer instead of 318 to 334. The likely cause is that a merchant with a few
 payments a second counts as hot, and so commits in small groups of its own instead of at a shared home.
 
+### After readers overlapped their waits, and merchants joined shared homes
+
+Commit `0360403`, on other machines of the same size. The round trip had a median of 2.1 ms and a longer tail than before, so the
+latencies do not compare with those above. Runs of 25 s after 5 s of warm-up, without an error:
+
+| Round trip p99, ms | Bounds | T | R | Within the bounds |
+| --: | --- | --- | --- | --- |
+| 6.4 | 71 / 24 | 38/80 | 12/26 | Neither |
+| 11.6 | 113 / 40 | 51/100 | 13/36 | Both |
+| 10.3 | 102 / 36 | 50/134 | 12/35 | Reads |
+
+Each run had its worst second near its start, with a transfer p99 of 194 to 230 ms; the cause was not traced. In the last 14 s of
+the first run, the p99s of single seconds were 51 to 70 and 17 to 21 ms.
+
+Three alternating pairs of closed loops gave 21,184, 19,658 and 21,171/s under uniform skew, and 21,016, 22,116 and 16,246/s under
+merchant skew. The ratio of the medians is 99%. The round trip's p99 was 14 ms in the last run and 9 to 10 ms in the others.
+The busiest merchant's p99 was 1.0 to 1.2 times the overall one.
+
 ## Placement
 
 - **550 replica moves a minute among 720 replicas.** Sizes were reported after each 8 MiB of writes, and compared on a scale
@@ -153,3 +171,9 @@ The third attempt, on new machines of the same size, had **no unplanned election
 12 new ranges, and no meta election. It ran at 3,691/s with no error and no violation (T 87/765, R 22/166). Its capacity was not
 measured in steady state: the rate is 80% of a 25 s closed loop (5,335/s) times 0.865, the ratio of the last minute to the first
 30 s in the second attempt.
+
+Two further attempts ran at `2fee3a8`, each with all nodes on 3 vCPUs of one machine. Their rates, 4,909 and 6,983/s, were 80% of
+minutes 4 and 5 of a closed loop. `election_timeouts_total` stayed constant for the 23 and 26 minutes that were read, **so neither is
+an hour**: the second was stopped for a newer build, and the rest of the first and the whole of that repeat were lost with their
+machines. Both were overloaded at times, the second with 2.9 million errors; see
+[single-machine.md](single-machine.md#garbage-collection-comes-in-bursts). A capacity must be measured after the GC retention has passed.

@@ -86,6 +86,36 @@ they receive the same bytes.
 An early collection should have ended the assists. It did not: 61 of a mark phase's 90 ms of CPU were still assists. Our
 reading of the runtime is that each goroutine without credit does a minimum amount of work, however distant the goal is.
 
+## Less allocation gained nothing
+Cached reads, scan pages and commands reuse their memory (`019d71c`). Together with the pipe of [transport.md](transport.md), three
+pairs of closed loops gave 69,158, 76,336 and 73,256 transfers/s against 53,485 (a contended host), 74,554 and 77,909. The allocator
+was still 7% of the profile; about 30% of its bytes belong to Raft's messages and entries. Reuse in batches and reservations, which
+had allocated a fifth of the bytes, changed no CPU time either ([hot-keys.md](hot-keys.md)).
+
+With 10 threads for each store and 8,192 callers, the rate stayed near 75,000/s with about 7 vCPUs idle. Something serial limits it. The one
+reader of each client connection is a suspect; that was not tested.
+
+## Scans beside transfers
+The benchmark had run the scans and the transfers in one process, so it timed that process's collections too. With the transfers in
+their own process, eight scans raised the p99 at 10,000 transfers/s by 34 and 35% on a quiet host, and by 34 to 44% once pages were reused.
+
+A page during which the store committed now keeps its slot for three times as long (`cba7e56`). Six pairs on contended hosts:
+
+| Variant | Million rows/s | Change of the transfer p99, % |
+| --- | --- | --- |
+| No pause | 9.7, 13.7, 11.0, 16.3, 17.0, 18.4 | -85 (a stall without scans), +76, +45, +20, +18, +57 |
+| Pause (kept) | 6.9, 6.6, 2.7, 4.6, 7.0, 10.2 | +44, +52, 0, +33, -8, -2 |
+
+The cost is clear and the gain is within the noise. It stays because reports are meant to yield; it needs a repeat on a quiet host.
+
+## Garbage collection comes in bursts
+No run at load had outlasted the GC retention with a profile. In two runs at 80% of an early capacity, with all nodes on 3 vCPUs, throughput
+fell by over half for about a minute, at intervals of five minutes, and calls timed out. Profiles from minute 23 had 16% in collection passes
+and 39% in compactions. All ranges are written at the same rate, so they become due together.
+
+Passes now take at most a sixteenth of the processors while the store applies writes (`f44f60d`). A later pass reads no more for each record that it
+deletes. Garbage that is two hours below the safe point is not paced. **The gain is not measured**: that run was lost with its machine.
+
 ## Against the roofline
 80,000 transfers/s at 32 vCPUs allows 400 µs for servers and client together. On 16 vCPUs they take 270; on 32 they take
 360 to 380 and leave a quarter of the machine idle. Twice the vCPUs thus give a third more throughput. The same code is

@@ -57,3 +57,16 @@ and `StartCall` over a goroutine for each request.
 ## Cluster id after the handshake
 A process may learn its cluster id after it has connected. Reconnecting would fail the calls in flight, so the pool
 sends the new id in a control frame, and the server checks the id of every frame with one atomic load.
+
+## System calls without the scheduler
+A write on loopback runs the peer's receive path. Our reading of the runtime is that this lasts long enough for it to hand the
+processor to another thread. The sockets never block, so on Linux they are read and written with `RawSyscall` (`df21e20`). Three
+alternating pairs of the wallet mix on 32 vCPUs; the host was contended in the first:
+
+| Calls | Closed loop, transfers/s | Server CPU, µs | At 40,000/s: transfer p99, ms | Read p99, ms |
+| --- | --- | --- | --- | --- |
+| Through package `net` | 60,349, 69,129, 71,953 | 302, 284, 277 | 105, 34, 27 | 29, 9.8, 7.8 |
+| Direct (kept) | 70,072, 74,258, 73,154 | 276, 267, 273 | 31, 25, 24 | 8.2, 6.9, 5.8 |
+
+A store's asynchronous calls to its own ranges went through TCP too, and now use a pipe (`f547892`). That was measured only together
+with another change, and [showed no gain](single-machine.md#less-allocation-gained-nothing).

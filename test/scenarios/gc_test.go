@@ -29,6 +29,7 @@ func waitForGC(s *scenario.Scenario, ts kv.Timestamp) {
 }
 
 func TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected(t *testing.T) {
+	const unavailableRangeCase = "range is unavailable"
 	for name, disturb := range map[string]func(s *scenario.Scenario, commitTS kv.Timestamp){
 		"range splits": func(s *scenario.Scenario, _ kv.Timestamp) {
 			for _, key := range makeKeys("n", 60) { // Each split moves the lock to a new range.
@@ -43,7 +44,7 @@ func TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected(t *testing.T) {
 			requireBlockedGC(s, commitTS)
 			s.Network.SetFilter(nil)
 		},
-		"range is unavailable": func(s *scenario.Scenario, commitTS kv.Timestamp) {
+		unavailableRangeCase: func(s *scenario.Scenario, commitTS kv.Timestamp) {
 			stopped := s.ListReplicaStores("z")[:2]
 			stopped[0].Kill()
 			stopped[1].Kill()
@@ -56,6 +57,9 @@ func TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected(t *testing.T) {
 			config.StoreCount = 6
 			scenario.Run(t, config, func(s *scenario.Scenario) {
 				s.SplitRanges("m")
+				if name == unavailableRangeCase {
+					waitForDisjointReplicas(s, "a", "z")
+				}
 				separateLeaders(s, "a", "z")
 				commitTS := s.BeginTransaction("a", "first", longTTL).LockKeys("a", "z").RequireCommit("z")
 				s.SetValues("second", "a")
@@ -66,6 +70,15 @@ func TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected(t *testing.T) {
 			})
 		})
 	}
+}
+
+// waitForDisjointReplicas waits until balancing has given the ranges of two keys three stores each. During a move, a
+// listed replica may have left its range, and stopping two of them would not remove the majority.
+func waitForDisjointReplicas(s *scenario.Scenario, key, otherKey string) {
+	s.WaitForStatus(func(*pb.GetStatusResponse) bool {
+		stores, otherStores := s.ListReplicaStores(key), s.ListReplicaStores(otherKey)
+		return len(stores) == 3 && len(otherStores) == 3 && len(scenario.ExcludeNodes(stores, otherStores...)) == 3
+	})
 }
 
 // separateLeaders makes sure that two keys have different leaders.

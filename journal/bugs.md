@@ -148,3 +148,8 @@ have hung the same way. After a failure, a flush now ends without writing a file
 
 ## A transaction that timed out kept a hot key reserved for up to 5 s
 See [overload.md](overload.md#batches-beside-overloaded-transactions). **Test:** `TestReservationReleasedDuringALockWaitStaysReleased`.
+
+## A test that did not remove the majority
+`TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected` failed in about 1 run of 100. It killed two replicas from a route while balancing
+moved one of them, so the range stayed available, its lock was settled and the safe point rightly advanced. The test now waits for the
+replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts partial span coverage, both versions fail 20 of 20.

@@ -247,3 +247,7 @@ on two machines of 8 vCPUs, each with its own cluster, for 5 minutes each at 70%
 3779819559 and 2334304440). It found no violation in 1,250,398 calls and 452,888 commits, with 238 node and network faults
 and 86 kills of a front end. The run with power loss was not repeated. Neither run makes an engine fail, so only that
 commit's own test covers its new path.
+
+The unchanged audit also ran at `a0c74a0`, after the changes to reader waits, shared homes, write stalls and pacing: 5 minutes on one
+machine, 608,163 calls, 115 node and network faults and 40 kills of a front end, with no violation. Its load of 3,000 calls/s was not
+a measured share of capacity, its list of promises was not renewed, and power loss on separate machines was not repeated.

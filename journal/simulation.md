@@ -60,3 +60,5 @@ commit mutex.
 
 Making only `Engine.Flush` wait would have left the same wait in any stalled write, so the stall moved out of Pebble
 ([bugs.md](bugs.md#a-write-stall-held-pebbles-commit-mutex)). Seeds 3400 to 3559 then passed.
+
+At `a0c74a0`, all 5,000 seeds passed.

@@ -98,7 +98,7 @@ func (h *home) getReservationTTL() time.Duration {
 
 // newExchange returns an exchange without keys, which the caller passes to releaseExchange.
 func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExchange {
-	exchange := h.spares.acquireExchange()
+	exchange := h.spares.exchanges.Get()
 	exchange.request = pb.ReserveKeysRequest{
 		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash), MayRedirect: mayRedirect,
 		TtlMs: uint32(h.getReservationTTL().Milliseconds()),

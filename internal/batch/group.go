@@ -85,7 +85,7 @@ func (c *cell) setRead(read *pb.ReservedKey) { c.read, c.value = read, Value{rea
 
 // collectGroup takes the ready members, in order, up to the limits.
 func (h *home) collectGroup() *group {
-	g := h.spares.acquireGroup()
+	g := h.spares.groups.Get()
 	g.home, g.startTime = h, time.Now()
 	h.shard.mutex.Lock()
 	defer h.shard.mutex.Unlock()

@@ -1,33 +1,29 @@
 package batch
 
 import (
-	"sync"
-
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 // pools reuses the memory of members, groups and exchanges. A released object refers to no key or value.
-type pools struct{ members, groups, exchanges sync.Pool }
+type pools struct {
+	members   syncutil.Pool[member]
+	groups    syncutil.Pool[group] // The slices of each are empty, and zero up to their capacity.
+	exchanges syncutil.Pool[reserveExchange]
+}
 
 func (p *pools) acquireMember() *member {
-	if m, isReused := p.members.Get().(*member); isReused {
-		return m
+	m := p.members.Get()
+	if m.signals == nil {
+		m.signals = make(chan signal, 1)
 	}
-	return &member{signals: make(chan signal, 1)}
+	return m
 }
 
 // releaseMember takes a member that is at no home: its signalDone was the last access by another goroutine.
 func (p *pools) releaseMember(m *member) {
 	*m = member{signals: m.signals}
 	p.members.Put(m)
-}
-
-// acquireGroup returns a group whose slices are empty, and zero up to their capacity.
-func (p *pools) acquireGroup() *group {
-	if g, isReused := p.groups.Get().(*group); isReused {
-		return g
-	}
-	return new(group)
 }
 
 func (p *pools) releaseGroup(g *group) {
@@ -37,13 +33,6 @@ func (p *pools) releaseGroup(g *group) {
 	clear(mutations)
 	*g = group{members: g.members[:0], cells: g.cells[:0], transaction: coordinator.Transaction{Mutations: mutations[:0]}}
 	p.groups.Put(g)
-}
-
-func (p *pools) acquireExchange() *reserveExchange {
-	if exchange, isReused := p.exchanges.Get().(*reserveExchange); isReused {
-		return exchange
-	}
-	return new(reserveExchange)
 }
 
 func (p *pools) releaseExchange(exchange *reserveExchange) {

@@ -48,8 +48,8 @@ type inflightEntry struct {
 }
 
 // Propose replicates data, which the caller must not modify until done is called, if the replica is serving in term.
-// Proposals are applied in the order of the calls. done receives Command.Result after the local apply, or ErrNotLeader, ErrOverloaded or
-// ErrOutcomeUnknown.
+// Proposals are applied in the order of the calls. done receives Command.Result after the local apply, or ErrNotLeader,
+// ErrOverloaded or ErrOutcomeUnknown.
 func (g *Group) Propose(term uint64, data []byte, done func(error)) {
 	if len(data) > MaxCommandSize {
 		done(kv.NewError(pb.Code_CODE_TOO_LARGE, "command has %d bytes: the limit is %d bytes", len(data), MaxCommandSize))

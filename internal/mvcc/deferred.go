@@ -21,7 +21,7 @@ const (
 	deferredMemoryDivisor = 16
 )
 
-var windowPool = sync.Pool{New: func() any { return new(effectWindow) }}
+var windowPool syncutil.Pool[effectWindow]
 
 // deferredEffects is the queue between DeferEffects and the goroutine that applies the windows of a range.
 type deferredEffects struct {
@@ -120,7 +120,7 @@ func (e *Engine) awaitDeferredCheckpoints() error {
 
 func (d *deferredEffects) getOpenWindow() *effectWindow {
 	if d.open == nil {
-		d.open = windowPool.Get().(*effectWindow)
+		d.open = windowPool.Get()
 	}
 	return d.open
 }

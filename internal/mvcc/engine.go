@@ -72,7 +72,7 @@ type Engine struct {
 	cache                                              *versionCache
 	recentVersions, recentLockRecords, recentRollbacks recentTable
 	lockFilter                                         lockFilter
-	readerPool                                         sync.Pool // Of *pointReader.
+	readerPool                                         syncutil.Pool[pointReader]
 	batchIndexes                                       batchIndexCache
 
 	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
@@ -117,7 +117,6 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		recentRollbacks:   make(recentTable, slotCount/4),
 	}
 	e.lockFilter.counts = make([]atomic.Int32, min(slotCount, 1<<16))
-	e.readerPool.New = func() any { return new(pointReader) }
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.health = newHealthMonitor(e.lifetime, config)
 	e.tableFS = newBufferedFS(config.FS)

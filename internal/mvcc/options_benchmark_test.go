@@ -71,7 +71,6 @@ func newWalletTree(b *testing.B, adjustOptions optionsVariant) *walletTree {
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, db.Close()) })
 	w := &walletTree{Engine: &Engine{db: db}, b: b, random: rand.New(rand.NewPCG(1, 2)), now: 1 << 58}
-	w.readerPool.New = func() any { return new(pointReader) }
 	for wallet := 0; wallet < treeWalletCount; {
 		batch := db.NewBatch()
 		for range 1000 {

@@ -17,7 +17,7 @@ const (
 	maxPacedMemTableCount = 3
 	maxPacedSublevelCount = 10
 
-	garbageShareDivisor = 16 // Garbage collection takes at most this fraction of the processors.
+	garbageShareDivisor = 16 // Garbage collection takes about this fraction of the processors: the pause factor is rounded down.
 	recordsPerCheck     = 256
 )
 
@@ -58,13 +58,19 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 type garbagePacer struct {
 	pacer
 	engine                  *Engine
+	factor                  time.Duration
 	recordCount, applyCount uint64
+}
+
+func (e *Engine) newGarbagePacer() *garbagePacer {
+	factor := time.Duration(max(garbageShareDivisor/runtime.GOMAXPROCS(0)-1, 0))
+	return &garbagePacer{pacer: pacer{time.Now()}, engine: e, factor: factor, applyCount: e.applyCount.Load()}
 }
 
 // countRecord follows the visit of each record.
 func (p *garbagePacer) countRecord() {
 	if p.recordCount++; p.recordCount%recordsPerCheck == 0 {
-		p.pauseIfDue(time.Duration(max(garbageShareDivisor/runtime.GOMAXPROCS(0)-1, 0)), func() bool {
+		p.pauseIfDue(p.factor, func() bool {
 			previousCount := p.applyCount
 			p.applyCount = p.engine.applyCount.Load()
 			return p.applyCount != previousCount

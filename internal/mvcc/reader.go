@@ -21,7 +21,7 @@ type pointReader struct {
 }
 
 func (e *Engine) acquireReader() *pointReader {
-	reader := e.readerPool.Get().(*pointReader)
+	reader := e.readerPool.Get()
 	reader.engine = e
 	return reader
 }

@@ -4,9 +4,10 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/syncutil"
 )
 
 const tableBufferSize = 128 << 10
@@ -17,11 +18,11 @@ type tableBuffer = [tableBufferSize]byte
 // quarter of a compaction's CPU time.
 type bufferedFS struct {
 	vfs.FS
-	buffers sync.Pool // Of *tableBuffer.
+	buffers syncutil.Pool[tableBuffer]
 }
 
 func newBufferedFS(fs vfs.FS) *bufferedFS {
-	return &bufferedFS{FS: fs, buffers: sync.Pool{New: func() any { return new(tableBuffer) }}}
+	return &bufferedFS{FS: fs}
 }
 
 func (f *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -44,7 +45,7 @@ func (f *bufferedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 func (f *bufferedFS) Unwrap() vfs.FS { return f.FS }
 
 func (f *bufferedFS) wrapFile(file vfs.File) bufferedFile {
-	return bufferedFile{file, f, f.buffers.Get().(*tableBuffer)[:0]}
+	return bufferedFile{file, f, f.buffers.Get()[:0]}
 }
 
 type bufferedFile struct {

@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -36,7 +36,7 @@ type windowEntry struct {
 	headerIndex, offset uint32
 }
 
-var windowIndexPool = sync.Pool{New: func() any { return new(windowIndex) }}
+var windowIndexPool syncutil.Pool[windowIndex]
 
 func (x *windowIndex) getKey(entry windowEntry) []byte {
 	d := decoder{data: x.data[entry.offset:]}
@@ -79,7 +79,7 @@ func (x *windowIndex) buildIndex(data []byte) error {
 // applyWindow has the result of Apply, but visits one key after another. A lock that the window both writes and removes
 // never enters the lock column, and Pebble finds the position of each record next to that of the previous one.
 func (r *Range) applyWindow(window *effectWindow) error {
-	x := windowIndexPool.Get().(*windowIndex)
+	x := windowIndexPool.Get()
 	defer windowIndexPool.Put(x)
 	if err := x.buildIndex(window.data); err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -82,7 +83,7 @@ type keyQueue struct {
 }
 
 // spareQueues holds removed queues that never had a waiter, so that no goroutine or timer refers to them.
-var spareQueues = sync.Pool{New: func() any { return new(keyQueue) }}
+var spareQueues syncutil.Pool[keyQueue]
 
 // getRemainingTime returns the time until the holder has to give way.
 func (q *keyQueue) getRemainingTime() time.Duration {
@@ -150,7 +151,7 @@ func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
 	queue := *s.findLink(hash)
 	switch {
 	case queue == nil:
-		queue = spareQueues.Get().(*keyQueue)
+		queue = spareQueues.Get()
 		*queue = keyQueue{hash: hash, next: s.first, holder: ticket, grantTime: time.Now()}
 		s.first = queue
 	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:

@@ -3,10 +3,10 @@ package store
 import (
 	"bytes"
 	"context"
-	"sync"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -23,12 +23,11 @@ type cachedReply struct {
 	buffer    [96]byte    // For a short value.
 }
 
-var cachedReplyPool sync.Pool
+var cachedReplyPool syncutil.Pool[cachedReply]
 
 func acquireCachedReply() *cachedReply {
-	reply, isFound := cachedReplyPool.Get().(*cachedReply)
-	if !isFound {
-		reply = new(cachedReply)
+	reply := cachedReplyPool.Get()
+	if reply.send == nil {
 		reply.response.Values, reply.response.Found, reply.send = reply.values[:], reply.found[:], reply.sendReply
 	}
 	return reply

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -18,7 +18,7 @@ var errLockFound = errors.New("key has a foreign lock")
 // maxPooledEffectSize bounds the capacity of a command that is reused.
 const maxPooledEffectSize = 16 << 10
 
-var effectsPool = sync.Pool{New: func() any { return new(mvcc.Effects) }}
+var effectsPool syncutil.Pool[mvcc.Effects]
 
 func releaseEffects(effects *mvcc.Effects) {
 	if cap(effects.Data) <= maxPooledEffectSize {
@@ -47,7 +47,7 @@ func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evalua
 
 func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 	guard := v.latches.acquireLatches(keys)
-	effects := effectsPool.Get().(*mvcc.Effects)
+	effects := effectsPool.Get()
 	defer releaseEffects(effects) // Propose retains the data only until it has reported the result.
 	effects.Data = v.appendCommandHeader(effects.Data[:0], commandEffects)
 	headerSize := len(effects.Data)

@@ -3,9 +3,9 @@ package transport
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -35,14 +35,12 @@ type Handler[Request, Response any] struct {
 // messagePool supplies empty messages. It reuses them only if reset is not nil.
 type messagePool[T any] struct {
 	reset func(*T)
-	pool  sync.Pool
+	pool  syncutil.Pool[T]
 }
 
 func (p *messagePool[T]) acquireMessage() *T {
 	if p.reset != nil {
-		if message, isFound := p.pool.Get().(*T); isFound {
-			return message
-		}
+		return p.pool.Get()
 	}
 	return new(T)
 }

@@ -64,11 +64,7 @@ func retryBulkStep(ctx context.Context, timeout time.Duration, step func(context
 }
 
 // processInParallel calls process for every index in [0, count), and stops at the first error.
-func processInParallel(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
-	return processWithWorkers(ctx, bulkWorkerCount, count, process)
-}
-
-func processWithWorkers(ctx context.Context, workerCount, count int, process func(ctx context.Context, index int) error) error {
+func processInParallel(ctx context.Context, workerCount, count int, process func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
@@ -124,7 +120,7 @@ func prepareDataset(ctx context.Context, database database, config Config) (data
 	chunkCount := int((config.WalletCount + walletsPerLoadChunk - 1) / walletsPerLoadChunk)
 	chunkIndexes := rand.New(rand.NewPCG(config.Seed, uint64(record.RunCount))).Perm(chunkCount)
 	var loadedCount atomic.Int64
-	err = processInParallel(ctx, chunkCount, func(ctx context.Context, index int) error {
+	err = processInParallel(ctx, bulkWorkerCount, chunkCount, func(ctx context.Context, index int) error {
 		startID := int64(chunkIndexes[index]) * walletsPerLoadChunk
 		endID := min(startID+walletsPerLoadChunk, config.WalletCount)
 		err := retryBulkStep(ctx, bulkTimeout, func(ctx context.Context) error {

@@ -21,7 +21,7 @@ const (
 // verifyLedgers resolves the unknown outcomes and checks the invariants at one snapshot. Other runs may continue
 // meanwhile, since the invariants hold at every snapshot and each run answers only for its own transfers.
 func (r *runner) verifyLedgers(ctx context.Context) error {
-	if err := processWithWorkers(ctx, resolutionWorkerCount, len(r.unknownCommits), r.resolveUnknownCommit); err != nil {
+	if err := processInParallel(ctx, resolutionWorkerCount, len(r.unknownCommits), r.resolveUnknownCommit); err != nil {
 		return fmt.Errorf("resolve an unknown outcome: %w", err)
 	}
 	snapshot, record, err := r.openDatasetSnapshot(ctx)
@@ -35,7 +35,7 @@ func (r *runner) verifyLedgers(ctx context.Context) error {
 	transferCount := r.history.transferCount.Load()
 	if r.config.InstanceCount > 1 { // The scan covered only a share of this run's entries.
 		blockCount := int((transferCount + transfersPerBlock - 1) / transfersPerBlock)
-		err := processInParallel(ctx, blockCount, func(ctx context.Context, index int) error {
+		err := processInParallel(ctx, bulkWorkerCount, blockCount, func(ctx context.Context, index int) error {
 			startSequence := uint64(index) * transfersPerBlock
 			return r.lookUpEntries(ctx, snapshot, startSequence, min(startSequence+transfersPerBlock, transferCount))
 		})
@@ -73,7 +73,7 @@ func (r *runner) scanWalletShare(ctx context.Context, reader client.Reader, reco
 	chunkCountPerWorker := shareSize/chunkSize/bulkWorkerCount + 1
 	var scannedCount, balanceSum atomic.Int64
 	r.config.OnPhaseProgress(PhaseVerify, 0, shareSize)
-	err := processInParallel(ctx, int(chunkCountPerWorker*bulkWorkerCount), func(ctx context.Context, index int) error {
+	err := processInParallel(ctx, bulkWorkerCount, int(chunkCountPerWorker*bulkWorkerCount), func(ctx context.Context, index int) error {
 		offset := (int64(index%bulkWorkerCount)*chunkCountPerWorker + int64(index/bulkWorkerCount)) * chunkSize
 		if offset >= shareSize {
 			return nil

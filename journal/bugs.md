@@ -153,3 +153,8 @@ See [overload.md](overload.md#batches-beside-overloaded-transactions). **Test:**
 `TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected` failed in about 1 run of 100. It killed two replicas from a route while balancing
 moved one of them, so the range stayed available, its lock was settled and the safe point rightly advanced. The test now waits for the
 replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts partial span coverage, both versions fail 20 of 20.
+
+## Open: a leader transfer can wait until its caller's deadline
+`admin.Session.TransferLeader` waits until the directory shows the target as the leader. The likely cause of a wait without end is that
+balancing or a split replaces that leader before a poll sees it. `TestTX7FrequentSplitsAndLeaderChangesLoseNoLock` passes no deadline,
+and then hangs: with 12 runs at once, in 8 of 96 at `d6eb976` and 7 of 96 after `83657df`. The wait should also end at a later term.

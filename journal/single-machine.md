@@ -113,7 +113,7 @@ No run at load had outlasted the GC retention with a profile. In two runs at 80%
 fell by over half for about a minute, at intervals of five minutes, and calls timed out. Profiles from minute 23 had 16% in collection passes
 and 39% in compactions. All ranges are written at the same rate, so they become due together.
 
-Passes now take at most a sixteenth of the processors while the store applies writes (`f44f60d`). A later pass reads no more for each record that it
+Passes now take about a sixteenth of the processors while the store applies writes (`f44f60d`). A later pass reads no more for each record that it
 deletes. Garbage that is two hours below the safe point is not paced. **The gain is not measured**: that run was lost with its machine.
 
 ## Against the roofline

@@ -154,7 +154,9 @@ See [overload.md](overload.md#batches-beside-overloaded-transactions). **Test:**
 moved one of them, so the range stayed available, its lock was settled and the safe point rightly advanced. The test now waits for the
 replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts partial span coverage, both versions fail 20 of 20.
 
-## Open: a leader transfer can wait until its caller's deadline
-`admin.Session.TransferLeader` waits until the directory shows the target as the leader. The likely cause of a wait without end is that
-balancing or a split replaces that leader before a poll sees it. `TestTX7FrequentSplitsAndLeaderChangesLoseNoLock` passes no deadline,
-and then hangs: with 12 runs at once, in 8 of 96 at `d6eb976` and 7 of 96 after `83657df`. The wait should also end at a later term.
+## A leader transfer waited until its caller's deadline
+- **Found:** `TestTX7FrequentSplitsAndLeaderChangesLoseNoLock` passes no deadline, and hung in 7 of 96 runs with 12 at once.
+- **Cause:** two polls waited for a state that need not last. The command waited until the directory showed the target as the leader,
+  and the old leader until it saw the target lead. Balancing or a split could replace the target between two polls.
+- **Fix:** the old leader records its successor. The command also accepts a later term or another range.
+- **Test:** `TestTransferLeaderReturnsIfTheTargetIsReplacedAtOnce`, which found the second poll.

@@ -71,8 +71,22 @@ func getRoutingKey(key []byte) []byte {
 	return key
 }
 
+// fetchRoute returns the directory's route for key, without the router's cache.
+func (s *Session) fetchRoute(ctx context.Context, key []byte) (*pb.RangeRoute, error) {
+	response := &pb.LocateRangesResponse{}
+	err := s.Meta.Call(ctx, transport.MethodLocateRanges, &pb.LocateRangesRequest{Key: key, Limit: 1}, response)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Routes) == 0 {
+		return nil, fmt.Errorf("the directory has no range for key %q", key)
+	}
+	return response.Routes[0], nil
+}
+
 // changeRange sends request to the leader of the range that holds key, then waits until the directory shows a route
-// for which isApplied holds, so that a following ListRanges reflects the change.
+// for which isApplied holds, so that a following ListRanges reflects the change. A poll can miss any one route, so
+// isApplied must also hold for the routes that replace it.
 func (s *Session) changeRange(
 	ctx context.Context, key []byte, method transport.Method, request transport.Message,
 	isApplied func(*pb.RangeRoute) bool,
@@ -81,9 +95,8 @@ func (s *Session) changeRange(
 		return err
 	}
 	return retry.WaitUntil(ctx, func() error {
-		response := &pb.LocateRangesResponse{}
-		err := s.Meta.Call(ctx, transport.MethodLocateRanges, &pb.LocateRangesRequest{Key: key, Limit: 1}, response)
-		if err == nil && !slices.ContainsFunc(response.Routes, isApplied) {
+		route, err := s.fetchRoute(ctx, key)
+		if err == nil && !isApplied(route) {
 			err = fmt.Errorf("the range of key %q accepted the change, but the directory does not show it", key)
 		}
 		return err
@@ -121,11 +134,22 @@ func (s *Session) MoveReplica(ctx context.Context, key []byte, fromNodeID, toNod
 	})
 }
 
-// TransferLeader makes the replica on nodeID the leader of the range that holds key.
+// TransferLeader makes the replica on nodeID the leader of the range that holds key. Balancing, an election or a
+// split may have replaced that leader by the time it returns.
 func (s *Session) TransferLeader(ctx context.Context, key []byte, nodeID kv.NodeID) error {
 	key = getRoutingKey(key)
-	return s.changeRange(ctx, key, transport.MethodTransferLeader, &pb.TransferLeaderRequest{Key: key, NodeId: nodeID},
-		func(route *pb.RangeRoute) bool { return route.LeaderNodeId == nodeID })
+	var before *pb.RangeRoute
+	err := retry.WaitUntil(ctx, func() (err error) {
+		before, err = s.fetchRoute(ctx, key)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	request := &pb.TransferLeaderRequest{Key: key, NodeId: nodeID}
+	return s.changeRange(ctx, key, transport.MethodTransferLeader, request, func(route *pb.RangeRoute) bool {
+		return route.LeaderNodeId == nodeID || route.Term > before.Term || route.Range.RangeId != before.Range.RangeId
+	})
 }
 
 // RangeCheck is the result of comparing the replicas of a range at one log index.

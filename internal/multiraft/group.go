@@ -73,8 +73,9 @@ type Group struct {
 	splitMembership *pb.Membership
 	splitEndTick    int
 
-	election election
-	leader   *leaderState // Nil unless role is StateLeader.
+	election  election
+	successor successor
+	leader    *leaderState // Nil unless role is StateLeader.
 }
 
 // groupView is the immutable state that other goroutines read.

@@ -247,13 +247,30 @@ func (g *Group) continueTransfer() {
 	}
 }
 
-// TransferLeadership returns when the voter on nodeID leads, or with an error after an election timeout.
+// successor is the leader that most recently replaced this replica. It may lead for less than one pollInterval.
+type successor struct {
+	nodeID    kv.NodeID
+	term      uint64
+	isPending bool // This replica is the last leader that it knows of.
+}
+
+func (g *Group) recordSuccessor() {
+	if g.leaderID == g.replicaID {
+		g.successor.isPending = true
+	} else if g.leaderID != 0 && g.successor.isPending {
+		g.successor = successor{nodeID: kv.GetNodeID(g.leaderID), term: g.term}
+	}
+}
+
+// TransferLeadership returns when the voter on nodeID has taken over, or with an error after an election timeout.
 func (g *Group) TransferLeadership(ctx context.Context, nodeID kv.NodeID) error {
 	deadline, hasStarted := time.Now().Add(transferTicks*tickInterval), false
+	var startTerm uint64
 	return g.host.pollUntil(ctx, pollInterval, func() (bool, error) {
 		return callOnLoop(ctx, g.loop, func() (bool, error) {
 			switch {
-			case g.leaderID != 0 && kv.GetNodeID(g.leaderID) == nodeID:
+			case g.leaderID != 0 && kv.GetNodeID(g.leaderID) == nodeID,
+				hasStarted && g.successor.nodeID == nodeID && g.successor.term > startTerm:
 				return true, nil
 			case !g.isLeader() && !hasStarted:
 				return false, ErrNotLeader
@@ -271,7 +288,7 @@ func (g *Group) TransferLeadership(ctx context.Context, nodeID kv.NodeID) error 
 				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d is unreachable or refuses leadership", nodeID)
 			}
 			g.startTransfer(target)
-			hasStarted = g.leader.transferTarget == target
+			hasStarted, startTerm = g.leader.transferTarget == target, g.term
 			return false, nil
 		})
 	})

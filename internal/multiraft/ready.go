@@ -27,6 +27,7 @@ func (g *Group) handleReady() {
 	}
 	if ready.SoftState != nil {
 		g.role, g.leaderID = ready.RaftState, ready.Lead
+		g.recordSuccessor()
 	}
 	if ready.SoftState != nil || g.term != previousTerm {
 		g.handleRoleChange()

@@ -72,6 +72,7 @@ type Engine struct {
 	cache                                              *versionCache
 	recentVersions, recentLockRecords, recentRollbacks recentTable
 	lockFilter                                         lockFilter
+	memTableFilter                                     memTableFilter
 	readerPool                                         syncutil.Pool[pointReader]
 	batchIndexes                                       batchIndexCache
 
@@ -121,6 +122,8 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.health = newHealthMonitor(e.lifetime, config)
 	e.tableFS = newBufferedFS(config.FS)
 	e.options = newPebbleOptions(config.MemoryLimit, e.tableFS, e.health)
+	e.memTableFilter.initialize(int64(e.options.MemTableSize))
+	e.options.AddEventListener(pebble.EventListener{FlushEnd: e.memTableFilter.handleFlushEnd})
 	scheduler := newCompactionScheduler()
 	e.options.Experimental.CompactionScheduler = scheduler
 
@@ -276,7 +279,7 @@ func (e *Engine) commitBatch(batch *pebble.Batch) error {
 	if err := e.health.admitBatch(batch); err != nil {
 		return errors.Join(err, batch.Close())
 	}
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+	if err := errors.Join(e.memTableFilter.commitBatch(batch), batch.Close()); err != nil {
 		return classifyError(err)
 	}
 	return e.health.getFailure()

@@ -94,6 +94,9 @@ func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptio
 		response.Values, response.Found = append(response.Values, newest.value), append(response.Found, newest.hasValue)
 	}
 	misses := reader.misses
+	if len(misses) == 1 {
+		reader.restrictToVersions(keys[misses[0].index])
+	}
 	for index, key := range keys {
 		if page.size >= pageSize {
 			response.Values, response.Found = response.Values[:offset+index], response.Found[:offset+index]
@@ -172,6 +175,7 @@ func (r *Range) GetLatestValue(key []byte) (LatestValue, *Lock, error) {
 	if !isHit {
 		reader := r.engine.acquireReader()
 		defer reader.release()
+		reader.restrictToVersions(key)
 		var err error
 		miss := cacheMiss{keyHash: keyHash, fillToken: fillToken, shouldFill: true}
 		if newest, err = r.readMissedVersion(reader, key, &miss, maxTimestamp, &arena); err != nil {

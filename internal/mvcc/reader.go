@@ -18,6 +18,8 @@ type pointReader struct {
 	key      []byte
 	record   commitRecord
 	misses   []cacheMiss // Scratch memory of GetValues.
+
+	skipsMemTables bool // See restrictToVersions.
 }
 
 func (e *Engine) acquireReader() *pointReader {
@@ -28,10 +30,18 @@ func (e *Engine) acquireReader() *pointReader {
 
 // resetIterator makes the next lookup capture a new state. Each lookup has already returned its own error.
 func (p *pointReader) resetIterator() {
+	p.skipsMemTables = false
 	if p.iterator != nil {
 		_ = p.iterator.Close()
 		p.iterator = nil
 	}
+}
+
+// restrictToVersions precedes the first lookup. Until resetIterator, the caller reads only the versions of key and their
+// long values, which are written first and so reach the tables no later.
+func (p *pointReader) restrictToVersions(key []byte) {
+	p.key = appendPrefix(p.key[:0], columnWrite, key)
+	p.skipsMemTables = !p.engine.memTableFilter.mayContain(p.key)
 }
 
 func (p *pointReader) release() {
@@ -45,7 +55,9 @@ func (p *pointReader) release() {
 func (p *pointReader) seekRecord(column byte, key []byte, timestamp kv.Timestamp) (kv.Timestamp, bool, error) {
 	if p.iterator == nil {
 		var err error
-		if p.iterator, err = p.engine.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		// Without a write-ahead log, the durable state is exactly that of the tables.
+		options := pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: p.skipsMemTables}
+		if p.iterator, err = p.engine.db.NewIter(&options); err != nil {
 			return 0, false, classifyError(err)
 		}
 	}

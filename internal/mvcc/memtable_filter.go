@@ -1,0 +1,132 @@
+package mvcc
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+)
+
+// memTableBytesPerWord sizes a generation at 16 bits or more for each version of a full memtable.
+const memTableBytesPerWord = 512
+
+// memTableFilter proves that no memtable has a record of a key's versions, so that a point read may skip the memtables.
+// Pebble has no filter for them, and a seek in one costs more than the filters of all tables. See journal/memtable-filter.md.
+//
+// Invariant: from before a batch is committed until its memtable is flushed, one of the two generations holds its keys.
+type memTableFilter struct {
+	mutex       sync.Mutex // Guards the replacement of generations, and their writerCount and lastSequence.
+	generations atomic.Pointer[filterGenerations]
+}
+
+// filterGenerations is immutable. Batches are added to current.
+type filterGenerations struct{ current, previous *filterGeneration }
+
+// filterGeneration is a Bloom filter in which a key sets three bits of one word.
+type filterGeneration struct {
+	words            []atomic.Uint64 // The length is a power of two.
+	hasRangeDeletion atomic.Bool
+
+	writerCount  int           // Batches that are being committed.
+	lastSequence pebble.SeqNum // The highest of the committed batches.
+}
+
+func (f *memTableFilter) initialize(memTableSize int64) {
+	wordCount := getPowerOfTwo(memTableSize/memTableBytesPerWord, 1, math.MaxInt32)
+	f.generations.Store(&filterGenerations{newFilterGeneration(wordCount), newFilterGeneration(wordCount)})
+}
+
+func newFilterGeneration(wordCount int) *filterGeneration {
+	return &filterGeneration{words: make([]atomic.Uint64, wordCount)}
+}
+
+func (g *filterGeneration) locateBits(hash uint64) (word *atomic.Uint64, mask uint64) {
+	return &g.words[hash>>18&uint64(len(g.words)-1)], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
+}
+
+func (g *filterGeneration) mayContain(hash uint64) bool {
+	word, mask := g.locateBits(hash)
+	return word.Load()&mask == mask || g.hasRangeDeletion.Load()
+}
+
+// addHashes loads the words before it sets any, because the cache misses of loads overlap and those of Or do not.
+func (g *filterGeneration) addHashes(hashes []uint64) {
+	for _, hash := range hashes {
+		word, _ := g.locateBits(hash)
+		word.Load()
+	}
+	for _, hash := range hashes {
+		word, mask := g.locateBits(hash)
+		word.Or(mask)
+	}
+}
+
+func (g *filterGeneration) addBatch(batch *pebble.Batch) error {
+	hashes := make([]uint64, 0, 32)
+	for reader := batch.Reader(); ; {
+		kind, key, _, hasRecord, err := reader.Next()
+		if !hasRecord || len(hashes) == cap(hashes) {
+			g.addHashes(hashes)
+			hashes = hashes[:0]
+		}
+		switch {
+		case !hasRecord:
+			return err
+		case kind == pebble.InternalKeyKindRangeDelete:
+			g.hasRangeDeletion.Store(true)
+		case key[0] == columnWrite:
+			hashes = append(hashes, hashKey(key[:getPrefixSize(key)]))
+		}
+	}
+}
+
+// commitBatch adds the keys of batch to the filter, and then commits it.
+func (f *memTableFilter) commitBatch(batch *pebble.Batch) error {
+	if batch.Empty() {
+		return nil
+	}
+	f.mutex.Lock()
+	generation := f.generations.Load().current
+	generation.writerCount++
+	f.mutex.Unlock()
+
+	encoded := batch.Repr() // Pebble writes the sequence number into it, and a large batch then gives it up.
+	err := generation.addBatch(batch)
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	sequence := batchrepr.ReadSeqNum(encoded)
+	if sequence == 0 {
+		sequence = math.MaxUint64 // Nothing can prove that this batch is flushed.
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	generation.writerCount, generation.lastSequence = generation.writerCount-1, max(generation.lastSequence, sequence)
+	return err
+}
+
+// handleFlushEnd starts a generation if all batches of the previous one are in tables. Memtables flush whole and in
+// order, and Pebble reports a flush after new iterators see its tables.
+func (f *memTableFilter) handleFlushEnd(info pebble.FlushInfo) {
+	if info.Err != nil {
+		return
+	}
+	var flushedSequence pebble.SeqNum
+	for index := range info.Output {
+		flushedSequence = max(flushedSequence, info.Output[index].LargestSeqNum)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if g := f.generations.Load(); g.previous.writerCount == 0 && g.previous.lastSequence <= flushedSequence {
+		f.generations.Store(&filterGenerations{newFilterGeneration(len(g.current.words)), g.current})
+	}
+}
+
+// mayContain reports whether a memtable may hold, or delete, a record of columnWrite with prefix. If not, the tables of
+// an iterator that is created afterwards show every such record that was committed before the call.
+func (f *memTableFilter) mayContain(prefix []byte) bool {
+	g, hash := f.generations.Load(), hashKey(prefix)
+	return g.current.mayContain(hash) || g.previous.mayContain(hash)
+}

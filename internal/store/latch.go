@@ -77,3 +77,16 @@ func (t *latchTable) releaseLatches(guard *latchGuard) {
 		close(guard.released)
 	}
 }
+
+// awaitLatch returns once the requests that hold or await the latch of key have released it.
+func (t *latchTable) awaitLatch(key []byte) {
+	t.mutex.Lock()
+	holder := t.newest[xxhash.Sum64(key)]
+	if holder == nil {
+		t.mutex.Unlock()
+		return
+	}
+	released := holder.watchRelease()
+	t.mutex.Unlock()
+	<-released
+}

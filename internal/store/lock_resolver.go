@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -177,4 +178,23 @@ func groupLocks(locks []*mvcc.Lock) (transactions [][]*mvcc.Lock) {
 		}
 	}
 	return transactions
+}
+
+func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksRequest, _ *pb.Empty) error {
+	var keys [][]byte
+	for _, resolution := range request.Resolutions {
+		if resolution.CommitTs != 0 && resolution.CommitTs <= resolution.StartTs {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "commit_ts=%d: expected it to exceed start_ts=%d",
+				resolution.CommitTs, resolution.StartTs)
+		}
+		keys = append(keys, resolution.Keys...)
+	}
+	return s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) error {
+		for _, resolution := range request.Resolutions {
+			if err := view.columns.EvaluateResolution(effects, resolution); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }

@@ -42,7 +42,7 @@ type rangeView struct {
 	descriptor       *pb.RangeDescriptor
 	leadership       multiraft.Leadership
 	leadershipChange time.Time
-	splitDone        chan struct{} // Not nil while requests are suspended, for a split or a bulk load.
+	resumed          chan struct{} // Not nil while requests are suspended, for a split or a bulk load. Closed afterwards.
 	resumeTime       time.Time     // When the last suspension ended.
 }
 
@@ -96,7 +96,7 @@ func (r *replica) stopServing() {
 
 func (v *rangeView) isCurrent() bool { return v.view.Load() == v }
 
-func (v *rangeView) isReady() bool { return v.leadership.IsServing && v.splitDone == nil }
+func (v *rangeView) isReady() bool { return v.leadership.IsServing && v.resumed == nil }
 
 // findLeader returns the view of the local serving leader whose range holds all of keys, which is not empty.
 func (s *store) findLeader(ctx context.Context, keys ...[]byte) (*rangeView, error) {
@@ -117,14 +117,14 @@ func (s *store) findLeader(ctx context.Context, keys ...[]byte) (*rangeView, err
 	}
 }
 
-// awaitLeader returns the view that follows any pending split of view, which may be nil, if that view is serving.
+// awaitLeader returns the view that follows any suspension of view, which may be nil, if that view is serving.
 func (s *store) awaitLeader(ctx context.Context, view *rangeView) (*rangeView, error) {
 	if view == nil {
 		return nil, s.newRangeMismatchError()
 	}
-	for view.splitDone != nil {
+	for view.resumed != nil {
 		select {
-		case <-view.splitDone:
+		case <-view.resumed:
 			view = view.view.Load()
 		case <-ctx.Done():
 			return nil, s.newInterruptedError()
@@ -217,4 +217,16 @@ func (v *rangeView) awaitResult(pending *waiter) error {
 	err := <-pending.result
 	v.store.waiters.Put(pending)
 	return v.convertRaftError(err)
+}
+
+func validateKeys(keys [][]byte) error {
+	if len(keys) == 0 {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "request has no keys")
+	}
+	for _, key := range keys {
+		if err := kv.ValidateKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }

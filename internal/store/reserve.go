@@ -7,8 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
@@ -169,19 +167,6 @@ func (v *rangeView) readUnlockedKey(key []byte, read *pb.ReservedKey, isContende
 		read.CommitTs = latest.ReadTS
 	}
 	return true, v.store.checkEngineError(err)
-}
-
-// awaitLatch returns once the requests that hold or await the latch of key have released it.
-func (t *latchTable) awaitLatch(key []byte) {
-	t.mutex.Lock()
-	holder := t.newest[xxhash.Sum64(key)]
-	if holder == nil {
-		t.mutex.Unlock()
-		return
-	}
-	released := holder.watchRelease()
-	t.mutex.Unlock()
-	<-released
 }
 
 // ReleaseKeys implements batch.Host and serves MethodReleaseKeys.

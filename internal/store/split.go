@@ -64,17 +64,17 @@ func (v *rangeView) splitRange(keys [][]byte) error {
 // suspendRequests invalidates the running requests of the replica, and makes new ones wait until run has returned.
 // It returns errViewChanged if they are already suspended.
 func (r *replica) suspendRequests(run func() error) error {
-	splitDone, isOwner := make(chan struct{}), false
+	resumed, isOwner := make(chan struct{}), false
 	r.updateView(func(view *rangeView) {
-		if isOwner = view.splitDone == nil; isOwner {
-			view.splitDone = splitDone
+		if isOwner = view.resumed == nil; isOwner {
+			view.resumed = resumed
 		}
 	})
 	if !isOwner {
 		return errViewChanged
 	}
-	defer close(splitDone)
-	defer r.updateView(func(view *rangeView) { view.splitDone, view.resumeTime = nil, time.Now() })
+	defer close(resumed)
+	defer r.updateView(func(view *rangeView) { view.resumed, view.resumeTime = nil, time.Now() })
 	return run()
 }
 

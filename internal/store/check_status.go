@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) error {
+	if isAnswered, err := s.checkUncommitted(ctx, request, response); isAnswered || err != nil {
+		return err
+	}
+	if request.ReadTs != 0 { // A push past the oracle would prevent the commit.
+		if err := s.meta.ValidateTimestamp(s.getCallContext(), request.ReadTs); kv.HasCode(err, pb.Code_CODE_FUTURE_TIMESTAMP) {
+			return err
+		} else if err != nil {
+			return s.newInterruptedError()
+		}
+	}
+	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, func(view *rangeView, effects *mvcc.Effects) error {
+		response.Reset()
+		pushTS := max(request.ReadTs, s.meta.GetHighestTimestamp()) + 1
+		return view.columns.EvaluateStatus(effects, request, pushTS, response)
+	})
+	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
+		request.StartTs < s.getSafePoint()
+	return err
+}
+
+// checkUncommitted answers a reader without a latch or a push, if the transaction is live, leader-timed, and cannot
+// commit at or before request.ReadTs.
+func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) (
+	isAnswered bool, err error,
+) {
+	view := s.replicas.findByKey(request.PrimaryKey)
+	if request.ReadTs == 0 || request.ForceRollback || view == nil || !view.isReady() {
+		return false, nil
+	}
+	lock := view.columns.GetLock(request.PrimaryKey)
+	if lock == nil || lock.StartTS != request.StartTs {
+		return false, nil
+	}
+	if !lock.IsFetchingCommitTS() && !lock.CommitsAfter(request.ReadTs) {
+		return false, nil
+	}
+	// The confirmation must follow the allocation of ReadTs, which preceded the request. It may precede the check.
+	confirmation := view.startConfirmation()
+	if lock.IsFetchingCommitTS() {
+		view.waitForRelease(ctx, lock, s.statistics.getExpectedLockTime())
+	}
+	remainingTTL, commitsLater := lock.GetRemainingTTL(), lock.CommitsAfter(request.ReadTs)
+	if err := view.awaitResult(confirmation); err != nil || remainingTTL <= 0 || !commitsLater {
+		return false, err
+	}
+	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, request.ReadTs+1
+	response.RemainingTtlMs = kv.ConvertToMilliseconds(remainingTTL)
+	return view.isCurrent(), nil
+}
+
+// serveKeepAlive changes only a timer, so it needs no latch and no confirmation.
+func (s *store) serveKeepAlive(ctx context.Context, request *pb.KeepAliveRequest, _ *pb.Empty) error {
+	view, err := s.findLeader(ctx, request.PrimaryKey)
+	if err != nil {
+		return err
+	}
+	lock := view.columns.GetLock(request.PrimaryKey)
+	if lock == nil || lock.StartTS != request.StartTs {
+		return kv.NewError(pb.Code_CODE_NOT_FOUND, "primary_key=%q has no lock with start_ts=%d",
+			request.PrimaryKey, request.StartTs)
+	}
+	lock.KeepAlive(time.Duration(request.LockTtlMs) * time.Millisecond)
+	return nil
+}

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, response *pb.CommitResponse) error {
+	sample := s.statistics.commits.startSample()
+	defer sample.finishSample()
+	return s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
+		commitTS := request.CommitTs
+		lock := view.columns.GetLock(request.Keys[0])
+		hasOwnLock := lock != nil && lock.StartTS == request.StartTs
+		response.Reset()
+		switch {
+		case hasOwnLock && request.IsExternal && !bytes.Equal(lock.Key, lock.PrimaryKey):
+			response.PrimaryKey = bytes.Clone(lock.PrimaryKey)
+			return nil
+		case hasOwnLock && request.IsExternal && lock.IsLeaderTimed:
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+				"commit_ts=%d: start_ts=%d belongs to another coordinator, whose commit timestamp the leader selects",
+				commitTS, request.StartTs)
+		case hasOwnLock && request.IsExternal && commitTS < lock.MinCommitTS:
+			response.MinCommitTs = lock.MinCommitTS
+			return nil
+		case hasOwnLock && (lock.IsLeaderTimed || commitTS < lock.MinCommitTS):
+			// No reader can push the lock while it is latched, so this timestamp stays valid.
+			if commitTS, err = view.columns.SelectCommitTS(lock, s.fetchCommitTS); err != nil {
+				return err
+			}
+		}
+		response.CommitTs, err = view.columns.EvaluateCommit(effects, request.Keys, request.StartTs, commitTS)
+		if errors.Is(err, mvcc.ErrCommitTSExpired) {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "commit_ts=%d of start_ts=%d: %v", commitTS, request.StartTs, err)
+		}
+		if kv.HasCode(err, pb.Code_CODE_ROLLED_BACK) {
+			if tooOld := s.checkSafePoint(request.StartTs); tooOld != nil {
+				return tooOld // The commit record may have been collected.
+			}
+		}
+		return err
+	})
+}
+
+func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
+	commitTS, err := s.meta.GetTimestamp(s.getCallContext())
+	if err != nil {
+		return 0, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot fetch a commit timestamp: %v", s.nodeID, err)
+	}
+	if commitTS < lock.MinCommitTS {
+		return 0, kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "start_ts=%d is ahead of the oracle, which is at %d",
+			lock.StartTS, commitTS)
+	}
+	return commitTS, nil
+}

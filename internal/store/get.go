@@ -1,0 +1,103 @@
+package store
+
+import (
+	"context"
+
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// cachedReply is the answer to a single-key read while it waits for its confirmation.
+type cachedReply struct {
+	response  pb.GetResponse
+	values    [1][]byte
+	found     [1]bool
+	view      *rangeView
+	responder transport.Responder
+	sample    requestSample
+	send      func(error) // sendReply, bound once.
+	buffer    [96]byte    // For a short value.
+}
+
+var cachedReplyPool syncutil.Pool[cachedReply]
+
+func acquireCachedReply() *cachedReply {
+	reply := cachedReplyPool.Get()
+	if reply.send == nil {
+		reply.response.Values, reply.response.Found, reply.send = reply.values[:], reply.found[:], reply.sendReply
+	}
+	return reply
+}
+
+// resetGetRequest keeps the memory of a list of one key.
+func resetGetRequest(request *pb.GetRequest) {
+	keys := request.Keys
+	if request.Reset(); cap(keys) == 1 {
+		clear(keys)
+		request.Keys = keys[:0]
+	}
+}
+
+// serveCachedGet answers a single-key read from the version cache without a goroutine hand-off, if it can.
+func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Responder) bool {
+	if len(request.Keys) != 1 {
+		return false
+	}
+	view := s.replicas.findByKey(request.Keys[0])
+	if view == nil || !view.isReady() {
+		return false
+	}
+	reply := acquireCachedReply()
+	value, found, isHit := view.columns.GetCachedValue(request.Keys[0], request.ReadTs, reply.buffer[:])
+	if !isHit || !view.isCurrent() || request.ReadTs < s.getSafePoint() {
+		cachedReplyPool.Put(reply)
+		return false
+	}
+	reply.values[0], reply.found[0], reply.view, reply.responder = value, found, view, responder
+	reply.sample = view.recordRead(request.Keys)
+	view.group.ConfirmLeadership(view.leadership.Term, reply.send)
+	return true
+}
+
+func (c *cachedReply) sendReply(confirmationError error) {
+	c.responder.Reply(&c.response, c.view.convertRaftError(confirmationError))
+	c.sample.finishSample()
+	c.view, c.responder, c.sample = nil, transport.Responder{}, requestSample{}
+	cachedReplyPool.Put(c)
+}
+
+func (s *store) serveGet(ctx context.Context, request *pb.GetRequest, response *pb.GetResponse) error {
+	if err := validateKeys(request.Keys); err != nil {
+		return err
+	}
+	for {
+		view, err := s.findLeader(ctx, request.Keys...)
+		if err != nil {
+			return err
+		}
+		var sample requestSample
+		if !request.IsBackground {
+			sample = view.recordRead(request.Keys)
+		}
+		response.Values, response.Found = nil, nil
+		options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: request.IsBackground}
+		err = view.runRead(ctx, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
+			return view.readValues(request.Keys, options, response)
+		})
+		if err != errViewChanged { //nolint:errorlint // Never wrapped.
+			sample.finishSample()
+			return err
+		}
+	}
+}
+
+// readValues continues response. If a lock stops it, it returns that transaction's locks on the remaining keys.
+func (v *rangeView) readValues(keys [][]byte, options mvcc.ReadOptions, response *pb.GetResponse) ([]*mvcc.Lock, error) {
+	first, err := v.columns.GetValues(keys[len(response.Found):], options, response)
+	if first == nil {
+		return nil, err
+	}
+	return v.listTransactionLocks(first, keys[len(response.Found):]), nil
+}

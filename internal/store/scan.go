@@ -1,0 +1,79 @@
+package store
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// partialPageRowCount is the number of rows from which a page that a lock cut short is returned as it is.
+const partialPageRowCount = 128
+
+func (s *store) serveScan(ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage) error {
+	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
+		return nil
+	}
+	for {
+		if err := s.scanRange(ctx, request, response); err != errViewChanged { //nolint:errorlint // Never wrapped.
+			return err
+		}
+	}
+}
+
+// scanRange reads one page from the range in which the scan begins.
+func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage) error {
+	var located *rangeView
+	if request.IsReverse {
+		located = s.replicas.findByEndKey(request.EndKey)
+	} else {
+		located = s.replicas.findByKey(request.StartKey)
+	}
+	view, err := s.awaitLeader(ctx, located)
+	if err != nil {
+		return err
+	}
+	if view != located {
+		return errViewChanged
+	}
+	clamped, boundary := clampScan(request, view.descriptor)
+	var sample requestSample
+	if !request.IsBackground {
+		sample = view.recordRead([][]byte{clamped.StartKey})
+	}
+	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
+	err = view.runRead(ctx, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
+		readPage := func() { locks, err = view.columns.Scan(clamped, options, response) }
+		if request.IsBackground {
+			s.scans.runPage(readPage)
+		} else {
+			readPage()
+		}
+		if len(response.Keys) >= partialPageRowCount {
+			return nil, err // The next page starts at the lock, so these rows are not read twice.
+		}
+		return locks, err
+	})
+	if err == nil && !response.HasMore && boundary != nil {
+		response.HasMore, response.ResumeKey = true, boundary
+	}
+	sample.finishSample()
+	return err
+}
+
+// clampScan limits request to descriptor's range. boundary is where the scan leaves the range, or nil if it does not.
+func clampScan(request *pb.ScanRequest, descriptor *pb.RangeDescriptor) (clamped *pb.ScanRequest, boundary []byte) {
+	switch {
+	case request.IsReverse && bytes.Compare(request.StartKey, descriptor.StartKey) < 0:
+		clamped = request.CloneVT()
+		clamped.StartKey = descriptor.StartKey
+		return clamped, descriptor.StartKey
+	case !request.IsReverse && !kv.ContainsEndKey(descriptor, request.EndKey):
+		clamped = request.CloneVT()
+		clamped.EndKey = descriptor.EndKey
+		return clamped, descriptor.EndKey
+	}
+	return request, nil
+}

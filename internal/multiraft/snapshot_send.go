@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -192,4 +193,14 @@ func sendSnapshotStep(
 			return response, err
 		}
 	}
+}
+
+// listPausedFollowers returns the followers for which Raft has requested a snapshot.
+func (g *Group) listPausedFollowers() (replicaIDs []kv.ReplicaID) {
+	g.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateSnapshot {
+			replicaIDs = append(replicaIDs, replicaID)
+		}
+	})
+	return replicaIDs
 }

@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// findSuccessor returns the most advanced incoming voter whose node has none of the given faults, or nil.
+func (g *Group) findSuccessor(faults peerStatus, mustBeConnected bool) *follower {
+	var best *follower
+	count := uint64(len(g.leader.followers))
+	for i := range count {
+		f := g.leader.followers[(g.id%count+i)%count]
+		if f.peer.getStatus()&(faults|peerUnreachable|peerResigning|peerStalled) == 0 &&
+			(!mustBeConnected || !f.peer.isDisconnected.Load()) &&
+			slices.Contains(g.membership.Voters, f.replicaID) && (best == nil || f.match > best.match) {
+			best = f
+		}
+	}
+	return best
+}
+
+// yieldLeadership starts a transfer if this replica should not lead, and reports whether it has a successor.
+func (g *Group) yieldLeadership() bool {
+	mustYield := g.host.isResigning.Load() || !slices.Contains(g.membership.Voters, g.replicaID)
+	isOtherwiseFit := !mustYield && !g.host.isDiskSlow.Load()
+	if isOtherwiseFit && !g.host.prefersConnectedLeader.Load() {
+		return false
+	}
+	successor := g.findSuccessor(peerDiskSlow, isOtherwiseFit)
+	if successor == nil && mustYield {
+		successor = g.findSuccessor(0, false)
+	}
+	if successor != nil && g.loop.tickCount >= g.leader.nextTick {
+		g.startTransfer(successor)
+	}
+	return successor != nil
+}
+
+// startTransfer holds back new proposals, unless target lags or another transfer is in progress.
+func (g *Group) startTransfer(target *follower) {
+	if g.leader.transferTarget == nil && target.isCaughtUp() {
+		g.leader.transferTarget, g.leader.transferEndTick = target, g.loop.tickCount+transferTicks
+		g.continueTransfer()
+		g.wake()
+	}
+}
+
+// continueTransfer tells the target to campaign once every entry is applied, so that no outcome becomes unknown.
+func (g *Group) continueTransfer() {
+	if target := g.leader.transferTarget; target != nil && g.appliedIndex == g.lastIndex {
+		g.loop.sendMessage(new(g.newCommitNotice(target)))
+		g.raft.TransferLeader(g.replicaID) // Without the abort, Raft would not repeat a lost request.
+		g.raft.TransferLeader(target.replicaID)
+		g.markDirty()
+	}
+}
+
+// successor is the leader that most recently replaced this replica. It may lead for less than one pollInterval.
+type successor struct {
+	nodeID    kv.NodeID
+	term      uint64
+	isPending bool // This replica is the last leader that it knows of.
+}
+
+func (g *Group) recordSuccessor() {
+	if g.leaderID == g.replicaID {
+		g.successor.isPending = true
+	} else if g.leaderID != 0 && g.successor.isPending {
+		g.successor = successor{nodeID: kv.GetNodeID(g.leaderID), term: g.term}
+	}
+}
+
+// TransferLeadership returns when the voter on nodeID has taken over, or with an error after an election timeout.
+func (g *Group) TransferLeadership(ctx context.Context, nodeID kv.NodeID) error {
+	deadline, hasStarted := time.Now().Add(transferTicks*tickInterval), false
+	var startTerm uint64
+	return g.host.pollUntil(ctx, pollInterval, func() (bool, error) {
+		return callOnLoop(ctx, g.loop, func() (bool, error) {
+			switch {
+			case g.leaderID != 0 && kv.GetNodeID(g.leaderID) == nodeID,
+				hasStarted && g.successor.nodeID == nodeID && g.successor.term > startTerm:
+				return true, nil
+			case !g.isLeader() && !hasStarted:
+				return false, ErrNotLeader
+			case time.Now().After(deadline):
+				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE,
+					"node_id=%d did not take over group_id=%d within an election timeout", nodeID, g.id)
+			case !g.isLeader() || hasStarted:
+				return false, nil
+			}
+			target := g.findFollower(kv.FindReplica(g.membership, nodeID))
+			if target == nil || !slices.Contains(g.membership.Voters, target.replicaID) {
+				return false, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is no voter of group_id=%d", nodeID, g.id)
+			}
+			if target.peer.getStatus() != 0 {
+				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d is unreachable or refuses leadership", nodeID)
+			}
+			g.startTransfer(target)
+			hasStarted, startTerm = g.leader.transferTarget == target, g.term
+			return false, nil
+		})
+	})
+}
+
+// ResignLeadership hands every led group to another voter and refuses leadership from now on.
+// It returns when the node leads no group that has another live voter, or when ctx ends.
+func (h *Host) ResignLeadership(ctx context.Context) {
+	h.isResigning.Store(true)
+	_ = h.pollUntil(ctx, 2*pollInterval, func() (bool, error) {
+		isDone := true
+		for _, l := range h.loops {
+			if !h.isStarted.Load() {
+				break
+			}
+			isYielding, err := callOnLoop(ctx, l, func() (bool, error) { return l.yieldLeaderships(), nil })
+			if err != nil {
+				return false, err
+			}
+			isDone = isDone && !isYielding
+		}
+		return isDone, nil
+	})
+}
+
+func (l *loop) yieldLeaderships() (isYielding bool) {
+	for _, g := range l.groups {
+		if g.isLeader() && g.yieldLeadership() {
+			isYielding = true
+		}
+	}
+	return isYielding
+}

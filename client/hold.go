@@ -4,10 +4,12 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
@@ -67,7 +69,7 @@ func deleteHold(ctx context.Context, meta *metaclient.Client, name string) error
 	return err
 }
 
-// holdEntry is an open snapshot or transaction, in the intrusive list of one shard.
+// holdEntry is an open snapshot or transaction, in one shard.
 type holdEntry struct {
 	ts         kv.Timestamp
 	shard      *holderShard
@@ -75,14 +77,17 @@ type holdEntry struct {
 
 	// These fields belong to the shard's mutex.
 	previous, next *holdEntry
-	needsHold      bool // The entry has been open for one interval, or was opened in the past.
+	isAged         bool // The entry has moved from the shard's list to its aged entries.
+	isInPast       bool // The entry was opened at an earlier timestamp.
 	isTooOld       bool // The safe point has passed ts, so the entry must not keep the hold from protecting others.
 }
 
 type holderShard struct {
 	mutex sync.Mutex
-	first *holdEntry
-	_     [48]byte // Separates the cache lines of shards.
+	first *holdEntry // The intrusive list of the entries that were opened in the current interval.
+	// aged holds the older entries weakly, so that one that is never closed stops holding back GC once it is unreachable.
+	aged []weak.Pointer[holdEntry]
+	_    [24]byte // Separates the cache lines of shards.
 }
 
 // snapshotHolder holds back GC for the open snapshots and transactions of a client, through one hold. Opening and
@@ -128,13 +133,16 @@ func (h *snapshotHolder) addEntry(entry *holdEntry, ts kv.Timestamp) {
 	shard.first = entry
 }
 
-// releaseHold removes the entry from its shard. Further calls have no effect.
+// releaseHold ends the entry. Further calls have no effect.
 func (e *holdEntry) releaseHold() {
 	if e.isReleased.Swap(true) {
 		return
 	}
 	e.shard.mutex.Lock()
 	defer e.shard.mutex.Unlock()
+	if e.isAged {
+		return // visitEntries removes it.
+	}
 	if e.previous != nil {
 		e.previous.next = e.next
 	} else {
@@ -153,13 +161,35 @@ func (h *snapshotHolder) visitEntries(visit func(*holdEntry)) {
 		for entry := shard.first; entry != nil; entry = entry.next {
 			visit(entry)
 		}
+		shard.aged = slices.DeleteFunc(shard.aged, func(pointer weak.Pointer[holdEntry]) bool {
+			entry := pointer.Value()
+			if entry == nil || entry.isReleased.Load() {
+				return true
+			}
+			visit(entry)
+			return false
+		})
+		shard.mutex.Unlock()
+	}
+}
+
+// ageEntries ends an interval.
+func (h *snapshotHolder) ageEntries() {
+	for i := range h.shards {
+		shard := &h.shards[i]
+		shard.mutex.Lock()
+		for shard.first != nil {
+			entry := shard.first
+			shard.first, shard.aged = entry.next, append(shard.aged, weak.Make(entry))
+			entry.previous, entry.next, entry.isAged = nil, nil, true
+		}
 		shard.mutex.Unlock()
 	}
 }
 
 // addPastEntry is addEntry for a timestamp that GC may be about to pass. It returns once the hold protects ts.
 func (h *snapshotHolder) addPastEntry(ctx context.Context, entry *holdEntry, ts kv.Timestamp) error {
-	entry.needsHold = true
+	entry.isInPast = true
 	h.addEntry(entry, ts)
 	err := h.updateHold(ctx, entry)
 	if err != nil {
@@ -181,7 +211,7 @@ func (h *snapshotHolder) runUpdateLoop(ctx context.Context) {
 		updateContext, cancel := context.WithTimeout(ctx, minimumHoldTTL)
 		_ = h.updateHold(updateContext, nil)
 		cancel()
-		h.visitEntries(func(entry *holdEntry) { entry.needsHold = true })
+		h.ageEntries()
 	}
 }
 
@@ -190,7 +220,7 @@ func (h *snapshotHolder) findOldestTimestamp() (oldestTS kv.Timestamp, isNeeded 
 	oldestTS = ^kv.Timestamp(0)
 	h.visitEntries(func(entry *holdEntry) {
 		if !entry.isTooOld {
-			oldestTS, isNeeded = min(oldestTS, entry.ts), isNeeded || entry.needsHold
+			oldestTS, isNeeded = min(oldestTS, entry.ts), isNeeded || entry.isAged || entry.isInPast
 		}
 	})
 	return oldestTS, isNeeded

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,27 @@ func TestGC3bHoldOfADeadClientExpires(t *testing.T) {
 		time.Sleep(time.Second)
 		_, _, err = snapshot.GetValue(f.ctx, []byte("a"))
 		f.requireError(err, client.ErrSnapshotTooOld)
+	})
+}
+
+func TestUnreachableSnapshotAndTransactionStopHoldingBackGC(t *testing.T) {
+	runWithShortRetention(t, func(f *fixture) {
+		commitTS := f.commitWrites("old", "a")
+		_, err := f.client.OpenSnapshotAt(f.ctx, commitTS)
+		f.requireSuccess(err)
+		f.beginWrites(f.client, "abandoned", "b")
+		reachable := f.beginWrites(f.client, "kept", "c")
+		f.commitWrites("new", "a")
+		time.Sleep(testRetention)
+		runtime.GC()
+		time.Sleep(4 * testRetention)
+		if safePoint := f.getStatus().GcSafePoint; safePoint != uint64(reachable.GetTimestamp()) {
+			f.Fatalf("gc_safe_point=%d: expected %d, the start of the reachable transaction", safePoint, reachable.GetTimestamp())
+		}
+		f.requireReaderValues(reachable, "old", "a")
+		commitTS, err = reachable.Commit(f.ctx)
+		f.requireSuccess(err)
+		f.waitUntilCollected(commitTS)
 	})
 }
 

@@ -160,3 +160,10 @@ replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts 
   and the old leader until it saw the target lead. Balancing or a split could replace the target between two polls.
 - **Fix:** the old leader records its successor. The command also accepts a later term or another range.
 - **Test:** `TestTransferLeaderReturnsIfTheTargetIsReplacedAtOnce`, which found the second poll.
+
+## One forgotten `Close` stopped version GC for the whole cluster
+- **Found:** by rereading the warning "always close it". The client's list of open snapshots kept each one reachable and renewed
+  its hold, so one error path without `Rollback` let every store's disk grow until that process restarted.
+- **Fix:** an entry that outlives an interval moves from the list to a weak pointer. A cleanup or weak pointer for every
+  snapshot was rejected without a run: it would add an allocation and a runtime call to each read.
+- **Test:** `TestUnreachableSnapshotAndTransactionStopHoldingBackGC`.

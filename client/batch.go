@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -201,6 +202,9 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 		}
 		return nil
 	})
+	if errors.Is(err, ErrConflict) { // RunTransaction retries a conflict until ctx ends.
+		err = convertError(retry.NewError(ctx, "execute a batch", err))
+	}
 	if err != nil {
 		return BatchResult{}, err
 	}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,9 +10,12 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func encodeInt64(value int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(value)) }
@@ -194,6 +198,21 @@ func TestBatchHandlesLargeValues(t *testing.T) {
 			}
 		}
 		f.requireInt64("b", 3)
+	})
+}
+
+func TestLargeBatchThatConflictsUntilItsDeadlineIsUnavailable(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		key := []byte("a")
+		startTS, err := f.cluster.Admin.Meta.GetTimestamp(f.ctx)
+		f.requireSuccess(err)
+		_, err = f.cluster.Admin.Coordinator.PrewriteKeys(f.ctx,
+			coordinator.Prewrite{StartTS: startTS, PrimaryKey: key, LockTTL: time.Minute}, []*pb.Mutation{{Key: key}})
+		f.requireSuccess(err)
+		_, err = f.client.ExecuteBatch(f.newDeadline(3*time.Second), client.SetValue(key, make([]byte, 2<<20)))
+		if f.requireError(err, client.ErrUnavailable, context.DeadlineExceeded); errors.Is(err, client.ErrConflict) {
+			f.Fatalf("err=%v: expected no ErrConflict", err)
+		}
 	})
 }
 

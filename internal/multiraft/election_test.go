@@ -128,7 +128,7 @@ func TestUnannouncedStepDownLeadsToAnElection(t *testing.T) {
 		stepDown func(*Group)
 	}{
 		"follower": {failoverTimeout, (*Group).restartRaft},
-		"removed":  {auditTicks*auditBucketCount*tickInterval + failoverTimeout, (*Group).remove},
+		"removed":  {auditTicks*auditBucketCount*tickInterval + failoverTimeout, (*Group).removeReplica},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *testCluster) {

@@ -131,8 +131,8 @@ func (g *Group) wake() {
 	}
 }
 
-// open starts the replica as an uninitialized one, unless it has been opened before.
-func (g *Group) open() {
+// openReplica starts the replica as an uninitialized one, unless it has been opened before.
+func (g *Group) openReplica() {
 	if g.log != nil || g.isRemoved {
 		return
 	}
@@ -141,7 +141,7 @@ func (g *Group) open() {
 			g.isRemoved = true
 			return
 		}
-		older.remove()
+		older.removeReplica()
 	}
 	g.loop.groups[g.id], g.log = g, g.host.log.GetGroup(g.id)
 	if g.log.GetReplicaID() != g.replicaID {
@@ -152,8 +152,8 @@ func (g *Group) open() {
 	g.restartRaft()
 }
 
-// initialize reconciles the log with checkpoint and starts to apply entries to stateMachine.
-func (g *Group) initialize(checkpoint Checkpoint, stateMachine StateMachine) {
+// attachStateMachine reconciles the log with checkpoint and starts to apply entries to stateMachine.
+func (g *Group) attachStateMachine(checkpoint Checkpoint, stateMachine StateMachine) {
 	g.handleReady()
 	if g.term < checkpoint.Term {
 		g.term, g.vote = checkpoint.Term, 0
@@ -219,8 +219,8 @@ func (g *Group) restartRaft() {
 	g.markDirty()
 }
 
-// stop ends the replica's part in Raft and fails its proposals.
-func (g *Group) stop() {
+// stopReplica ends the replica's part in Raft and fails its proposals.
+func (g *Group) stopReplica() {
 	if g.isRemoved {
 		return
 	}
@@ -293,8 +293,8 @@ func (g *Group) handleHealthChange(change healthChange) {
 	}
 }
 
-// audit repairs a view that lost messages have left wrong, in a group that seems stable.
-func (g *Group) audit() {
+// auditView repairs a view that lost messages have left wrong, in a group that seems stable.
+func (g *Group) auditView() {
 	switch {
 	case g.isRemoved:
 	case g.isLeader():
@@ -316,7 +316,7 @@ func (g *Group) RequestAudit() {
 	if !g.isAuditQueued.Swap(true) {
 		g.loop.postTask(func() {
 			g.isAuditQueued.Store(false)
-			g.audit()
+			g.auditView()
 		})
 	}
 }

@@ -68,8 +68,8 @@ func newLoop(h *Host) *loop {
 
 func (h *Host) getLoop(groupID uint64) *loop { return h.loops[groupID%uint64(len(h.loops))] }
 
-// post modifies the inbox and wakes the loop.
-func (l *loop) post(modify func(*inbox)) {
+// updateInbox modifies the inbox and wakes the loop.
+func (l *loop) updateInbox(modify func(*inbox)) {
 	l.inboxMutex.Lock()
 	modify(&l.inbox)
 	l.inboxMutex.Unlock()
@@ -77,12 +77,12 @@ func (l *loop) post(modify func(*inbox)) {
 }
 
 func (l *loop) postTask(task func()) {
-	l.post(func(in *inbox) { in.tasks = append(in.tasks, task) })
+	l.updateInbox(func(in *inbox) { in.tasks = append(in.tasks, task) })
 }
 
 // postTick merges with a tick that is still queued, so that a blocked loop does not catch up on timeouts.
 func (l *loop) postTick(change healthChange) {
-	l.post(func(in *inbox) {
+	l.updateInbox(func(in *inbox) {
 		in.hasTick, in.change.isLocal = true, in.change.isLocal || change.isLocal
 		for _, nodeID := range change.nodeIDs {
 			if !slices.Contains(in.change.nodeIDs, nodeID) {
@@ -127,7 +127,7 @@ func (h *Host) receiveMessages(_ *peer, f frame) error {
 		for count < len(messages) && h.getLoop(messages[count].groupID) == l {
 			count++
 		}
-		l.post(func(in *inbox) {
+		l.updateInbox(func(in *inbox) {
 			if len(in.messages) >= maxInboxMessageCount || in.messageSize >= maxInboxSize {
 				return
 			}
@@ -189,7 +189,7 @@ func (l *loop) recoverFailure() {
 
 func (l *loop) stopGroups() {
 	for _, g := range l.groups {
-		g.stop()
+		g.stopReplica()
 	}
 }
 
@@ -247,7 +247,7 @@ func (l *loop) handleTick(change healthChange) {
 		bucket := uint64(l.tickCount/auditTicks) % auditBucketCount
 		for groupID, g := range l.groups {
 			if groupID%auditBucketCount == bucket {
-				g.audit()
+				g.auditView()
 			}
 		}
 	}

@@ -161,7 +161,7 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
 // others need the old quorum until they learn that the change is committed.
 func (g *Group) applyOwnRemoval(entry *raftpb.Entry, change *raftpb.ConfChangeV2) {
 	if !g.isLeader() {
-		g.remove()
+		g.removeReplica()
 		return
 	}
 	for _, f := range g.leader.followers {

@@ -155,7 +155,7 @@ func (l *loop) requestSync() {
 			f.peer.sendFrame(methodMessages, f.body)
 		}
 		if len(actions) > 0 {
-			l.post(func(in *inbox) { in.synced = append(in.synced, actions...) })
+			l.updateInbox(func(in *inbox) { in.synced = append(in.synced, actions...) })
 		}
 		l.host.metrics.syncLatency.Observe(time.Since(startTime).Seconds())
 	})

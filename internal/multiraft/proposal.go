@@ -73,7 +73,7 @@ func (g *Group) Propose(term uint64, data []byte, done func(error)) {
 	q.isScheduled = true
 	q.mutex.Unlock()
 	if !wasScheduled {
-		g.loop.post(func(in *inbox) { in.proposers = append(in.proposers, g) })
+		g.loop.updateInbox(func(in *inbox) { in.proposers = append(in.proposers, g) })
 	}
 }
 

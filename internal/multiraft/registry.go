@@ -24,7 +24,7 @@ func (h *Host) recoverGroups() {
 			g.recovered.term, g.recovered.vote, _ = log.GetHardState()
 			g.isReplaying.Store(g.recovered.lastIndex >= g.recovered.firstIndex || g.recovered.vote == replicaID)
 			h.groups[groupID] = g
-			g.loop.postTask(g.open)
+			g.loop.postTask(g.openReplica)
 		}
 	}
 }
@@ -61,12 +61,12 @@ func (h *Host) AddGroup(
 		h.startupCheckpoints[groupID] = checkpoint
 	}
 	g.loop.postTask(func() {
-		g.open()
+		g.openReplica()
 		if g.isRemoved {
 			g.loop.runAfterSync(func() { g.checkError(stateMachine.Destroy()) })
 			return
 		}
-		g.initialize(checkpoint, stateMachine)
+		g.attachStateMachine(checkpoint, stateMachine)
 		if campaign || len(g.voters.replicaIDs) == 1 {
 			g.campaign()
 		}
@@ -115,7 +115,7 @@ func (l *loop) findReplica(groupID uint64, replicaID kv.ReplicaID, mayCreate boo
 		g.removeAfterApply()
 	}
 	if g = l.host.registerReplica(groupID, replicaID); g != nil {
-		g.open()
+		g.openReplica()
 	}
 	return g
 }
@@ -132,7 +132,7 @@ func (g *Group) hasUnappliedCommits() bool {
 	return g.stateMachine != nil && !g.isExcluded && g.appliedIndex < g.commit
 }
 
-// removeAfterApply is remove for a replica that another node reports as removed. Its committed entries are applied
+// removeAfterApply is removeReplica for a replica that another node reports as removed. Its committed entries are applied
 // first: one may create a group, whose quorum counts on this node to hold the data. During recovery, an uninitialized
 // replica may be such a group, with such entries of its own; it stays, and its next query repeats the report.
 func (g *Group) removeAfterApply() {
@@ -140,7 +140,7 @@ func (g *Group) removeAfterApply() {
 		return
 	}
 	if g.isRemovalPending = g.hasUnappliedCommits(); !g.isRemovalPending {
-		g.remove()
+		g.removeReplica()
 	}
 }
 
@@ -161,12 +161,12 @@ func (h *Host) awaitRecovery() {
 	})
 }
 
-// remove stops the replica, writes its tombstone and then destroys its data.
-func (g *Group) remove() {
+// removeReplica stops the replica, writes its tombstone and then destroys its data.
+func (g *Group) removeReplica() {
 	if g.isRemoved {
 		return
 	}
-	g.stop()
+	g.stopReplica()
 	g.setMembership(nil)
 	if !g.hasAddedGroups {
 		g.writeTombstone()

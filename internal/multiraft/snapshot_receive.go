@@ -79,7 +79,7 @@ func (h *Host) findIncomingSnapshot(request *pb.RaftSnapshotRequest) (*incomingS
 	s.ctx, s.cancel = context.WithCancelCause(h.ctx)
 	transferID := request.TransferId
 	if h.startGoroutine(func() {
-		err := s.receive()
+		err := s.receiveTransfer()
 		t.mutex.Lock()
 		delete(t.incoming, transferID)
 		t.mutex.Unlock()
@@ -109,14 +109,14 @@ func (h *Host) validateSnapshotStart(start *pb.RaftSnapshotStart) error {
 	return nil
 }
 
-// receive returns nil once the synced log covers the checkpoint.
-func (s *incomingSnapshot) receive() error {
+// receiveTransfer returns nil once the synced log covers the checkpoint.
+func (s *incomingSnapshot) receiveTransfer() error {
 	request, err := s.readRequest(0)
 	if err != nil {
 		return err
 	}
 	isNeeded := false
-	if err := s.runAndSync(func() (err error) { isNeeded, err = s.admit(); return err }); err != nil || !isNeeded {
+	if err := s.runAndSync(func() (err error) { isNeeded, err = s.admitTransfer(); return err }); err != nil || !isNeeded {
 		return err
 	}
 	sink, err := s.host.config.Application.ReceiveSnapshot(s.start.GroupId, s.checkpoint, request.Data)
@@ -143,7 +143,7 @@ func (s *incomingSnapshot) receive() error {
 	if err := sink.Finish(); err != nil {
 		return err
 	}
-	return s.runAndSync(func() error { return s.install(sink) })
+	return s.runAndSync(func() error { return s.installSnapshot(sink) })
 }
 
 // readRequest returns the step with the given sequence, or a duplicate of an earlier one.
@@ -177,9 +177,9 @@ func (s *incomingSnapshot) runAndSync(task func() error) error {
 	}
 }
 
-// admit makes the replica follow the sender, and reports whether it needs the data. The sync that follows makes the
+// admitTransfer makes the replica follow the sender, and reports whether it needs the data. The sync that follows makes the
 // replica id and a term of at least the checkpoint's durable before the checkpoint is.
-func (s *incomingSnapshot) admit() (bool, error) {
+func (s *incomingSnapshot) admitTransfer() (bool, error) {
 	start := s.start
 	g := s.host.getLoop(start.GroupId).findReplica(start.GroupId, start.ToReplicaId, true)
 	if g == nil {
@@ -218,7 +218,7 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 	return true, nil
 }
 
-func (s *incomingSnapshot) install(sink SnapshotSink) error {
+func (s *incomingSnapshot) installSnapshot(sink SnapshotSink) error {
 	g := s.group
 	if isNeeded, err := s.checkNeed(); !isNeeded {
 		return err
@@ -230,7 +230,7 @@ func (s *incomingSnapshot) install(sink SnapshotSink) error {
 	if !g.checkError(err) {
 		return err
 	}
-	g.initialize(s.checkpoint, stateMachine)
+	g.attachStateMachine(s.checkpoint, stateMachine)
 	s.host.metrics.snapshotCount.WithLabelValues("installed").Inc()
 	s.host.logger.Info("installed snapshot", "group_id", g.id, "index", s.checkpoint.Index)
 	return nil

@@ -30,10 +30,7 @@ type backupJob struct {
 // CreateBackup writes snapshot, which the caller keeps open to hold back GC, to the absent or empty options.Directory.
 // It only reads the cluster. After a failure it deletes the files that it wrote.
 func CreateBackup(
-	ctx context.Context,
-	session *admin.Session,
-	snapshot *client.Snapshot,
-	options Options,
+	ctx context.Context, session *admin.Session, snapshot *client.Snapshot, options Options,
 ) (Summary, error) {
 	job := &backupJob{Options: options, snapshot: snapshot}
 	job.builders.New = func() any { return &fileBuilder{} }
@@ -60,11 +57,7 @@ func CreateBackup(
 		return Summary{}, err
 	}
 	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
-		return Summary{}, fmt.Errorf(
-			"directory %s holds %q: expected an empty or absent directory",
-			job.Directory,
-			names[0],
-		)
+		return Summary{}, fmt.Errorf("directory %s holds %q: expected an empty or absent directory", job.Directory, names[0])
 	}
 	if err := job.copySpans(ctx, spans); err != nil {
 		job.removeFiles(spans)

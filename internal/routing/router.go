@@ -87,21 +87,12 @@ func NewBackoff() retry.Backoff {
 // GetCachedRoute returns the route of the range that holds key, or nil. It does not block.
 func (r *Router) GetCachedRoute(key []byte) *Route { return r.cache.findRoute(key, false) }
 
-// UpdateRoute caches route unless a newer one is known.
-func (r *Router) UpdateRoute(route *pb.RangeRoute) {
-	r.cache.updateRoutes([]*pb.RangeRoute{route}, false)
-}
-
 // LocateKey returns the route of the range that holds key, from the cache if possible.
 func (r *Router) LocateKey(ctx context.Context, key []byte) (*Route, error) {
 	return r.locateRange(ctx, key, false)
 }
 
-// LocateEndKey is LocateKey for the keys just below endKey. An empty endKey is the end of the key space.
-func (r *Router) LocateEndKey(ctx context.Context, endKey []byte) (*Route, error) {
-	return r.locateRange(ctx, endKey, true)
-}
-
+// locateRange is LocateKey, or if isReverse, locates the keys just below key. An empty key is then the end of the key space.
 func (r *Router) locateRange(ctx context.Context, key []byte, isReverse bool) (*Route, error) {
 	if route := r.cache.findRoute(key, isReverse); route != nil {
 		return route, nil

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,6 +30,8 @@ const (
 	// leaderVariable names the environment variable that holds the cluster id and the leader's address.
 	leaderVariable = "PERKV_BENCHMARK_LEADER"
 )
+
+var storeCPUs = flag.String("store-cpus", "", "CPU list, as for taskset, of the simulated stores (default: inherited)")
 
 // loopbackGroup is three meta members on TCP and the real disk, in the benchmark's process.
 type loopbackGroup struct {
@@ -144,8 +147,11 @@ func BenchmarkStoreProcess(b *testing.B) {
 
 // startStoreProcess runs the stores in another process, so that they share no scheduler or heap with the members.
 func (g *loopbackGroup) startStoreProcess() {
-	command := exec.CommandContext(g.Context(), os.Args[0],
-		"-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x")
+	arguments := []string{os.Args[0], "-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x"}
+	if *storeCPUs != "" {
+		arguments = append([]string{"taskset", "-c", *storeCPUs}, arguments...)
+	}
+	command := exec.CommandContext(g.Context(), arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(),
 		fmt.Sprintf("%s=%d %s", leaderVariable, g.cluster.ClusterId, g.cluster.LeaderAddress))
 	_, err := command.StdinPipe()

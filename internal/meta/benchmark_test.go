@@ -31,7 +31,10 @@ const (
 	leaderVariable = "PERKV_BENCHMARK_LEADER"
 )
 
-var storeCPUs = flag.String("store-cpus", "", "CPU list, as for taskset, of the simulated stores (default: inherited)")
+var (
+	storeCPUs      = flag.String("store-cpus", "", "CPU list, as for taskset, of the simulated stores (default: inherited)")
+	lookupInterval = flag.Duration("lookup-interval", 50*time.Millisecond, "time between the look-ups of a simulated store")
+)
 
 // loopbackGroup is three meta members on TCP and the real disk, in the benchmark's process.
 type loopbackGroup struct {
@@ -89,7 +92,7 @@ func (g *loopbackGroup) connectPeer(address string) *transport.Peer {
 }
 
 // startStores sends heartbeats for 1,000 stores with 150 ranges each. Each store has its own connection,
-// reports a tenth of its ranges in every heartbeat, and looks up 20 keys a second.
+// reports a tenth of its ranges in every heartbeat, and looks up a key every -lookup-interval.
 func (g *loopbackGroup) startStores() {
 	const reportsPerHeartbeat = 15
 	var stores sync.WaitGroup
@@ -117,22 +120,29 @@ func (g *loopbackGroup) startStores() {
 				}},
 			)
 		}
-		stores.Go(func() {
-			for ; g.Context().Err() == nil; time.Sleep(250 * time.Millisecond) {
-				request.Position.Sequence++
-				offset := int(request.Position.Sequence) * reportsPerHeartbeat % rangesPerStore
-				request.Ranges = reports[offset : offset+reportsPerHeartbeat]
-				_ = peer.Call(g.Context(), transport.MethodStoreHeartbeat, request, &pb.StoreHeartbeatResponse{}, 0)
-			}
+		g.startPeriodicCall(&stores, 250*time.Millisecond, func() {
+			request.Position.Sequence++
+			offset := int(request.Position.Sequence) * reportsPerHeartbeat % rangesPerStore
+			request.Ranges = reports[offset : offset+reportsPerHeartbeat]
+			_ = peer.Call(g.Context(), transport.MethodStoreHeartbeat, request, &pb.StoreHeartbeatResponse{}, 0)
 		})
-		stores.Go(func() {
-			for ; g.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
-				key := fmt.Appendf(nil, "%08d", 1+rand.IntN(storeCount*rangesPerStore))
-				request := &pb.LocateRangesRequest{Key: key, Limit: 1}
-				_ = peer.Call(g.Context(), transport.MethodLocateRanges, request, &pb.LocateRangesResponse{}, 0)
-			}
+		g.startPeriodicCall(&stores, *lookupInterval, func() {
+			key := fmt.Appendf(nil, "%08d", 1+rand.IntN(storeCount*rangesPerStore))
+			request := &pb.LocateRangesRequest{Key: key, Limit: 1}
+			_ = peer.Call(g.Context(), transport.MethodLocateRanges, request, &pb.LocateRangesResponse{}, 0)
 		})
 	}
+}
+
+// startPeriodicCall runs call on a ticker with a random phase, as independent machines do. With a sleep after each
+// reply, the stores that one stall has delayed would send together from then on.
+func (g *loopbackGroup) startPeriodicCall(group *sync.WaitGroup, interval time.Duration, call func()) {
+	group.Go(func() {
+		time.Sleep(rand.N(interval))
+		for ticks := time.Tick(interval); g.Context().Err() == nil; <-ticks {
+			call()
+		}
+	})
 }
 
 // BenchmarkStoreProcess is the child process of BenchmarkOracle. It runs until its standard input closes.
@@ -147,7 +157,10 @@ func BenchmarkStoreProcess(b *testing.B) {
 
 // startStoreProcess runs the stores in another process, so that they share no scheduler or heap with the members.
 func (g *loopbackGroup) startStoreProcess() {
-	arguments := []string{os.Args[0], "-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x"}
+	arguments := []string{
+		os.Args[0], "-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x",
+		"-lookup-interval=" + lookupInterval.String(),
+	}
 	if *storeCPUs != "" {
 		arguments = append([]string{"taskset", "-c", *storeCPUs}, arguments...)
 	}

@@ -10,7 +10,9 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,22 +23,25 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
 	storeCount, rangesPerStore = 1000, 150
-	// leaderVariable names the environment variable that holds the cluster id and the leader's address.
-	leaderVariable = "PERKV_BENCHMARK_LEADER"
+	heapHeadroom               = 1 << 30 // That of `perkv meta` with a memory limit of 8 GiB.
+	// inputVariable names the environment variable that holds the input of a child process.
+	inputVariable = "PERKV_BENCHMARK_INPUT"
 )
 
 var (
-	storeCPUs      = flag.String("store-cpus", "", "CPU list, as for taskset, of the simulated stores (default: inherited)")
+	leaderCPUs     = flag.String("leader-cpus", "", "CPU list of the leader; if set, each member has its own process")
+	storeCPUs      = flag.String("store-cpus", "", "CPU list of the simulated stores (default: inherited)")
 	lookupInterval = flag.Duration("lookup-interval", 50*time.Millisecond, "time between the look-ups of a simulated store")
 )
 
-// loopbackGroup is three meta members on TCP and the real disk, in the benchmark's process.
+// loopbackGroup is three meta members on TCP and the real disk.
 type loopbackGroup struct {
 	*testing.B
 	cluster pb.GetClusterResponse
@@ -70,19 +75,71 @@ func startLoopbackGroup(b *testing.B) *loopbackGroup {
 		addresses[index] = listener.Addr().String()
 		g.requireSuccess(listener.Close())
 	}
-	var members sync.WaitGroup
+	processIDs := map[string]int{}
 	for _, address := range addresses {
-		server, err := NewServer(node.Config{
-			FS: vfs.Default, Network: memberNetwork{addresses: addresses}, DataDirectory: b.TempDir(),
-			ListenAddress: address, JoinAddresses: addresses, MemoryLimit: 1 << 30,
-		})
-		g.requireSuccess(err)
-		members.Go(func() { _ = server.Run(b.Context()) })
+		input := strings.Join(append([]string{address, b.TempDir()}, addresses...), " ")
+		if *leaderCPUs == "" {
+			g.startMember(input)
+		} else {
+			processIDs[address] = g.startChildProcess("MemberProcess", input)
+		}
 	}
-	b.Cleanup(members.Wait)
+	for _, address := range addresses {
+		g.requireSuccess(retry.WaitUntil(b.Context(), func() error {
+			return g.connectPeer(address).Call(b.Context(), transport.MethodGetCluster, &pb.Empty{}, &g.cluster, 0)
+		}))
+	}
 	g.requireSuccess(g.connectPeer(addresses[0]).Call(b.Context(), transport.MethodInit, &pb.InitRequest{}, &g.cluster, 0))
+	g.pinProcess(processIDs[g.cluster.LeaderAddress], *leaderCPUs)
 	return g
 }
+
+// startMember runs a member in this process. input holds its address, its data directory and the join addresses.
+func (g *loopbackGroup) startMember(input string) {
+	fields := strings.Fields(input)
+	server, err := NewServer(node.Config{
+		FS: vfs.Default, Network: memberNetwork{addresses: fields[2:]}, DataDirectory: fields[1],
+		ListenAddress: fields[0], JoinAddresses: fields[2:], MemoryLimit: 1 << 30,
+	})
+	g.requireSuccess(err)
+	var member sync.WaitGroup
+	member.Go(func() { _ = server.Run(g.Context()) })
+	g.Cleanup(member.Wait)
+}
+
+// startChildProcess runs the benchmark of that name.
+func (g *loopbackGroup) startChildProcess(name, input string) (processID int) {
+	command := exec.CommandContext(g.Context(), os.Args[0], "-test.run=^$", "-test.bench="+name, "-test.benchtime=1x",
+		"-lookup-interval="+lookupInterval.String())
+	command.Env = append(os.Environ(), inputVariable+"="+input)
+	_, err := command.StdinPipe()
+	g.requireSuccess(errors.Join(err, command.Start()))
+	g.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.
+	return command.Process.Pid
+}
+
+// pinProcess moves a process to cpuList, which has the syntax of taskset, unless that is empty.
+func (g *loopbackGroup) pinProcess(processID int, cpuList string) {
+	if cpuList != "" {
+		g.requireSuccess(exec.Command("taskset", "-a", "-c", "-p", cpuList, fmt.Sprint(processID)).Run())
+		time.Sleep(2 * time.Second) // The runtime adapts GOMAXPROCS once a second.
+	}
+}
+
+// runChildProcess calls start with the input of startChildProcess, and returns when the standard input closes.
+func runChildProcess(b *testing.B, start func(g *loopbackGroup, input string)) {
+	if os.Getenv(inputVariable) == "" {
+		b.Skip("only BenchmarkOracle starts this process")
+	}
+	runtime.SetDefaultGOMAXPROCS() // Package testing has fixed the value, but pinProcess must change it.
+	process.SetHeapHeadroom(heapHeadroom)
+	start(&loopbackGroup{B: b}, os.Getenv(inputVariable))
+	_, _ = io.Copy(io.Discard, os.Stdin)
+}
+
+func BenchmarkMemberProcess(b *testing.B) { runChildProcess(b, (*loopbackGroup).startMember) }
+
+func BenchmarkStoreProcess(b *testing.B) { runChildProcess(b, (*loopbackGroup).startStores) }
 
 func (g *loopbackGroup) connectPeer(address string) *transport.Peer {
 	pool := transport.NewPool(transport.PoolConfig{})
@@ -93,8 +150,10 @@ func (g *loopbackGroup) connectPeer(address string) *transport.Peer {
 
 // startStores sends heartbeats for 1,000 stores with 150 ranges each. Each store has its own connection,
 // reports a tenth of its ranges in every heartbeat, and looks up a key every -lookup-interval.
-func (g *loopbackGroup) startStores() {
+func (g *loopbackGroup) startStores(input string) {
 	const reportsPerHeartbeat = 15
+	_, err := fmt.Sscan(input, &g.cluster.ClusterId, &g.cluster.LeaderAddress)
+	g.requireSuccess(err)
 	var stores sync.WaitGroup
 	g.Cleanup(stores.Wait)
 	for index := range storeCount {
@@ -145,31 +204,10 @@ func (g *loopbackGroup) startPeriodicCall(group *sync.WaitGroup, interval time.D
 	})
 }
 
-// BenchmarkStoreProcess is the child process of BenchmarkOracle. It runs until its standard input closes.
-func BenchmarkStoreProcess(b *testing.B) {
-	g := &loopbackGroup{B: b}
-	if _, err := fmt.Sscan(os.Getenv(leaderVariable), &g.cluster.ClusterId, &g.cluster.LeaderAddress); err != nil {
-		b.Skip("only BenchmarkOracle starts this process")
-	}
-	g.startStores()
-	_, _ = io.Copy(io.Discard, os.Stdin)
-}
-
 // startStoreProcess runs the stores in another process, so that they share no scheduler or heap with the members.
 func (g *loopbackGroup) startStoreProcess() {
-	arguments := []string{
-		os.Args[0], "-test.run=^$", "-test.bench=StoreProcess", "-test.benchtime=1x",
-		"-lookup-interval=" + lookupInterval.String(),
-	}
-	if *storeCPUs != "" {
-		arguments = append([]string{"taskset", "-c", *storeCPUs}, arguments...)
-	}
-	command := exec.CommandContext(g.Context(), arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(),
-		fmt.Sprintf("%s=%d %s", leaderVariable, g.cluster.ClusterId, g.cluster.LeaderAddress))
-	_, err := command.StdinPipe()
-	g.requireSuccess(errors.Join(err, command.Start()))
-	g.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.
+	input := fmt.Sprint(g.cluster.ClusterId, " ", g.cluster.LeaderAddress)
+	g.pinProcess(g.startChildProcess("StoreProcess", input), *storeCPUs)
 	peer, status := g.connectPeer(g.cluster.LeaderAddress), &pb.GetStatusResponse{}
 	for deadline := time.Now().Add(2 * time.Minute); status.RangeCount < storeCount*rangesPerStore; {
 		if time.Sleep(500 * time.Millisecond); time.Now().After(deadline) {
@@ -213,7 +251,7 @@ func (g *loopbackGroup) measureOracle(b *testing.B, connectionCount, depth int) 
 }
 
 func BenchmarkOracle(b *testing.B) {
-	process.SetHeapHeadroom(1 << 30) // As `perkv meta` does with a memory limit of 8 GiB.
+	process.SetHeapHeadroom(heapHeadroom)
 	g := startLoopbackGroup(b)
 	for _, rangeCount := range []int{0, 150_000} {
 		if rangeCount > 0 {

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -24,12 +25,16 @@ import (
 // Directory is safe for concurrent use. Its zero value is empty.
 type Directory struct {
 	mutex            sync.RWMutex
-	ranges           btree.Map[string, *Range] // By start key.
+	ranges           btree.Map[string, *slot] // By start key.
+	slots            map[string]*slot         // The same entries, for look-ups of an exact start key.
 	coverage         Coverage
 	unconfirmedCount int
 	storeCounts      map[kv.NodeID]StoreCounts
 	copysets         map[string]*copyset
 }
+
+// slot holds one entry. A new size or load replaces the entry under the read lock, and leaves the tree unchanged.
+type slot = atomic.Pointer[Range]
 
 // StoreCounts counts the ranges of one store.
 type StoreCounts struct{ ReplicaCount, LeaderCount int }
@@ -64,16 +69,11 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 	if report.Load > 0 && !math.IsInf(report.Load, 0) {
 		load = report.Load
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	// Most reports change only the size or the load, which no count depends on.
-	if known, isFound := d.ranges.Get(string(report.Range.StartKey)); isFound && known.IsConfirmed() &&
-		known.Leader == leader && known.Term == report.Term && known.Descriptor.EqualVT(report.Range) {
-		entry := *known
-		entry.SizeBytes, entry.Load = report.SizeBytes, load
-		d.ranges.Set(string(report.Range.StartKey), &entry)
+	if d.updateUsage(report, leader, load) {
 		return
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	descriptor := report.Range.CloneVT()
 	entry := &Range{
 		Descriptor: descriptor, Voters: ListNodes(descriptor.Membership.Voters), Leader: leader, Term: report.Term,
@@ -101,6 +101,7 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 	for _, other := range overlapping {
 		old := other.Descriptor
 		d.ranges.Delete(string(old.StartKey))
+		delete(d.slots, string(old.StartKey))
 		d.updateCounts(other, -1)
 		if bytes.Compare(old.StartKey, descriptor.StartKey) < 0 {
 			d.insertRange(other.newRemainder(old.StartKey, descriptor.StartKey))
@@ -113,15 +114,37 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 	d.coverage.AddSpan(descriptor.StartKey, descriptor.EndKey)
 }
 
+// updateUsage records report and returns true if only its size or load is new, as in most reports.
+func (d *Directory) updateUsage(report *pb.RangeReport, leader kv.NodeID, load float64) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	target := d.slots[string(report.Range.StartKey)]
+	if target == nil {
+		return false
+	}
+	known := target.Load()
+	if !known.IsConfirmed() || known.Leader != leader || known.Term != report.Term ||
+		!known.Descriptor.EqualVT(report.Range) {
+		return false
+	}
+	entry := *known
+	entry.SizeBytes, entry.Load = report.SizeBytes, load
+	target.Store(&entry)
+	return true
+}
+
 func (d *Directory) insertRange(entry *Range) {
-	d.ranges.Set(string(entry.Descriptor.StartKey), entry)
+	if d.slots == nil {
+		d.slots, d.storeCounts, d.copysets = map[string]*slot{}, map[kv.NodeID]StoreCounts{}, map[string]*copyset{}
+	}
+	startKey, target := string(entry.Descriptor.StartKey), new(slot)
+	target.Store(entry)
+	d.ranges.Set(startKey, target)
+	d.slots[startKey] = target
 	d.updateCounts(entry, 1)
 }
 
 func (d *Directory) updateCounts(entry *Range, delta int) {
-	if d.storeCounts == nil {
-		d.storeCounts, d.copysets = map[kv.NodeID]StoreCounts{}, map[string]*copyset{}
-	}
 	if !entry.IsConfirmed() {
 		d.unconfirmedCount += delta
 	}
@@ -151,13 +174,13 @@ func (d *Directory) updateCounts(entry *Range, delta int) {
 // ascendFrom visits the entries that end after key, in order.
 func (d *Directory) ascendFrom(key []byte, visit func(*Range) bool) {
 	start := string(key)
-	d.ranges.Descend(start, func(previousStart string, previous *Range) bool {
-		if kv.ContainsKey(previous.Descriptor, key) {
+	d.ranges.Descend(start, func(previousStart string, previous *slot) bool {
+		if kv.ContainsKey(previous.Load().Descriptor, key) {
 			start = previousStart
 		}
 		return false
 	})
-	d.ranges.Ascend(start, func(_ string, entry *Range) bool { return visit(entry) })
+	d.ranges.Ascend(start, func(_ string, next *slot) bool { return visit(next.Load()) })
 }
 
 // FindRange returns the range that holds key, or nil.
@@ -185,10 +208,11 @@ func (d *Directory) LocateRanges(key []byte, limit int, isReverse bool) []*Range
 		return ranges
 	}
 	pivot := string(key)
-	visit := func(start string, entry *Range) bool {
+	visit := func(start string, previous *slot) bool {
 		if pivot != "" && start == pivot {
 			return true
 		}
+		entry := previous.Load()
 		if !kv.ContainsEndKey(entry.Descriptor, key) {
 			return false
 		}
@@ -220,7 +244,19 @@ func (d *Directory) ListAllRanges() []*Range {
 	d.mutex.Lock()
 	snapshot := d.ranges.Copy()
 	d.mutex.Unlock()
-	return snapshot.Values()
+	ranges := make([]*Range, 0, snapshot.Len())
+	snapshot.Scan(func(_ string, next *slot) bool {
+		ranges = append(ranges, next.Load())
+		return true
+	})
+	return ranges
+}
+
+// HasGap reports whether some keys have no entry. Once it is false, it stays false (invariant 2).
+func (d *Directory) HasGap() bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.coverage.FindGap() != nil
 }
 
 // GetStoreCounts returns the number of replicas and leaders on nodeID.

@@ -204,3 +204,16 @@ func TestRepeatedReportUpdatesTheSizeAndLoadOfANewEntry(t *testing.T) {
 		t.Errorf("counts=%+v, expected one replica and one leader", counts)
 	}
 }
+
+func TestHasGapUntilEveryKeyIsReported(t *testing.T) {
+	var d Directory
+	for index, bounds := range [][2]string{{"p", ""}, {"", "g"}, {"g", "p"}} {
+		if !d.HasGap() {
+			t.Fatalf("HasGap is false after %d reports: expected true", index)
+		}
+		d.AddReport(newReport(uint64(index+1), bounds[0], bounds[1], 2, 5, 1), 1, time.Time{})
+	}
+	if d.HasGap() {
+		t.Error("HasGap is true: expected false")
+	}
+}

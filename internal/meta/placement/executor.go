@@ -99,9 +99,9 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 	for _, scatter := range scatters {
 		cluster.ScatterSpans = append(cluster.ScatterSpans, scatter.span)
 	}
+	cluster.HasGap = e.config.Directory.HasGap()
 	// An action that is not in InFlight has been reported, because the ranges are read afterwards.
 	cluster.Ranges = e.config.Directory.ListAllRanges()
-	cluster.HasGap = hasGap(cluster.Ranges)
 	actions := Plan(cluster)
 
 	e.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -54,6 +55,9 @@ type rangeState struct {
 	isBusy        bool // No action may start.
 }
 
+// rangeStatePool holds the largest allocation of a plan, 11 MB for 150,000 ranges.
+var rangeStatePool syncutil.Pool[[]rangeState]
+
 // copyset holds the ranges that have the same voters and are not busy.
 type copyset struct {
 	voters []kv.NodeID
@@ -81,7 +85,10 @@ type planner struct {
 // Plan returns the actions to start now, most urgent first, within the limits of each store and of the cluster.
 func Plan(cluster *Cluster) []Action {
 	p := newPlanner(cluster)
-	ranges := p.newRangeStates()
+	buffer := rangeStatePool.Get()
+	defer rangeStatePool.Put(buffer)
+	*buffer = p.appendRangeStates((*buffer)[:0])
+	ranges := *buffer
 	p.computeScores(ranges)
 	copysets := listCopysets(ranges)
 	p.repairRanges(copysets)
@@ -100,18 +107,6 @@ func Plan(cluster *Cluster) []Action {
 		p.balanceLeaders(scattered)
 	}
 	return p.actions
-}
-
-// hasGap reports whether some keys have no range.
-func hasGap(ranges []*directory.Range) bool {
-	var nextKey []byte
-	for _, entry := range ranges {
-		if !bytes.Equal(entry.Descriptor.StartKey, nextKey) {
-			return true
-		}
-		nextKey = entry.Descriptor.EndKey
-	}
-	return len(nextKey) > 0
 }
 
 func newPlanner(cluster *Cluster) *planner {
@@ -146,11 +141,10 @@ func (p *planner) getStore(nodeID kv.NodeID) *storeState {
 	return &p.stores[nodeID]
 }
 
-func (p *planner) newRangeStates() []rangeState {
-	ranges := make([]rangeState, len(p.cluster.Ranges))
-	for index, entry := range p.cluster.Ranges {
-		state := &ranges[index]
-		state.Range, state.voters, state.leader = entry, entry.Voters, entry.Leader
+func (p *planner) appendRangeStates(ranges []rangeState) []rangeState {
+	ranges = slices.Grow(ranges, len(p.cluster.Ranges))
+	for _, entry := range p.cluster.Ranges {
+		state := rangeState{Range: entry, voters: entry.Voters, leader: entry.Leader}
 		action, isInFlight := p.cluster.InFlight[entry.Descriptor.RangeId]
 		if isInFlight {
 			state.voters, state.leader = action.Voters, action.Leader
@@ -162,6 +156,7 @@ func (p *planner) newRangeStates() []rangeState {
 		state.hasLearner = len(entry.Descriptor.Membership.Learners) > 0
 		state.isBusy = isInFlight || !entry.IsConfirmed() || !p.getStore(entry.Leader).IsUp ||
 			len(entry.Descriptor.Membership.OutgoingVoters) > 0 || p.cluster.Deferred[entry.Descriptor.RangeId]
+		ranges = append(ranges, state)
 	}
 	return ranges
 }

@@ -167,3 +167,13 @@ replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts 
 - **Fix:** an entry that outlives an interval moves from the list to a weak pointer. A cleanup or weak pointer for every
   snapshot was rejected without a run: it would add an allocation and a runtime call to each read.
 - **Test:** `TestUnreachableSnapshotAndTransactionStopHoldingBackGC`.
+
+## A restored cluster answered reads from before the restore
+- **Found:** by rereading the limit "older versions are not copied". `perkv get --at` the backup's timestamp reported every key as
+  absent, and a timestamp inside the restore showed a part of the rows. A TiKV client that asked about a transaction of the former
+  cluster was told that it had never committed. This lasted until the safe point passed the restore, 10 minutes after its end.
+- **Cause:** the new cluster continues the old one's timestamps, but its safe point said that its history was complete from 0.
+- **Fix:** the restore's last transaction raises the read safe point to its own start timestamp, and only if the marker still exists.
+  Raising it to the current time would let a paused, replaced run discard the history and holds of a cluster that is in service.
+  Stores learn the safe point from their next heartbeat; the Go client and the gateway check a past timestamp with meta, at once.
+- **Tests:** `TestRestoredClusterRefusesOlderTimestamps`, `TestReplacedRestoreKeepsTheLaterHistory`.

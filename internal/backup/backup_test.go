@@ -19,6 +19,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -333,5 +334,60 @@ func TestPausedRestoreCannotOverwriteLaterWrites(t *testing.T) {
 		requireError(t, err, "another process has taken over")
 		expected[string(key)] = "new"
 		requireRows(t, session.Client, expected)
+	})
+}
+
+// A report at a time before the restore must not see an empty or partly loaded cluster.
+func TestRestoredClusterRefusesOlderTimestamps(t *testing.T) {
+	options, rows := createBackup(t, loadFewRows)
+	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+		database := session.Client
+		var partialTS client.Timestamp
+		summary, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+			partialTS = openSnapshot(t, database).GetTimestamp()
+			requireSuccess(t, database.CreateHold(t.Context(), "report", partialTS, time.Hour))
+		}))
+		requireSuccess(t, err)
+		for _, ts := range []client.Timestamp{client.Timestamp(summary.Timestamp), partialTS} {
+			snapshot, err := database.OpenSnapshotAt(t.Context(), ts)
+			if err == nil {
+				t.Errorf("the snapshot at %d has %d of %d rows: expected ErrSnapshotTooOld",
+					ts, len(readAllRows(t, snapshot)), len(rows))
+				snapshot.Close()
+			} else if !errors.Is(err, client.ErrSnapshotTooOld) {
+				t.Fatal(err)
+			}
+		}
+		// The TiKV front end asks the stores directly, also about a transaction of the former cluster.
+		time.Sleep(time.Second)
+		key := formatKey(0, 0)
+		_, _, readErr := cluster.Admin.Coordinator.GetValue(t.Context(), summary.Timestamp, key)
+		_, resolveErr := cluster.Admin.Coordinator.ResolveCommit(t.Context(), key, summary.Timestamp-1)
+		for _, err := range []error{readErr, resolveErr} {
+			if !kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
+				t.Errorf("error is %v: expected CODE_SNAPSHOT_TOO_OLD", err)
+			}
+		}
+		requireRows(t, database, rows)
+	})
+}
+
+func TestReplacedRestoreKeepsTheLaterHistory(t *testing.T) {
+	options, _ := createBackup(t, func(t *testing.T, session *admin.Session) {
+		_, err := session.Client.ExecuteBatch(t.Context(), client.SetValue(formatKey(0, 0), nil))
+		requireSuccess(t, err)
+	})
+	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+		var laterTS client.Timestamp
+		// The first run pauses after its only file, so no check of its ownership follows.
+		_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+			_, restoreErr := backup.RestoreBackup(t.Context(), session, options)
+			result, writeErr := session.Client.ExecuteBatch(t.Context(), client.SetValue(formatKey(0, 1), nil))
+			if laterTS = result.CommitTS; restoreErr != nil || writeErr != nil {
+				t.Error(errors.Join(restoreErr, writeErr))
+			}
+		}))
+		requireSuccess(t, err)
+		requireSuccess(t, session.Client.CreateHold(t.Context(), "report", laterTS, time.Hour))
 	})
 }

@@ -56,7 +56,7 @@ func verifyFiles(ctx context.Context, m *manifest, options Options) error {
 
 // RestoreBackup verifies the backup in options.Directory and loads it into an empty cluster, or continues an
 // interrupted restore of the same backup. It requires the admin role. The rows get new commit timestamps, all above
-// the backup's.
+// the backup's, and the cluster then refuses snapshots from before the last of them.
 func RestoreBackup(ctx context.Context, session *admin.Session, options Options) (Summary, error) {
 	m, err := readManifest(options.FS, options.Directory)
 	if err != nil {
@@ -87,7 +87,7 @@ func RestoreBackup(ctx context.Context, session *admin.Session, options Options)
 		err = job.loadFiles(ctx, int64(status.Settings.RangeSizeBytes))
 	}
 	if err == nil {
-		err = job.runTransaction(ctx, job.removeMarker)
+		err = job.runTransaction(ctx, job.finishRestore)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("the restore is unfinished: %w", err)
@@ -148,8 +148,17 @@ func (j *restoreJob) checkOwnership(ctx context.Context, snapshot *client.Snapsh
 	return err
 }
 
-// removeMarker runs after every row is loaded, so the restore is complete whichever run owns the marker.
-func (j *restoreJob) removeMarker(_ context.Context, transaction *client.Transaction) error {
+// finishRestore runs after every row is loaded, so the restore is complete whichever run owns the marker. It discards
+// the earlier history, in which rows are missing. Without a marker another run has done so, and the history since then
+// belongs to the applications.
+func (j *restoreJob) finishRestore(ctx context.Context, transaction *client.Transaction) error {
+	if _, hasMarker, err := transaction.GetValue(ctx, []byte(MarkerKey)); err != nil || !hasMarker {
+		return err
+	}
+	request := &pb.AdvanceOracleRequest{MinimumTs: uint64(transaction.GetTimestamp()), DiscardsHistory: true}
+	if err := j.session.Meta.Call(ctx, transport.MethodAdvanceOracle, request, &pb.Empty{}); err != nil {
+		return fmt.Errorf("raise the GC safe point: %w", err)
+	}
 	return transaction.DeleteKey([]byte(MarkerKey))
 }
 

@@ -18,9 +18,14 @@ const (
 )
 
 func (l *leader) advanceOracle(ctx context.Context, request *pb.AdvanceOracleRequest, _ *pb.Empty) error {
-	return waitForCallback(ctx, func(done func(error)) {
+	err := waitForCallback(ctx, func(done func(error)) {
 		l.oracle.Advance(request.MinimumTs, func(_ kv.Timestamp, err error) { done(err) })
 	})
+	if err != nil || !request.DiscardsHistory {
+		return err
+	}
+	return l.proposeCommand(ctx,
+		&pb.MetaCommand{Command: &pb.MetaCommand_RaiseReadSafePoint{RaiseReadSafePoint: request.MinimumTs}})
 }
 
 func (l *leader) locateRanges(

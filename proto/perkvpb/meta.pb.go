@@ -510,10 +510,11 @@ func (x *AttestTermRequest) GetTerm() uint64 {
 
 // AdvanceOracleRequest makes every later timestamp exceed minimum_ts.
 type AdvanceOracleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinimumTs     uint64                 `protobuf:"varint,1,opt,name=minimum_ts,json=minimumTs,proto3" json:"minimum_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MinimumTs       uint64                 `protobuf:"varint,1,opt,name=minimum_ts,json=minimumTs,proto3" json:"minimum_ts,omitempty"`
+	DiscardsHistory bool                   `protobuf:"varint,2,opt,name=discards_history,json=discardsHistory,proto3" json:"discards_history,omitempty"` // Also raises the read safe point to minimum_ts, and deletes the holds below it.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdvanceOracleRequest) Reset() {
@@ -551,6 +552,13 @@ func (x *AdvanceOracleRequest) GetMinimumTs() uint64 {
 		return x.MinimumTs
 	}
 	return 0
+}
+
+func (x *AdvanceOracleRequest) GetDiscardsHistory() bool {
+	if x != nil {
+		return x.DiscardsHistory
+	}
+	return false
 }
 
 // LocateRangesRequest returns consecutive ranges, starting with the one that holds key or, if is_reverse, the keys
@@ -2178,10 +2186,11 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"5\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"`\n" +
 	"\x14AdvanceOracleRequest\x12\x1d\n" +
 	"\n" +
-	"minimum_ts\x18\x01 \x01(\x04R\tminimumTs\"\\\n" +
+	"minimum_ts\x18\x01 \x01(\x04R\tminimumTs\x12)\n" +
+	"\x10discards_history\x18\x02 \x01(\bR\x0fdiscardsHistory\"\\\n" +
 	"\x13LocateRangesRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +

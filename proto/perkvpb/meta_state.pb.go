@@ -855,6 +855,7 @@ type MetaCommand struct {
 	//	*MetaCommand_DeleteHold
 	//	*MetaCommand_SetFirstRange
 	//	*MetaCommand_SetLayout
+	//	*MetaCommand_RaiseReadSafePoint
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -987,6 +988,15 @@ func (x *MetaCommand) GetSetLayout() *PlacementLayout {
 	return nil
 }
 
+func (x *MetaCommand) GetRaiseReadSafePoint() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_RaiseReadSafePoint); ok {
+			return x.RaiseReadSafePoint
+		}
+	}
+	return 0
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1031,6 +1041,10 @@ type MetaCommand_SetLayout struct {
 	SetLayout *PlacementLayout `protobuf:"bytes,10,opt,name=set_layout,json=setLayout,proto3,oneof"`
 }
 
+type MetaCommand_RaiseReadSafePoint struct {
+	RaiseReadSafePoint uint64 `protobuf:"varint,11,opt,name=raise_read_safe_point,json=raiseReadSafePoint,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1050,6 +1064,8 @@ func (*MetaCommand_DeleteHold) isMetaCommand_Command() {}
 func (*MetaCommand_SetFirstRange) isMetaCommand_Command() {}
 
 func (*MetaCommand_SetLayout) isMetaCommand_Command() {}
+
+func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1309,7 +1325,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xa9\x04\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xde\x04\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1324,7 +1340,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0fset_first_range\x18\t \x01(\v2\x1e.perkv.cluster.RangeDescriptorH\x00R\rsetFirstRange\x12?\n" +
 	"\n" +
 	"set_layout\x18\n" +
-	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayoutB\t\n" +
+	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
+	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePointB\t\n" +
 	"\acommand\"-\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xed\x02\n" +
@@ -1438,6 +1455,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_DeleteHold)(nil),
 		(*MetaCommand_SetFirstRange)(nil),
 		(*MetaCommand_SetLayout)(nil),
+		(*MetaCommand_RaiseReadSafePoint)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

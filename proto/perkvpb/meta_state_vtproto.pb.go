@@ -415,6 +415,15 @@ func (m *MetaCommand_SetLayout) CloneVT() isMetaCommand_Command {
 	return r
 }
 
+func (m *MetaCommand_RaiseReadSafePoint) CloneVT() isMetaCommand_Command {
+	if m == nil {
+		return (*MetaCommand_RaiseReadSafePoint)(nil)
+	}
+	r := new(MetaCommand_RaiseReadSafePoint)
+	r.RaiseReadSafePoint = m.RaiseReadSafePoint
+	return r
+}
+
 func (m *ProbeMemberRequest) CloneVT() *ProbeMemberRequest {
 	if m == nil {
 		return (*ProbeMemberRequest)(nil)
@@ -1170,6 +1179,23 @@ func (this *MetaCommand_SetLayout) EqualVT(thatIface isMetaCommand_Command) bool
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *MetaCommand_RaiseReadSafePoint) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_RaiseReadSafePoint)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RaiseReadSafePoint != that.RaiseReadSafePoint {
+		return false
 	}
 	return true
 }
@@ -2204,6 +2230,18 @@ func (m *MetaCommand_SetLayout) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_RaiseReadSafePoint) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_RaiseReadSafePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseReadSafePoint))
+	i--
+	dAtA[i] = 0x58
+	return len(dAtA) - i, nil
+}
 func (m *ProbeMemberRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2798,6 +2836,15 @@ func (m *MetaCommand_SetLayout) SizeVT() (n int) {
 		l = m.SetLayout.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *MetaCommand_RaiseReadSafePoint) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RaiseReadSafePoint))
 	return n
 }
 func (m *ProbeMemberRequest) SizeVT() (n int) {
@@ -4993,6 +5040,26 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				m.Command = &MetaCommand_SetLayout{SetLayout: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseReadSafePoint", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_RaiseReadSafePoint{RaiseReadSafePoint: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7595,6 +7662,26 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &MetaCommand_SetLayout{SetLayout: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseReadSafePoint", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_RaiseReadSafePoint{RaiseReadSafePoint: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -184,6 +184,7 @@ func (m *AdvanceOracleRequest) CloneVT() *AdvanceOracleRequest {
 	}
 	r := new(AdvanceOracleRequest)
 	r.MinimumTs = m.MinimumTs
+	r.DiscardsHistory = m.DiscardsHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1023,6 +1024,9 @@ func (this *AdvanceOracleRequest) EqualVT(that *AdvanceOracleRequest) bool {
 		return false
 	}
 	if this.MinimumTs != that.MinimumTs {
+		return false
+	}
+	if this.DiscardsHistory != that.DiscardsHistory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2415,6 +2419,16 @@ func (m *AdvanceOracleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardsHistory {
+		i--
+		if m.DiscardsHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.MinimumTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinimumTs))
@@ -4109,6 +4123,9 @@ func (m *AdvanceOracleRequest) SizeVT() (n int) {
 	if m.MinimumTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinimumTs))
 	}
+	if m.DiscardsHistory {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5740,6 +5757,26 @@ func (m *AdvanceOracleRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardsHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10470,6 +10507,26 @@ func (m *AdvanceOracleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardsHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,14 @@ func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
 	}
 }
 
+// raiseReadSafePoint starts a GC round at ts, whatever the retention and the holds. The oracle has passed ts.
+func (d Draft) raiseReadSafePoint(ts kv.Timestamp) {
+	if ts > d.ReadSafePoint {
+		d.ReadSafePoint, d.GcRoundUptimeMs = ts, d.UptimeMs
+		d.Holds = slices.DeleteFunc(slices.Clone(d.Holds), func(hold *pb.HoldRecord) bool { return hold.Timestamp < ts })
+	}
+}
+
 func (d Draft) setHold(hold *pb.HoldRecord) error {
 	if hold.Timestamp < d.ReadSafePoint {
 		err := kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,

@@ -78,6 +78,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.setHold(command.SetHold)
 	case *pb.MetaCommand_DeleteHold:
 		d.deleteHold(command.DeleteHold)
+	case *pb.MetaCommand_RaiseReadSafePoint:
+		d.raiseReadSafePoint(command.RaiseReadSafePoint)
 	case *pb.MetaCommand_SetFirstRange:
 		d.FirstRange = cmp.Or(d.FirstRange, command.SetFirstRange)
 	case *pb.MetaCommand_SetLayout:

@@ -57,7 +57,8 @@ type Config struct {
 	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.
 	// The engine never exits the process.
 	OnFailure func(error)
-	// IsBusy, if not nil, reports whether requests wait for the CPUs. Flushes and compactions then give way to them.
+	// IsBusy reports whether requests wait for the CPUs. Background work is paced then, and while writes are applied.
+	// If IsBusy is nil, flushes and compactions are never paced.
 	IsBusy func() bool
 }
 
@@ -88,9 +89,8 @@ type Engine struct {
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
-	hasUnflushedLayout atomic.Bool   // A range was split or destroyed since the last Flush began.
-	isMeasuring        atomic.Bool   // A background goroutine measures a range.
-	applyCount         atomic.Uint64 // Batches of applied writes.
+	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
+	isMeasuring        atomic.Bool // A background goroutine measures a range.
 	collectedCount     atomic.Uint64
 
 	collectors []prometheus.Collector

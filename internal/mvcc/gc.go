@@ -140,7 +140,7 @@ func (r *Range) beginPass(safePoint kv.Timestamp) (*garbagePass, error) {
 	r.garbage.isRunning, r.garbage.oldestVersionTS, r.garbage.oldestGarbageTS = true, maxTimestamp, maxTimestamp
 	pass := &garbagePass{rangeCapture: captured, r: r, safePoint: safePoint, oldestGarbageTS: maxTimestamp}
 	if safePoint-r.statistics.oldestGarbageTS < 2*maxGarbageAge {
-		pass.pacer = r.engine.newGarbagePacer()
+		pass.pacer = &garbagePacer{pacer: r.engine.health.newPacer()}
 	}
 	return pass, nil
 }

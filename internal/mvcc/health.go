@@ -40,6 +40,7 @@ type healthMonitor struct {
 	flushMutex     sync.Mutex
 	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
 	ingestionCount atomic.Int32  // In progress.
+	applyCount     atomic.Uint64 // Batches of applied writes.
 	stall          writeStall
 	metrics        atomic.Pointer[pebble.Metrics]
 	metricsChanged chan struct{}
@@ -203,7 +204,7 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 		switch err := g.health.delayRetry(); {
 		case err == nil:
 			if file, err = g.FS.Create(name, category); err == nil && g.health.isBusy != nil {
-				file = &pacedFile{file, pacer{time.Now()}, g.health}
+				file = &pacedFile{file, g.health.newPacer(), category == flushCategory}
 			}
 			return file, err
 		case category == flushCategory:

@@ -7,74 +7,88 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A flush or compaction occupies a processor for up to seconds, and the replicas of a range start theirs together.
-// While requests wait for the CPUs, it is spread over a longer time. See journal/overload.md.
+// A flush, a compaction or a garbage collection pass occupies a processor for up to seconds, and the replicas of a range
+// start theirs together. While the store has other work, each is spread over a longer time. See journal/overload.md.
 const (
 	pacingInterval = time.Millisecond // Of work between two checks.
-	pauseFactor    = 3                // A pause, as a multiple of the work before it.
-	maxPause       = 10 * time.Millisecond
-	// Beyond these the engine is falling behind, and nothing is paced.
-	maxPacedMemTableCount = 3
-	maxPacedSublevelCount = 10
+	// maxCountedWorkTime bounds a pause. A longer time between two checks was spent waiting for the disk or a CPU.
+	maxCountedWorkTime = 2 * pacingInterval
+	pacedShareDivisor  = 16 // A paced task takes at most this fraction of the processors.
+	recordsPerCheck    = 256
 
-	garbageShareDivisor = 16 // Garbage collection takes about this fraction of the processors: the pause factor is rounded down.
-	recordsPerCheck     = 256
+	// The pauses of table writes shrink linearly to zero between these backlogs, so that their rate follows the writes.
+	minBacklogMemTableCount, maxBacklogMemTableCount = 2.5, 4
+	minBacklogSublevelCount, maxBacklogSublevelCount = 5, 10
 )
 
-// shouldPause reports whether a flush or compaction can and should give way to requests.
-func (h *healthMonitor) shouldPause() bool {
-	metrics := h.metrics.Load()
-	return metrics != nil && h.ingestionCount.Load() == 0 && metrics.Levels[0].Sublevels <= maxPacedSublevelCount &&
-		int64(metrics.MemTable.Size) <= h.stall.maxMemTableSize/maxMemTableCount*maxPacedMemTableCount && h.isBusy()
+// pacer inserts pauses into a long task.
+type pacer struct {
+	health      *healthMonitor
+	pauseFactor float64 // A pause, as a multiple of the work before it.
+	checkTime   time.Time
+	applyCount  uint64 // As of checkTime.
 }
 
-// pacer inserts pauses into a long task.
-type pacer struct{ checkTime time.Time }
+func (h *healthMonitor) newPacer() pacer {
+	pauseFactor := max(pacedShareDivisor/float64(runtime.GOMAXPROCS(0))-1, 0)
+	return pacer{h, pauseFactor, time.Now(), h.applyCount.Load()}
+}
 
-// pauseIfDue sleeps for factor times the work since the last check, if a check is due and shouldPause returns true.
-func (p *pacer) pauseIfDue(factor time.Duration, shouldPause func() bool) {
-	if workTime := time.Since(p.checkTime); workTime >= pacingInterval {
-		if shouldPause() {
-			time.Sleep(min(factor*workTime, maxPause))
-		}
-		p.checkTime = time.Now()
+// pauseIfDue sleeps if a check is due and the store has applied writes since the last one, or is busy. getUrgency
+// returns the fraction of the pause to omit, from 0 to 1.
+func (p *pacer) pauseIfDue(getUrgency func() float64) {
+	workTime := time.Since(p.checkTime)
+	if workTime < pacingInterval {
+		return
 	}
+	h, previousCount := p.health, p.applyCount
+	p.applyCount = h.applyCount.Load()
+	pause := time.Duration((1 - getUrgency()) * p.pauseFactor * float64(min(workTime, maxCountedWorkTime)))
+	if pause > 0 && (p.applyCount != previousCount || h.isBusy != nil && h.isBusy()) {
+		time.Sleep(pause)
+	}
+	p.checkTime = time.Now()
 }
 
 // pacedFile is a table that a flush or compaction writes.
 type pacedFile struct {
 	vfs.File
 	pacer
-	health *healthMonitor
+	isFlush bool
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	f.pauseIfDue(pauseFactor, f.health.shouldPause)
+	f.pauseIfDue(f.getUrgency)
 	return f.File.Write(data)
 }
 
-// garbagePacer limits garbage collection to a share of the processors while the engine applies writes. All ranges
-// become due together, and a later pass costs no more than an early one. See journal/single-machine.md.
-type garbagePacer struct {
-	pacer
-	engine                  *Engine
-	factor                  time.Duration
-	recordCount, applyCount uint64
+// getUrgency rises from 0 to 1 with the backlog that the file's flush or compaction reduces.
+func (f *pacedFile) getUrgency() float64 {
+	metrics := f.health.metrics.Load()
+	switch {
+	case metrics == nil || f.health.ingestionCount.Load() > 0:
+		return 1
+	case f.isFlush:
+		return normalizeBacklog(f.health.stall.estimateMemTableCount(), minBacklogMemTableCount, maxBacklogMemTableCount)
+	}
+	return normalizeBacklog(float64(metrics.Levels[0].Sublevels), minBacklogSublevelCount, maxBacklogSublevelCount)
 }
 
-func (e *Engine) newGarbagePacer() *garbagePacer {
-	factor := time.Duration(max(garbageShareDivisor/runtime.GOMAXPROCS(0)-1, 0))
-	return &garbagePacer{pacer: pacer{time.Now()}, engine: e, factor: factor, applyCount: e.applyCount.Load()}
+func normalizeBacklog(backlog, minBacklog, maxBacklog float64) float64 {
+	return min(max((backlog-minBacklog)/(maxBacklog-minBacklog), 0), 1)
+}
+
+// garbagePacer paces garbage collection. All ranges become due together, and a later pass costs no more than an early
+// one. See journal/single-machine.md.
+type garbagePacer struct {
+	pacer
+	recordCount uint64
 }
 
 // countRecord follows the visit of each record.
 func (p *garbagePacer) countRecord() {
 	if p.recordCount++; p.recordCount%recordsPerCheck == 0 {
-		p.pauseIfDue(p.factor, func() bool {
-			previousCount := p.applyCount
-			p.applyCount = p.engine.applyCount.Load()
-			return p.applyCount != previousCount
-		})
+		p.pauseIfDue(func() float64 { return 0 })
 	}
 }
 

@@ -1,48 +1,69 @@
 package mvcc
 
 import (
+	"cmp"
+	"errors"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestTableWritesPauseOnlyWhileBusyAndNotBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var isBusy atomic.Bool
-		config := newConfig(vfs.NewMem())
-		config.IsBusy = isBusy.Load
-		health := newFixtureWithConfig(t, config).engine.health
-		file, err := (&guardedFS{config.FS, health}).Create("test.sst", flushCategory)
-		requireNoError(t, err)
-		defer file.Close()
-		expectPause := func(state string, expected time.Duration) {
-			t.Helper()
-			time.Sleep(pacingInterval)
-			startTime := time.Now()
-			_, err := file.Write([]byte("block"))
-			if requireNoError(t, err); time.Since(startTime) != expected {
-				t.Fatalf("%s: the write paused for %v: expected %v", state, time.Since(startTime), expected)
+func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, test := range []struct {
+		name                                string
+		isIdle, isBusy, isIngesting, isSlow bool
+		processorCount                      int
+		memTableCount, sublevelCount        int
+		flushPauseUS, compactionPauseUS     int // After 1 ms of work.
+	}{
+		{name: "idle", isIdle: true},
+		{name: "busy with reads", isIdle: true, isBusy: true, flushPauseUS: 7000, compactionPauseUS: 7000},
+		{name: "applying writes", memTableCount: 2, sublevelCount: 5, flushPauseUS: 7000, compactionPauseUS: 7000},
+		{name: "8 processors", processorCount: 8, flushPauseUS: 1000, compactionPauseUS: 1000},
+		{name: "32 processors", processorCount: 32},
+		{name: "ingesting", isIngesting: true},
+		{name: "slow write", isSlow: true, flushPauseUS: 14000, compactionPauseUS: 14000},
+		{name: "small backlog", memTableCount: 3, sublevelCount: 8, flushPauseUS: 4667, compactionPauseUS: 2800},
+		{name: "flush backlog", memTableCount: 4, compactionPauseUS: 7000},
+		{name: "compaction backlog", sublevelCount: 10, flushPauseUS: 7000},
+	} {
+		runtime.GOMAXPROCS(cmp.Or(test.processorCount, 2))
+		synctest.Test(t, func(t *testing.T) {
+			config := newConfig(vfs.NewMem())
+			config.IsBusy = func() bool { return test.isBusy }
+			health, metrics := newHealthMonitor(t.Context(), config), new(pebble.Metrics)
+			metrics.Levels[0].Sublevels = int32(test.sublevelCount)
+			health.metrics.Store(metrics)
+			health.stall.updateLimit(0, metrics)
+			health.stall.admittedSize.Store(int64(test.memTableCount) * getMemTableSize(config.MemoryLimit))
+			if test.isIngesting {
+				health.ingestionCount.Add(1)
 			}
-		}
-		expectPause("idle", 0)
-		isBusy.Store(true)
-		expectPause("busy", pauseFactor*pacingInterval)
-		health.ingestionCount.Add(1)
-		expectPause("ingesting", 0)
-		health.ingestionCount.Add(-1)
-
-		manySublevels, manyMemTables := *health.metrics.Load(), *health.metrics.Load()
-		manySublevels.Levels[0].Sublevels = maxPacedSublevelCount + 1
-		manyMemTables.MemTable.Size = uint64((maxPacedMemTableCount + 1) * getMemTableSize(config.MemoryLimit))
-		health.metrics.Store(&manySublevels)
-		expectPause("behind on compactions", 0)
-		health.metrics.Store(&manyMemTables)
-		expectPause("behind on flushes", 0)
-	})
+			for category, expectedUS := range map[vfs.DiskWriteCategory]int{
+				flushCategory: test.flushPauseUS, vfs.WriteCategoryUnspecified: test.compactionPauseUS,
+			} {
+				file, err := (&guardedFS{config.FS, health}).Create("test.sst", category)
+				requireNoError(t, err)
+				if !test.isIdle {
+					health.applyCount.Add(1)
+				}
+				if time.Sleep(pacingInterval); test.isSlow {
+					time.Sleep(time.Second)
+				}
+				startTime := time.Now()
+				_, err = file.Write([]byte("block"))
+				requireNoError(t, errors.Join(err, file.Close()))
+				if pauseUS := int(time.Since(startTime).Round(time.Microsecond).Microseconds()); pauseUS != expectedUS {
+					t.Errorf("%s: category=%s paused for %d us: expected %d us", test.name, category, pauseUS, expectedUS)
+				}
+			}
+		})
+	}
 }
 
 func TestGarbageCollectionPausesOnlyBesideWritesAndUntilItIsOverdue(t *testing.T) {

@@ -38,6 +38,12 @@ func (s *writeStall) updateLimit(admittedSize int64, metrics *pebble.Metrics) {
 
 func (s *writeStall) hasRoom() bool { return s.admittedSize.Load() < s.sizeLimit.Load() }
 
+// estimateMemTableCount returns the sampled size of the memtables plus the writes since, in units of a full memtable.
+func (s *writeStall) estimateMemTableCount() float64 {
+	freeSize := s.sizeLimit.Load() - s.admittedSize.Load()
+	return maxMemTableCount * (1 - float64(freeSize)/float64(s.maxMemTableSize))
+}
+
 // admitBatch waits until batch may be committed, or returns the error of an engine that has failed or is closed.
 func (h *healthMonitor) admitBatch(batch *pebble.Batch) error {
 	s := &h.stall

@@ -29,13 +29,11 @@ import (
 var (
 	directoryFlag   = flag.String("cluster-directory", "", "Local cluster that BenchmarkTransfer writes to.")
 	concurrencyFlag = flag.Int("concurrency", 256, "Transfers in flight.")
+	connectionsFlag = flag.Int("connection-count", 4, "HTTP/2 connections to the gateway.")
 	valueSizeFlag   = flag.Int("value-size", 64, "Bytes of a ledger entry.")
 )
 
-const (
-	walletCount     = 100_000
-	connectionCount = 4
-)
+const walletCount = 100_000
 
 // transferFunction reads the balances of keys, and writes the rows that buildRows returns for them.
 type transferFunction func(ctx context.Context, workerIndex int, keys [][]byte) error
@@ -176,11 +174,11 @@ func (c grpcGoClient) CommitTransaction(
 
 func newGatewayTransfer(newClient func() transactionClient) transferFunction {
 	var clients []transactionClient
-	for range connectionCount {
+	for range *connectionsFlag {
 		clients = append(clients, newClient())
 	}
 	return func(ctx context.Context, workerIndex int, keys [][]byte) error {
-		for gatewayClient := clients[workerIndex%connectionCount]; ; {
+		for gatewayClient := clients[workerIndex%len(clients)]; ; {
 			begun, err := gatewayClient.BeginTransaction(ctx, &pb.BeginTransactionRequest{Keys: keys})
 			if err != nil {
 				return err

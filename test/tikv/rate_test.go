@@ -11,6 +11,7 @@ import (
 	"time"
 
 	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/txnkv"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
@@ -21,6 +22,7 @@ import (
 var (
 	clusterDirectory = flag.String("cluster-directory", "", "of 'cluster start --tikv': enables TestMeasureRate")
 	workerCount      = flag.Int("worker-count", 256, "concurrent transactions of TestMeasureRate")
+	clientCount      = flag.Int("client-count", 1, "instances of client-go that share the workers of TestMeasureRate")
 	transferKeyCount = flag.Int("transfer-key-count", 2, "keys that each transaction of TestMeasureRate reads and writes")
 	runDuration      = flag.Duration("run-duration", 5*time.Second, "duration of each run of TestMeasureRate")
 )
@@ -48,8 +50,8 @@ func writeTransfer(
 	return err
 }
 
-func (f *fixture) transferWithTiKV(keys [][]byte) (isCommitted bool, err error) {
-	transaction, err := f.tikv.Begin()
+func (f *fixture) transferWithTiKV(tikv *txnkv.Client, keys [][]byte) (isCommitted bool, err error) {
+	transaction, err := tikv.Begin()
 	if err != nil {
 		return false, err
 	}
@@ -125,7 +127,10 @@ func TestMeasureRate(t *testing.T) {
 	cluster, err := localcluster.Load(*clusterDirectory)
 	f.requireSuccess(err)
 	f.address = cluster.TiKVEndpoints[0]
-	f.tikv = f.newClient()
+	tikvClients := make([]*txnkv.Client, *clientCount)
+	for index := range tikvClients {
+		tikvClients[index] = f.newClient()
+	}
 	f.native, err = client.NewClient(f.ctx, client.Config{Endpoints: cluster.Endpoints})
 	f.requireSuccess(err)
 	defer f.native.Close()
@@ -135,10 +140,10 @@ func TestMeasureRate(t *testing.T) {
 	}
 	f.requireSuccess(f.native.SplitRanges(f.ctx, splitKeys))
 	process.SetHeapHeadroom(128 << 20)
-	for range 3 {
-		f.measureRate(cluster, "native", f.transferNatively)
-		f.measureRate(cluster, "tikv", f.transferWithTiKV)
-	}
+	f.measureRate(cluster, "native", f.transferNatively)
+	f.measureRate(cluster, "tikv", func(keys [][]byte) (bool, error) {
+		return f.transferWithTiKV(tikvClients[rand.IntN(len(tikvClients))], keys)
+	})
 	snapshot, err := f.native.OpenSnapshot(f.ctx)
 	f.requireSuccess(err)
 	defer snapshot.Close()

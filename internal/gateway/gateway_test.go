@@ -110,23 +110,27 @@ func TestScansReturnOneSnapshotWhileStoreIsKilled(t *testing.T) {
 			t.Fatalf("the stream has %d keys: expected the first 899", len(streamedKeys))
 		}
 
-		for _, isReverse := range []bool{false, true} {
-			request := &pb.ScanRequest{Reverse: isReverse, Source: &pb.ScanRequest_ReadTs{ReadTs: loaded.CommitTs}}
+		for _, request := range []*pb.ScanRequest{{}, {Reverse: true}, {Limit: 10}, {Limit: 7, Reverse: true}} {
+			request.Source = &pb.ScanRequest_ReadTs{ReadTs: loaded.CommitTs}
 			var pagedKeys []string
 			for hasMore := true; hasMore; {
 				page, err := h.ScanPage(t.Context(), request)
 				requireSuccess(t, err)
-				if pagedKeys, hasMore = appendKeys(pagedKeys, page), len(page.ResumeKey) > 0; isReverse {
+				if len(page.Rows) == 0 || request.Limit > 0 && len(page.Rows) > int(request.Limit) {
+					t.Fatalf("a page has %d rows: expected at least 1, within limit=%d", len(page.Rows), request.Limit)
+				}
+				if pagedKeys, hasMore = appendKeys(pagedKeys, page), len(page.ResumeKey) > 0; request.Reverse {
 					request.EndKey = page.ResumeKey
 				} else {
 					request.StartKey = page.ResumeKey
 				}
 			}
-			if isReverse {
+			if request.Reverse {
 				slices.Reverse(pagedKeys)
 			}
 			if !slices.Equal(pagedKeys, keys) {
-				t.Fatalf("reverse=%t: the pages have %d keys: expected all 900 in order", isReverse, len(pagedKeys))
+				t.Fatalf("reverse=%t limit=%d: the pages have %d keys: expected all 900 in order",
+					request.Reverse, request.Limit, len(pagedKeys))
 			}
 		}
 	})

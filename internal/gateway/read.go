@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -93,8 +94,11 @@ func readValues(ctx context.Context, reader client.Reader, keys [][]byte) ([]*pb
 	return values, nil
 }
 
-// scanPages passes the messages of a scan to sendPage, until that returns false.
-func (s *service) scanPages(ctx context.Context, request *pb.ScanRequest, sendPage func(*pb.ScanResponse) bool) error {
+// scanPages reads at most rowLimit rows (0 for all), and passes them to sendPage in messages of at most pageRowCount
+// rows, until that returns false.
+func (s *service) scanPages(
+	ctx context.Context, request *pb.ScanRequest, rowLimit, pageRowCount int, sendPage func(*pb.ScanResponse) bool,
+) error {
 	var source readSource
 	switch selected := request.Source.(type) {
 	case *pb.ScanRequest_ReadTs:
@@ -104,13 +108,13 @@ func (s *service) scanPages(ctx context.Context, request *pb.ScanRequest, sendPa
 	}
 	return s.useReader(ctx, source, func(reader client.Reader) error {
 		page, size := &pb.ScanResponse{ReadTs: uint64(reader.GetTimestamp())}, 0
-		options := client.ScanOptions{Limit: int(request.Limit), Reverse: request.Reverse}
+		options := client.ScanOptions{Limit: rowLimit, Reverse: request.Reverse}
 		for row, err := range reader.ScanRange(ctx, request.StartKey, request.EndKey, options) {
 			if err != nil {
 				return err
 			}
 			rowSize := len(row.Key) + len(row.Value)
-			if len(page.Rows) == maxPageRowCount || size > 0 && size+rowSize > maxPageSize {
+			if len(page.Rows) == pageRowCount || size > 0 && size+rowSize > maxPageSize {
 				if page.ResumeKey = row.Key; request.Reverse {
 					page.ResumeKey = kv.GetNextKey(row.Key)
 				}
@@ -126,8 +130,10 @@ func (s *service) scanPages(ctx context.Context, request *pb.ScanRequest, sendPa
 	})
 }
 
+// ScanPage reads one row beyond the page, which yields the resume key.
 func (s *service) ScanPage(ctx context.Context, request *pb.ScanRequest) (response *pb.ScanResponse, err error) {
-	err = s.scanPages(ctx, request, func(page *pb.ScanResponse) bool {
+	rowCount := int(min(cmp.Or(request.Limit, maxPageRowCount), maxPageRowCount))
+	err = s.scanPages(ctx, request, rowCount+1, rowCount, func(page *pb.ScanResponse) bool {
 		response = page
 		return false
 	})
@@ -144,7 +150,7 @@ func (s *service) ScanRange(
 	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
 	defer readTimer.Stop()
 	var sendErr error
-	err := s.scanPages(ctx, request, func(page *pb.ScanResponse) bool {
+	err := s.scanPages(ctx, request, int(request.Limit), maxPageRowCount, func(page *pb.ScanResponse) bool {
 		readTimer.Stop()
 		defer readTimer.Reset(s.config.RequestTimeout)
 		// The deadline also covers the error that may follow the next read.

@@ -65,7 +65,7 @@ type GatewayClient interface {
 	GetValues(context.Context, *GetValuesRequest) (*GetValuesResponse, error)
 	// ScanRange streams a span at one snapshot, in at least one message.
 	ScanRange(context.Context, *ScanRequest) (*connect.ServerStreamForClient[ScanResponse], error)
-	// ScanPage returns only the first message of ScanRange, for callers without streaming.
+	// ScanPage returns one page of at most limit rows, with a resume_key if more rows remain.
 	ScanPage(context.Context, *ScanRequest) (*ScanResponse, error)
 	// ExecuteBatch applies operations in order, all or none. It never fails with REASON_CONFLICT.
 	ExecuteBatch(context.Context, *ExecuteBatchRequest) (*ExecuteBatchResponse, error)
@@ -264,7 +264,7 @@ type GatewayHandler interface {
 	GetValues(context.Context, *GetValuesRequest) (*GetValuesResponse, error)
 	// ScanRange streams a span at one snapshot, in at least one message.
 	ScanRange(context.Context, *ScanRequest, *connect.ServerStream[ScanResponse]) error
-	// ScanPage returns only the first message of ScanRange, for callers without streaming.
+	// ScanPage returns one page of at most limit rows, with a resume_key if more rows remain.
 	ScanPage(context.Context, *ScanRequest) (*ScanResponse, error)
 	// ExecuteBatch applies operations in order, all or none. It never fails with REASON_CONFLICT.
 	ExecuteBatch(context.Context, *ExecuteBatchRequest) (*ExecuteBatchResponse, error)

@@ -271,11 +271,14 @@ func runTransfers(b *testing.B, cluster *localcluster.Cluster, transfer transfer
 	startTimes := sampleCPUTimes(b, cluster)
 	for workerIndex := range *concurrencyFlag {
 		workers.Go(func() {
+			// With one context, every select in the callers' libraries would lock the same channel.
+			ctx, cancel := context.WithCancel(b.Context())
+			defer cancel()
 			for startedCount.Add(1) <= int64(b.N) {
 				payerIndex := rand.IntN(walletCount)
 				payeeIndex := (payerIndex + 1 + rand.IntN(walletCount-1)) % walletCount
 				keys := [][]byte{formatWalletKey(payerIndex), formatWalletKey(payeeIndex)}
-				if err := transfer(b.Context(), workerIndex, keys); err != nil {
+				if err := transfer(ctx, workerIndex, keys); err != nil {
 					b.Error(err)
 					return
 				}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -156,4 +157,17 @@ func (f escapeFlags) unescapeArguments(arguments ...*bytesArgument) (err error) 
 		}
 	}
 	return err
+}
+
+// threadFlags is embedded in every command that runs a server.
+type threadFlags struct {
+	MaxProcs int `placeholder:"COUNT" help:"Threads that run Go code (GOMAXPROCS). Default: all cores."`
+}
+
+func (f *threadFlags) setMaxProcs() error {
+	if f.MaxProcs < 0 || f.MaxProcs > 4096 {
+		return fmt.Errorf("--max-procs is %d: expected 0 (all cores) to 4096", f.MaxProcs)
+	}
+	runtime.GOMAXPROCS(f.MaxProcs) // 0 changes nothing.
+	return nil
 }

@@ -7,10 +7,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/gateway"
-	"github.com/perkv/perkv/internal/process"
 )
-
-const gatewayHeapHeadroom = 128 << 20
 
 type gatewayCommand struct {
 	Listen              string        `default:"127.0.0.1:7412" help:"Address to listen on."`
@@ -25,7 +22,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--idle-timeout is %s, --max-transaction-count %d and --max-buffered-size %d: "+
 			"expected positive values", c.IdleTimeout, c.MaxTransactionCount, c.MaxBufferedSize)
 	}
-	process.SetHeapHeadroom(gatewayHeapHeadroom)
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		return gateway.Serve(ctx, environment.listener, gateway.Config{
 			Connect: func(ctx context.Context) (*client.Client, error) {

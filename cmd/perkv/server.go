@@ -62,11 +62,11 @@ type serverFlags struct {
 	HTTPListen     string     `placeholder:"ADDRESS" help:"Of /metrics and the dashboard. Default: a free port."`
 	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
 	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
-	MaxProcs       int        `placeholder:"COUNT" help:"Threads that run Go code (GOMAXPROCS). Default: all cores."`
 	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Insecure       bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
 	PIDFile        string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`
 	LogLevel       slog.Level `default:"info" help:"debug, info, warn or error."`
+	threadFlags
 }
 
 type server interface {
@@ -184,10 +184,9 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 	if memoryLimit < minMemoryLimit {
 		return 0, fmt.Errorf("--memory-limit is %d bytes: expected at least %s", memoryLimit, humanize.IBytes(minMemoryLimit))
 	}
-	if f.MaxProcs < 0 || f.MaxProcs > 4096 {
-		return 0, fmt.Errorf("--max-procs is %d: expected 0 (all cores) to 4096", f.MaxProcs)
+	if err := f.setMaxProcs(); err != nil {
+		return 0, err
 	}
-	runtime.GOMAXPROCS(f.MaxProcs) // 0 changes nothing.
 	process.AdviseHugePages(memoryLimit)
 	debug.SetMemoryLimit(memoryLimit)
 	process.SetHeapHeadroom(min(memoryLimit/8, maxHeapHeadroom))

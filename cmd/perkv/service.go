@@ -7,14 +7,21 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 
 	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/security"
 )
 
+const (
+	serviceHeapHeadroom = 128 << 20
+	serviceHugePageSize = 4 * serviceHeapHeadroom // Covers the heap under a load of small requests.
+)
+
 // serviceFlags is embedded in every command that serves another protocol as a client of the cluster.
 type serviceFlags struct {
 	connectionFlags
+	threadFlags
 	Insecure bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
 	PIDFile  string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the port is open."`
 	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`
@@ -27,13 +34,15 @@ type serviceEnvironment struct {
 	logger               *slog.Logger
 }
 
-// runService checks the flags, listens on listenAddress, locks the pid file and calls serve.
+// runService applies the flags, listens on listenAddress, locks the pid file and calls serve.
 func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnvironment) error) (err error) {
 	exposure := serverFlags{Insecure: f.Insecure, CertsDirectory: f.CertsDirectory}
 	err = cmp.Or(validateAddresses("--listen", listenAddress), exposure.checkExposure("--listen", listenAddress))
-	if err != nil {
+	if err = cmp.Or(err, f.setMaxProcs()); err != nil {
 		return err
 	}
+	process.AdviseHugePages(serviceHugePageSize)
+	process.SetHeapHeadroom(serviceHeapHeadroom)
 	environment := serviceEnvironment{
 		logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})),
 	}
@@ -56,14 +65,7 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 		}
 		defer pidFile.Close()
 	}
-	environment.logger.Info(
-		"listening",
-		"version",
-		getVersion(),
-		"address",
-		environment.listener.Addr(),
-		"pid",
-		os.Getpid(),
-	)
+	environment.logger.Info("listening", "version", getVersion(), "address", environment.listener.Addr(),
+		"pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0))
 	return serve(environment)
 }

@@ -4,11 +4,8 @@ import (
 	"context"
 
 	"github.com/perkv/perkv/internal/connection"
-	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
-
-const tikvHeapHeadroom = 128 << 20
 
 type tikvCommand struct {
 	Listen string `default:"127.0.0.1:7413" help:"Address to listen on. TiKV clients use it as their PD endpoint."`
@@ -16,7 +13,6 @@ type tikvCommand struct {
 }
 
 func (c *tikvCommand) Run(ctx context.Context) error {
-	process.SetHeapHeadroom(tikvHeapHeadroom)
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		connectContext, cancel := c.limitTime(ctx)
 		defer cancel()

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 )
 
 // The values of Node.Role for services, which are also the names of the commands. A service is a stateless client of
-// the cluster whose command takes --listen, --endpoints, --pid-file and --certs-directory.
+// the cluster whose command takes --listen, --endpoints, --pid-file, --max-procs and --certs-directory.
 const (
 	RoleGateway = "gateway"
 	RoleTiKV    = "tikv"
@@ -37,6 +39,10 @@ func (c *Cluster) FindService(role string) *Node {
 // ListProcesses returns the nodes, then the services.
 func (c *Cluster) ListProcesses() []*Node { return slices.Concat(c.Nodes, c.Services) }
 
+// getServiceMaxProcs returns a quarter of a large machine. Further threads contend for the locks of a connection, and
+// take CPU time from the nodes and the callers. See journal/gateway.md.
+func getServiceMaxProcs(coreCount int) int { return max(coreCount/4, min(coreCount, 8)) }
+
 // planServices adds the services of options that the cluster lacks. Each takes the next port after those of the
 // nodes, or a random port if that one is in use.
 func (c *Cluster) planServices(options Options) error {
@@ -52,7 +58,7 @@ func (c *Cluster) planServices(options Options) error {
 		service := &Node{Name: role, Role: role, Address: address, LogFile: path + ".log", PIDFile: path + ".pid"}
 		service.Command = []string{
 			options.Executable, role, "--listen", address, "--endpoints", strings.Join(c.Endpoints, ","),
-			"--pid-file", service.PIDFile,
+			"--pid-file", service.PIDFile, "--max-procs", strconv.Itoa(getServiceMaxProcs(runtime.GOMAXPROCS(0))),
 		}
 		if c.CertsDirectory != "" {
 			service.Command = append(service.Command, "--certs-directory", c.CertsDirectory)

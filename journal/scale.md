@@ -124,6 +124,27 @@ Three alternating pairs of closed loops gave 21,184, 19,658 and 21,171/s under u
 merchant skew. The ratio of the medians is 99%. The round trip's p99 was 14 ms in the last run and 9 to 10 ms in the others.
 The busiest merchant's p99 was 1.0 to 1.2 times the overall one.
 
+### The worst second was the previous run
+Commit `9638d12`, on two more clusters of that size, with a client of 4 vCPUs and runs of 40 s. The second cluster's binary also logged
+slow groups, slow syncs and leader changes.
+
+| Runs | Round trip p99, ms | Transfer p99 / its bound | Read p99 / its bound |
+| --- | --- | --- | --- |
+| First cluster, back to back | 7.1, 6.2, 6.8, 6.8 | 65/77, 57/70, **421**/75, **123**/74 | 22/26, 19/24, 22/25, 23/25 |
+| Second cluster, back to back | 5.3, 5.1, 5.6, 5.7 | 52/62, 56/61, 56/65, **72**/65 | 19/21, 19/20, 19/22, 20/22 |
+| Second cluster, 12 s apart | 8.5, 11.0, 6.7, 6.9 | 72/88, 85/108, 60/74, 73/75 | 25/31, 33/38, 22/25, 20/26 |
+
+The early peaks of 120 to 220 ms had no slow group on any store and no collection in the client. They came 2, 4, 6 and 8 s after the previous
+load generator had exited, whatever the warm-up, and never in a first run or after a pause. That is the period at which a guest kernel returns
+freed pages to its host, which is our explanation. We had suspected leader moves, and the log shows that those abort one or two groups and
+cost little.
+
+The first cluster's two misses also had one stall of 0.4 to 0.6 s each, of transfers but not of reads. It did not recur in eight runs with the
+logging, and its cause is not known.
+
+Three alternating pairs of closed loops gave 22,326, 23,353 and 24,654/s under uniform skew, and 22,717, 25,112 and 22,082/s under merchant
+skew: 102, 108 and 90% (89.6), and 97% for the medians. The busiest merchant's p99 was 1.2, 1.3 and 0.9 times the overall one.
+
 ## Placement
 
 - **550 replica moves a minute among 720 replicas.** Sizes were reported after each 8 MiB of writes, and compared on a scale

@@ -21,6 +21,8 @@ import (
 const (
 	failoverTarget = 2 * time.Second
 	probeInterval  = 10 * time.Millisecond
+	// An election begins only after 800 ms of silence, so a shorter wait shows that leadership was handed over.
+	handoverTargetMS = 800
 )
 
 // listProbes returns a transaction on one key of every range, and a batch on each of the hottest keys.
@@ -178,10 +180,43 @@ func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
 	}
 }
 
+// TestReturningStoreDelaysNoTransfer measures the seconds in which a store catches up and takes leaders again.
+func TestReturningStoreDelaysNoTransfer(t *testing.T) {
+	const leadSeconds, faultSeconds, returnSeconds = 6, 8, 12
+	for _, kind := range faultKinds {
+		if kind.name != "SIGKILL" && kind.name != "SIGSTOP" {
+			continue
+		}
+		t.Run(kind.name, func(t *testing.T) {
+			c := startMeasuredCluster(t, clusterConfig{})
+			database := c.newClient()
+			config := newMeasuredMix((leadSeconds + faultSeconds + returnSeconds) * time.Second)
+			config.Rate = c.selectRate(database)
+			mix := c.startWalletMix(database, config)
+			time.Sleep((leadSeconds - 1) * time.Second)
+			endFault := kind.begin(&injector{cluster: c}, c.findBusiestLeader(roleStore))
+			time.Sleep(faultSeconds * time.Second)
+			endFault()
+			result := mix.awaitResult()
+			worstMS := 0.0
+			for _, sample := range result.Timeline[leadSeconds+faultSeconds:] {
+				worstMS = max(worstMS, sample.TransferP99MS)
+			}
+			t.Logf("rate=%.0f worst_p99_ms_after_return=%.0f %s", config.Rate, worstMS, formatResult(result))
+			if result.ErrorCount > 0 || worstMS > handoverTargetMS {
+				t.Errorf("errors=%q: expected no error and no transfer p99 above %d ms", result.Errors, handoverTargetMS)
+			}
+		})
+	}
+}
+
 func TestRollingRestartCausesNoClientError(t *testing.T) {
 	c := startMeasuredCluster(t, clusterConfig{})
 	const restartInterval = 2 * time.Second
-	mix := c.startWalletMix(c.newClient(), newMeasuredMix(time.Duration(len(c.nodes)+2)*restartInterval))
+	database := c.newClient()
+	config := newMeasuredMix(time.Duration(len(c.nodes)+2) * restartInterval)
+	config.Rate = c.selectRate(database)
+	mix := c.startWalletMix(database, config)
 	for _, n := range c.nodes {
 		nextRestart := time.After(restartInterval)
 		n.stopProcess(syscall.SIGTERM)
@@ -196,8 +231,6 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 	}
 	result := mix.awaitResult()
 	t.Log(formatResult(result))
-	// An election begins only after 800 ms of silence, so a shorter wait shows that leadership was handed over.
-	const handoverTargetMS = 800
 	if result.ErrorCount > 0 || max(result.TransferMaxMS, result.ReadMaxMS) > handoverTargetMS {
 		t.Errorf("errors=%q timeline=%+v: expected no error and no latency above %d ms",
 			result.Errors, result.Timeline, handoverTargetMS)

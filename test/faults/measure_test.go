@@ -16,7 +16,7 @@ var (
 	apiName     = flag.String("api", workload.DefaultAPI, "API of the measured transfers")
 	skewName    = flag.String("skew", workload.SkewUniform, "skew of the overload and failover measurements")
 	loadShare   = flag.Float64("load-share", 0, "load of the failover measurements as a share of the peak (default: -rate)")
-	serverCPUs  = flag.String("server-cpus", "", "CPU list, as for taskset, to which a measurement pins the nodes")
+	serverCPUs  = flag.String("server-cpus", "", "CPUs of the measured nodes, as for taskset; in 0/1/2, meta has 0 and the stores alternate")
 	maxProcs    = flag.Int("max-procs", 2, "GOMAXPROCS of each measured node")
 	memoryLimit = flag.Int64("memory-limit", 1<<30, "--memory-limit of each measured node, in bytes")
 )

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,8 +99,12 @@ func (n *node) launchProcess() (err error) {
 		"--advertise", n.address, "--http-listen", p.httpAddress, "--join", strings.Join(c.endpoints, ","),
 		"--memory-limit", fmt.Sprint(c.config.memoryLimit), "--max-procs", fmt.Sprint(c.config.maxProcs),
 	}
-	if c.config.cpuList != "" {
-		arguments = append([]string{"taskset", "--cpu-list", c.config.cpuList}, arguments...)
+	if cpuLists := strings.Split(c.config.cpuList, "/"); c.config.cpuList != "" {
+		cpuList := cpuLists[0]
+		if index := slices.Index(c.listStores(), n); index >= 0 && len(cpuLists) > 1 {
+			cpuList = cpuLists[1+index%(len(cpuLists)-1)]
+		}
+		arguments = append([]string{"taskset", "--cpu-list", cpuList}, arguments...)
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()

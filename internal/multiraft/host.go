@@ -70,6 +70,7 @@ type Host struct {
 
 	isStarted, isRecovered, isResigning, isDiskSlow, isStalled atomic.Bool
 	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
+	hasCaughtUp                                                atomic.Bool
 
 	voteFloors      atomic.Pointer[voteFloors] // Nil on a first start, and after their deadline.
 	syncDelayTicks  atomic.Int32               // The longest recent sync.
@@ -137,8 +138,12 @@ func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 	if err := h.log.StartIncarnation(); err != nil {
 		return err
 	}
+	h.hasCaughtUp.Store(h.openedPosition.Incarnation == 0)
 	h.isStarted.Store(true)
 	for _, l := range h.loops {
+		if h.openedPosition.Incarnation != 0 {
+			l.catchUpTicks.Store(catchUpHoldTicks)
+		}
 		if !h.startGoroutine(l.run) {
 			close(l.stopped)
 		}

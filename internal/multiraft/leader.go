@@ -46,6 +46,7 @@ type follower struct {
 	confirmedCommit    uint64 // From the last heartbeat response. 0 requests a heartbeat.
 	isNoticeQueued     bool
 	isUninitialized    bool
+	round              catchUpRound
 
 	snapshotIndex uint64       // The index of the snapshot in flight, or 0.
 	copiedSize    atomic.Int64 // Bytes sent by the transfer that got furthest.
@@ -100,7 +101,9 @@ func (g *Group) recordResponse(m *message) {
 			g.wake()
 		}
 	case !m.reject:
-		f.match = max(f.match, m.index)
+		if m.index >= f.match {
+			f.match, f.round.isUnanswered = m.index, false
+		}
 		if f.sentCommit < g.appliedIndex {
 			g.loop.queueNotice(f)
 		}

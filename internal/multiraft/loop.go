@@ -45,6 +45,7 @@ type loop struct {
 	inbox      inbox
 
 	completedSyncCount atomic.Uint64
+	catchUpTicks       atomic.Int32 // See Host.isCatchingUp.
 
 	// Only the loop's goroutine uses the remaining fields.
 	groups       map[uint64]*Group
@@ -237,6 +238,7 @@ func (l *loop) advanceGroups(groups []*Group) {
 
 func (l *loop) handleTick(change healthChange) {
 	l.tickCount++
+	l.catchUpTicks.Store(max(l.catchUpTicks.Load()-1, 0))
 	l.progress.Add(1)
 	if change.isLocal || len(change.nodeIDs) > 0 {
 		for _, g := range l.groups {

@@ -50,6 +50,7 @@ func (h *Host) runMonitor() {
 	for {
 		change := healthChange{isLocal: m.checkLocalHealth()}
 		change.isLocal = m.checkService() || change.isLocal
+		h.hasCaughtUp.Store(h.hasCaughtUp.Load() || !h.isCatchingUp())
 		peers := h.listPeers()
 		h.log.SetSyncInterval(selectSyncInterval(peers))
 		for _, p := range peers {

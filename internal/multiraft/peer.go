@@ -34,6 +34,7 @@ type peer struct {
 	reportedStatus    atomic.Uint32 // The peerStatus of the last heartbeat.
 	incarnation       atomic.Uint64
 	isDisconnected    atomic.Bool // From the last heartbeat. It is no peerStatus, because it must not affect elections.
+	isCatchingUp      atomic.Bool // Likewise.
 
 	positionMutex sync.Mutex
 	position      wal.Position // The highest that the peer has sent.
@@ -162,6 +163,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 	}
 	p.reportedStatus.Store(uint32(status))
 	p.isDisconnected.Store(heartbeat.IsDisconnected)
+	p.isCatchingUp.Store(heartbeat.IsCatchingUp)
 	return nil
 }
 
@@ -170,7 +172,7 @@ func (p *peer) sendHeartbeat() {
 		NeedsHeartbeats: p.groupCount.Load() > 0, IsReceiverSilent: p.silentTicks.Load() >= unreachableTicks,
 		IsStalled: p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
-		ReceiverPosition: p.getPosition(),
+		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(),
 	}).MarshalVT()
 	p.sendFrame(methodHeartbeat, body)
 }

@@ -91,6 +91,7 @@ func (g *Group) handleMessage(m *message) {
 	}
 	if (m.kind == raftpb.MsgApp || m.kind == raftpb.MsgHeartbeat) && m.term >= g.term {
 		g.election.leaderIncarnation = m.incarnation
+		g.recordLeaderCommit(m.commit)
 	}
 	g.needsReply = g.needsReply || needsReply
 	g.stepRaft(m.convertToRaft())

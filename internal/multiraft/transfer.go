@@ -100,7 +100,9 @@ func (g *Group) TransferLeadership(ctx context.Context, nodeID kv.NodeID) error 
 			if target.peer.getStatus() != 0 {
 				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d is unreachable or refuses leadership", nodeID)
 			}
-			g.startTransfer(target)
+			if !target.peer.isCatchingUp.Load() {
+				g.startTransfer(target)
+			}
 			hasStarted, startTerm = g.leader.transferTarget == target, g.term
 			return false, nil
 		})

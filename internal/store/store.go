@@ -281,6 +281,8 @@ func (s *store) checkHealth() error {
 		return s.newDiskFullError()
 	case s.host.IsDiskSlow():
 		return errors.New("log syncs are slow: the store refuses leadership")
+	case !s.host.HasCaughtUp():
+		return errors.New("store has restarted, and its replicas are catching up with their leaders")
 	}
 	return nil
 }

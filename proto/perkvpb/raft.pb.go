@@ -33,6 +33,7 @@ type RaftHeartbeat struct {
 	IsResigning      bool                   `protobuf:"varint,5,opt,name=is_resigning,json=isResigning,proto3" json:"is_resigning,omitempty"`
 	ReceiverPosition *LogPosition           `protobuf:"bytes,6,opt,name=receiver_position,json=receiverPosition,proto3" json:"receiver_position,omitempty"` // The highest position of the receiver that the sender has seen.
 	IsDisconnected   bool                   `protobuf:"varint,7,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`      // The sender has recently been without the service that its leaders need.
+	IsCatchingUp     bool                   `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`          // The sender has just restarted, or one of its voters is far behind its leader.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -112,6 +113,13 @@ func (x *RaftHeartbeat) GetReceiverPosition() *LogPosition {
 func (x *RaftHeartbeat) GetIsDisconnected() bool {
 	if x != nil {
 		return x.IsDisconnected
+	}
+	return false
+}
+
+func (x *RaftHeartbeat) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
 	}
 	return false
 }
@@ -531,7 +539,7 @@ var File_perkvpb_raft_proto protoreflect.FileDescriptor
 
 const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xbe\x02\n" +
+	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xe4\x02\n" +
 	"\rRaftHeartbeat\x12)\n" +
 	"\x10needs_heartbeats\x18\x01 \x01(\bR\x0fneedsHeartbeats\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12\x1d\n" +
@@ -541,7 +549,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"isDiskSlow\x12!\n" +
 	"\fis_resigning\x18\x05 \x01(\bR\visResigning\x12G\n" +
 	"\x11receiver_position\x18\x06 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12'\n" +
-	"\x0fis_disconnected\x18\a \x01(\bR\x0eisDisconnected\"x\n" +
+	"\x0fis_disconnected\x18\a \x01(\bR\x0eisDisconnected\x12$\n" +
+	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\"x\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +

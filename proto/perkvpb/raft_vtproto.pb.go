@@ -33,6 +33,7 @@ func (m *RaftHeartbeat) CloneVT() *RaftHeartbeat {
 	r.IsResigning = m.IsResigning
 	r.ReceiverPosition = m.ReceiverPosition.CloneVT()
 	r.IsDisconnected = m.IsDisconnected
+	r.IsCatchingUp = m.IsCatchingUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -199,6 +200,9 @@ func (this *RaftHeartbeat) EqualVT(that *RaftHeartbeat) bool {
 		return false
 	}
 	if this.IsDisconnected != that.IsDisconnected {
+		return false
+	}
+	if this.IsCatchingUp != that.IsCatchingUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -422,6 +426,16 @@ func (m *RaftHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCatchingUp {
+		i--
+		if m.IsCatchingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsDisconnected {
 		i--
@@ -885,6 +899,9 @@ func (m *RaftHeartbeat) SizeVT() (n int) {
 	if m.IsDisconnected {
 		n += 2
 	}
+	if m.IsCatchingUp {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1214,6 +1231,26 @@ func (m *RaftHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDisconnected = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2262,6 +2299,26 @@ func (m *RaftHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDisconnected = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,80 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A follower that lacks applied entries receives them in rounds, each after it has acknowledged the previous one.
+// Package raft would read and send the whole backlog in one turn, and a megabyte with every probe, which stalls the
+// other groups of the leader's loop. See journal/catch-up.md.
+const (
+	// A round has catchUpChunkSize bytes, plus catchUpFactor times the entries that the leader appended during the
+	// previous round, so the lag shrinks at any write rate and round trip.
+	catchUpChunkSize = 128 << 10
+	catchUpFactor    = 2
+
+	// A node is catching up for catchUpHoldTicks after a restart, and after one of its voters was last told of a commit
+	// index more than maxFollowerLag entries beyond its applied index.
+	maxFollowerLag   = maxInflightAppends
+	catchUpHoldTicks = 8
+)
+
+// catchUpRound is the part of its backlog that a follower may be sent now.
+type catchUpRound struct {
+	endIndex        uint64 // Exclusive.
+	leaderLastIndex uint64 // When the round began.
+	// isUnanswered makes further probes empty. The answer to one of those reveals whether the round was lost.
+	isUnanswered bool
+}
+
+// Entries implements raft.Storage. Raft reads applied entries only for an append, and sends an empty append, or none,
+// if it gets no entries. It asks again after each acknowledgement and heartbeat response.
+func (s storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	g := s.group
+	if firstIndex, _ := s.FirstIndex(); !g.isLeader() || low > g.appliedIndex || low < firstIndex {
+		return s.GroupLog.Entries(low, high, maxSize)
+	}
+	for _, f := range g.leader.followers {
+		if low == f.match+1 && !f.round.isUnanswered {
+			return f.startCatchUpRound(high)
+		}
+	}
+	for _, f := range g.leader.followers {
+		if low > f.match+1 && low < f.round.endIndex {
+			return s.GroupLog.Entries(low, min(high, f.round.endIndex), maxSize)
+		}
+	}
+	return nil, nil
+}
+
+// startCatchUpRound returns the first chunk of a round, whose entries are below high.
+func (f *follower) startCatchUpRound(high uint64) ([]*raftpb.Entry, error) {
+	g, low, previous := f.group, f.match+1, f.round
+	entries, err := g.log.Entries(low, high, catchUpChunkSize)
+	f.round = catchUpRound{endIndex: low + uint64(len(entries)), leaderLastIndex: g.lastIndex, isUnanswered: true}
+	hasFault := func(other *follower) bool { return other != f && other.peer.getStatus() != 0 }
+	if slices.ContainsFunc(g.leader.followers, hasFault) { // The quorum may depend on f.
+		f.round.endIndex = g.lastIndex + 1
+	} else if previous.endIndex == low {
+		f.round.endIndex += catchUpFactor * (g.lastIndex - previous.leaderLastIndex)
+	}
+	return entries, err
+}
+
+// recordLeaderCommit notes whether the replica is far behind the commit index of its leader.
+func (g *Group) recordLeaderCommit(commit uint64) {
+	if commit > g.appliedIndex+maxFollowerLag && g.stateMachine != nil && g.voters.selfMask != 0 {
+		g.loop.catchUpTicks.Store(catchUpHoldTicks)
+	}
+}
+
+// isCatchingUp reports whether the node has just restarted, or has a voter that is far behind its leader. Its loops
+// then have long turns, so TransferLeadership to it waits.
+func (h *Host) isCatchingUp() bool {
+	return slices.ContainsFunc(h.loops, func(l *loop) bool { return l.catchUpTicks.Load() > 0 })
+}
+
+// HasCaughtUp reports whether the node has caught up once since its start, so that another node may stop.
+func (h *Host) HasCaughtUp() bool { return h.hasCaughtUp.Load() }

@@ -175,5 +175,8 @@ replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts 
 - **Cause:** the new cluster continues the old one's timestamps, but its safe point said that its history was complete from 0.
 - **Fix:** the restore's last transaction raises the read safe point to its own start timestamp, and only if the marker still exists.
   Raising it to the current time would let a paused, replaced run discard the history and holds of a cluster that is in service.
-  Stores learn the safe point from their next heartbeat; the Go client and the gateway check a past timestamp with meta, at once.
-- **Tests:** `TestRestoredClusterRefusesOlderTimestamps`, `TestReplacedRestoreKeepsTheLaterHistory`.
+- **The first fix was incomplete.** It changed only meta's safe point, which stores learn from a heartbeat, and its test slept for one.
+  The audit read through the TiKV front end as soon as the restore returned, and got no rows. Waiting for every store's heartbeat would
+  stop a restore while one store is down, so the restore now replicates the safe point in each range.
+- **Tests:** `TestRestoredClusterRefusesOlderTimestamps`, `TestRestoreRaisesTheSafePointOfStoresThatGetNoHeartbeatReply`,
+  `TestReplacedRestoreKeepsTheLaterHistory`.

@@ -20,6 +20,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -358,17 +359,41 @@ func TestRestoredClusterRefusesOlderTimestamps(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		// The TiKV front end asks the stores directly, also about a transaction of the former cluster.
-		time.Sleep(time.Second)
-		key := formatKey(0, 0)
-		_, _, readErr := cluster.Admin.Coordinator.GetValue(t.Context(), summary.Timestamp, key)
-		_, resolveErr := cluster.Admin.Coordinator.ResolveCommit(t.Context(), key, summary.Timestamp-1)
-		for _, err := range []error{readErr, resolveErr} {
-			if !kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
-				t.Errorf("error is %v: expected CODE_SNAPSHOT_TOO_OLD", err)
-			}
-		}
+		requireStoresRefuse(t, cluster, summary.Timestamp, formatKey(0, 0))
 		requireRows(t, database, rows)
+	})
+}
+
+// requireStoresRefuse asks the stores directly, as the TiKV front end does, also about a transaction of the former cluster.
+func requireStoresRefuse(t *testing.T, cluster *testcluster.Cluster, backupTS kv.Timestamp, key []byte) {
+	t.Helper()
+	_, _, readErr := cluster.Admin.Coordinator.GetValue(t.Context(), backupTS, key)
+	_, resolveErr := cluster.Admin.Coordinator.ResolveCommit(t.Context(), key, backupTS-1)
+	for _, err := range []error{readErr, resolveErr} {
+		if !kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
+			t.Errorf("key=%q has the error %v: expected CODE_SNAPSHOT_TOO_OLD", key, err)
+		}
+	}
+}
+
+func TestRestoreRaisesTheSafePointOfStoresThatGetNoHeartbeatReply(t *testing.T) {
+	options, _ := createBackup(t, loadFewRows)
+	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
+		lastKey := []byte("\xff\xff")
+		requireSuccess(t, cluster.SplitRange(t.Context(), lastKey))
+		summary, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+			cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+				return simnet.Action{Drop: frame.Method == transport.MethodStoreHeartbeat}
+			})
+		}))
+		requireSuccess(t, err)
+		for _, key := range [][]byte{formatKey(0, 0), lastKey} {
+			requireStoresRefuse(t, cluster, summary.Timestamp, key)
+		}
+		leader, err := cluster.FindRangeLeader(t.Context(), lastKey)
+		requireSuccess(t, err)
+		leader.Kill()
+		requireStoresRefuse(t, cluster, summary.Timestamp, lastKey)
 	})
 }
 

@@ -87,7 +87,7 @@ func RestoreBackup(ctx context.Context, session *admin.Session, options Options)
 		err = job.loadFiles(ctx, int64(status.Settings.RangeSizeBytes))
 	}
 	if err == nil {
-		err = job.runTransaction(ctx, job.finishRestore)
+		err = job.finishRestore(ctx)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("the restore is unfinished: %w", err)
@@ -151,15 +151,38 @@ func (j *restoreJob) checkOwnership(ctx context.Context, snapshot *client.Snapsh
 // finishRestore runs after every row is loaded, so the restore is complete whichever run owns the marker. It discards
 // the earlier history, in which rows are missing. Without a marker another run has done so, and the history since then
 // belongs to the applications.
-func (j *restoreJob) finishRestore(ctx context.Context, transaction *client.Transaction) error {
-	if _, hasMarker, err := transaction.GetValue(ctx, []byte(MarkerKey)); err != nil || !hasMarker {
+func (j *restoreJob) finishRestore(ctx context.Context) error {
+	var safePoint client.Timestamp
+	var hasMarker bool
+	if err := j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) (err error) {
+		safePoint = transaction.GetTimestamp()
+		_, hasMarker, err = transaction.GetValue(ctx, []byte(MarkerKey))
+		return err
+	}); err != nil || !hasMarker {
 		return err
 	}
-	request := &pb.AdvanceOracleRequest{MinimumTs: uint64(transaction.GetTimestamp()), DiscardsHistory: true}
-	if err := j.session.Meta.Call(ctx, transport.MethodAdvanceOracle, request, &pb.Empty{}); err != nil {
+	if err := j.raiseSafePoint(ctx, uint64(safePoint)); err != nil {
 		return fmt.Errorf("raise the GC safe point: %w", err)
 	}
-	return transaction.DeleteKey([]byte(MarkerKey))
+	return j.runTransaction(ctx, func(_ context.Context, transaction *client.Transaction) error {
+		return transaction.DeleteKey([]byte(MarkerKey))
+	})
+}
+
+// raiseSafePoint returns once meta and every range refuse the timestamps below safePoint.
+func (j *restoreJob) raiseSafePoint(ctx context.Context, safePoint uint64) error {
+	err := j.retryStep(ctx, func(ctx context.Context) error {
+		request := &pb.AdvanceOracleRequest{MinimumTs: safePoint, DiscardsHistory: true}
+		return j.session.Meta.Call(ctx, transport.MethodAdvanceOracle, request, &pb.Empty{})
+	})
+	for key := []byte{0}; err == nil && len(key) > 0; {
+		request, response := &pb.RaiseSafePointRequest{Key: key, SafePoint: safePoint}, &pb.RaiseSafePointResponse{}
+		err = j.retryStep(ctx, func(ctx context.Context) error {
+			return j.session.Router.CallKey(ctx, key, transport.MethodRaiseSafePoint, request, response)
+		})
+		key = response.EndKey
+	}
+	return err
 }
 
 // loadFiles gives each group of consecutive files its own range and worker.

@@ -289,8 +289,8 @@ func (e *Engine) commitBatch(batch *pebble.Batch) error {
 // been collected. It rises before the data is deleted, and survives a restart if a deletion does.
 func (e *Engine) GetSafePoint() kv.Timestamp { return e.safePoint.Load() }
 
-// raiseSafePoint writes safePoint ahead of the deletions that depend on it. Memtables flush in order.
-func (e *Engine) raiseSafePoint(safePoint kv.Timestamp) error {
+// RaiseSafePoint writes safePoint ahead of the deletions and checkpoints that follow. Memtables flush in order.
+func (e *Engine) RaiseSafePoint(safePoint kv.Timestamp) error {
 	e.safePointMutex.Lock()
 	defer e.safePointMutex.Unlock()
 	if safePoint <= e.persistedSafePoint {

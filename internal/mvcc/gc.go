@@ -158,7 +158,7 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 
 func (p *garbagePass) deleteGarbage(ctx context.Context) (err error) {
 	defer closeIterator(p.iterator, &err)
-	if err := p.r.engine.raiseSafePoint(p.safePoint); err != nil {
+	if err := p.r.engine.RaiseSafePoint(p.safePoint); err != nil {
 		return err
 	}
 	if err := p.visitColumn(ctx, columnWrite, p.visitVersion); err != nil {

@@ -26,7 +26,7 @@ func getIndexValue(index int) string { return fmt.Sprint(index) }
 // visitVersionsWithHook runs the write column's part of a pass, and calls hook after each committed batch.
 func visitVersionsWithHook(t *testing.T, pass *garbagePass, hook func()) (err error) {
 	defer closeIterator(pass.iterator, &err)
-	requireNoError(t, pass.r.engine.raiseSafePoint(pass.safePoint))
+	requireNoError(t, pass.r.engine.RaiseSafePoint(pass.safePoint))
 	return pass.visitColumn(t.Context(), columnWrite, func(recordKey, value []byte, isNewKey bool) error {
 		hadBatch := pass.batch != nil
 		err := pass.visitVersion(recordKey, value, isNewKey)

@@ -31,6 +31,22 @@ func (s *store) serveTransferLeader(ctx context.Context, request *pb.TransferLea
 	return view.convertAdminError(view.group.TransferLeadership(ctx, request.NodeId))
 }
 
+// serveRaiseSafePoint replicates the safe point, so that it binds every later leader of the range. Heartbeats would bring
+// it later, and not at all to a store that is cut off from meta.
+func (s *store) serveRaiseSafePoint(
+	ctx context.Context, request *pb.RaiseSafePointRequest, response *pb.RaiseSafePointResponse,
+) error {
+	view, err := s.findLeader(ctx, request.Key)
+	if err != nil {
+		return err
+	}
+	if err = view.proposeMessage(commandSafePoint, request); errors.Is(err, errViewChanged) {
+		return s.newInterruptedError()
+	}
+	response.EndKey = view.descriptor.EndKey
+	return err
+}
+
 // convertAdminError keeps the cause of a refusal, and makes an interrupted change one that the caller repeats.
 func (r *replica) convertAdminError(err error) error {
 	if errors.Is(err, context.Canceled) || errors.Is(err, multiraft.ErrOutcomeUnknown) {

@@ -14,11 +14,12 @@ import (
 
 // A replicated command is a kind byte, the range version under which it was evaluated as a uvarint, and a payload.
 const (
-	commandEffects  byte = 1 // mvcc.Effects.
-	commandSplit    byte = 2 // pb.SplitCommand.
-	commandChecksum byte = 3 // pb.ChecksumCommand.
-	commandBarrier  byte = 8 // Empty. It raises the range version.
-	commandIngest   byte = 9 // The result of mvcc.Range.EvaluateIngestion.
+	commandEffects   byte = 1 // mvcc.Effects.
+	commandSplit     byte = 2 // pb.SplitCommand.
+	commandChecksum  byte = 3 // pb.ChecksumCommand.
+	commandSafePoint byte = 4 // pb.RaiseSafePointRequest.
+	commandBarrier   byte = 8 // Empty. It raises the range version.
+	commandIngest    byte = 9 // The result of mvcc.Range.EvaluateIngestion.
 )
 
 // errViewChanged reports that an operation had no effect, or that its result is void, because the replica's view
@@ -107,6 +108,12 @@ func (r *replica) applyRangeCommand(kind byte, payload []byte) error {
 		}
 		r.startChecksum(command)
 		return nil
+	case commandSafePoint:
+		command := new(pb.RaiseSafePointRequest)
+		if err := command.UnmarshalVT(payload); err != nil {
+			return err
+		}
+		return r.store.engine.RaiseSafePoint(command.SafePoint)
 	case commandBarrier:
 		r.applyBarrier()
 		return nil

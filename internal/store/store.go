@@ -160,6 +160,7 @@ func (s *store) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodChangeReplicas, s.serveChangeReplicas)
 	transport.HandleFunc(s.listener, transport.MethodTransferLeader, s.serveTransferLeader)
 	transport.HandleFunc(s.listener, transport.MethodCheckRange, s.serveCheckRange)
+	transport.HandleFunc(s.listener, transport.MethodRaiseSafePoint, s.serveRaiseSafePoint)
 	transport.HandleFunc(s.listener, transport.MethodGetChecksum, s.serveGetChecksum)
 }
 

@@ -22,7 +22,7 @@ func getRequiredRole(method Method) security.Role {
 		MethodScatterRanges, MethodLoadRows:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
-		MethodCheckRange:
+		MethodCheckRange, MethodRaiseSafePoint:
 		return security.RoleAdmin
 	default:
 		return security.RoleNode

@@ -19,6 +19,7 @@ const (
 	MethodTransferLeader Method = 12 // TransferLeaderRequest, Empty.
 	MethodCheckRange     Method = 13 // CheckRangeRequest, CheckRangeResponse.
 	MethodGetChecksum    Method = 14 // GetChecksumRequest, ReplicaChecksum.
+	MethodRaiseSafePoint Method = 15 // RaiseSafePointRequest, RaiseSafePointResponse.
 	MethodLoadRows       Method = 20 // LoadRowsRequest, Empty.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.

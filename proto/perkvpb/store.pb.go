@@ -1488,6 +1488,104 @@ func (x *TransferLeaderRequest) GetNodeId() uint32 {
 	return 0
 }
 
+// RaiseSafePointRequest makes every replica of the range that holds key refuse timestamps below safe_point, which meta's
+// read safe point has reached. It is also the replicated command.
+type RaiseSafePointRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	SafePoint     uint64                 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseSafePointRequest) Reset() {
+	*x = RaiseSafePointRequest{}
+	mi := &file_perkvpb_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseSafePointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseSafePointRequest) ProtoMessage() {}
+
+func (x *RaiseSafePointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseSafePointRequest.ProtoReflect.Descriptor instead.
+func (*RaiseSafePointRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RaiseSafePointRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RaiseSafePointRequest) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
+type RaiseSafePointResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndKey        []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Of the range.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseSafePointResponse) Reset() {
+	*x = RaiseSafePointResponse{}
+	mi := &file_perkvpb_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseSafePointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseSafePointResponse) ProtoMessage() {}
+
+func (x *RaiseSafePointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseSafePointResponse.ProtoReflect.Descriptor instead.
+func (*RaiseSafePointResponse) Descriptor() ([]byte, []int) {
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RaiseSafePointResponse) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 // CheckRangeRequest compares the replicas of the range that holds key at one log index.
 type CheckRangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1498,7 +1596,7 @@ type CheckRangeRequest struct {
 
 func (x *CheckRangeRequest) Reset() {
 	*x = CheckRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[21]
+	mi := &file_perkvpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1608,7 @@ func (x *CheckRangeRequest) String() string {
 func (*CheckRangeRequest) ProtoMessage() {}
 
 func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[21]
+	mi := &file_perkvpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1621,7 @@ func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRangeRequest.ProtoReflect.Descriptor instead.
 func (*CheckRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckRangeRequest) GetKey() []byte {
@@ -1544,7 +1642,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_perkvpb_store_proto_msgTypes[22]
+	mi := &file_perkvpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1654,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[22]
+	mi := &file_perkvpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1667,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint32 {
@@ -1604,7 +1702,7 @@ type CheckRangeResponse struct {
 
 func (x *CheckRangeResponse) Reset() {
 	*x = CheckRangeResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[23]
+	mi := &file_perkvpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1714,7 @@ func (x *CheckRangeResponse) String() string {
 func (*CheckRangeResponse) ProtoMessage() {}
 
 func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[23]
+	mi := &file_perkvpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1727,7 @@ func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRangeResponse.ProtoReflect.Descriptor instead.
 func (*CheckRangeResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckRangeResponse) GetRange() *RangeDescriptor {
@@ -1663,7 +1761,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[24]
+	mi := &file_perkvpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1773,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[24]
+	mi := &file_perkvpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1786,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{24}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetChecksumRequest) GetRangeId() uint64 {
@@ -1813,7 +1911,13 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x0eremove_node_id\x18\x03 \x01(\rR\fremoveNodeId\"B\n" +
 	"\x15TransferLeaderRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"%\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"H\n" +
+	"\x15RaiseSafePointRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x02 \x01(\x04R\tsafePoint\"1\n" +
+	"\x16RaiseSafePointResponse\x12\x17\n" +
+	"\aend_key\x18\x01 \x01(\fR\x06endKey\"%\n" +
 	"\x11CheckRangeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"`\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
@@ -1851,44 +1955,46 @@ func file_perkvpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_perkvpb_store_proto_goTypes = []any{
-	(MutationKind)(0),             // 0: perkv.cluster.MutationKind
-	(TransactionState)(0),         // 1: perkv.cluster.TransactionState
-	(*GetRequest)(nil),            // 2: perkv.cluster.GetRequest
-	(*GetResponse)(nil),           // 3: perkv.cluster.GetResponse
-	(*ScanRequest)(nil),           // 4: perkv.cluster.ScanRequest
-	(*ScanResponse)(nil),          // 5: perkv.cluster.ScanResponse
-	(*Mutation)(nil),              // 6: perkv.cluster.Mutation
-	(*PrewriteRequest)(nil),       // 7: perkv.cluster.PrewriteRequest
-	(*PrewriteResponse)(nil),      // 8: perkv.cluster.PrewriteResponse
-	(*CommitRequest)(nil),         // 9: perkv.cluster.CommitRequest
-	(*CommitResponse)(nil),        // 10: perkv.cluster.CommitResponse
-	(*RollbackRequest)(nil),       // 11: perkv.cluster.RollbackRequest
-	(*LockResolution)(nil),        // 12: perkv.cluster.LockResolution
-	(*ResolveLocksRequest)(nil),   // 13: perkv.cluster.ResolveLocksRequest
-	(*CheckStatusRequest)(nil),    // 14: perkv.cluster.CheckStatusRequest
-	(*CheckStatusResponse)(nil),   // 15: perkv.cluster.CheckStatusResponse
-	(*KeepAliveRequest)(nil),      // 16: perkv.cluster.KeepAliveRequest
-	(*ResolveBatchRequest)(nil),   // 17: perkv.cluster.ResolveBatchRequest
-	(*ResolveBatchResponse)(nil),  // 18: perkv.cluster.ResolveBatchResponse
-	(*LoadRowsRequest)(nil),       // 19: perkv.cluster.LoadRowsRequest
-	(*SplitRangeRequest)(nil),     // 20: perkv.cluster.SplitRangeRequest
-	(*ChangeReplicasRequest)(nil), // 21: perkv.cluster.ChangeReplicasRequest
-	(*TransferLeaderRequest)(nil), // 22: perkv.cluster.TransferLeaderRequest
-	(*CheckRangeRequest)(nil),     // 23: perkv.cluster.CheckRangeRequest
-	(*ReplicaChecksum)(nil),       // 24: perkv.cluster.ReplicaChecksum
-	(*CheckRangeResponse)(nil),    // 25: perkv.cluster.CheckRangeResponse
-	(*GetChecksumRequest)(nil),    // 26: perkv.cluster.GetChecksumRequest
-	(*RangeDescriptor)(nil),       // 27: perkv.cluster.RangeDescriptor
+	(MutationKind)(0),              // 0: perkv.cluster.MutationKind
+	(TransactionState)(0),          // 1: perkv.cluster.TransactionState
+	(*GetRequest)(nil),             // 2: perkv.cluster.GetRequest
+	(*GetResponse)(nil),            // 3: perkv.cluster.GetResponse
+	(*ScanRequest)(nil),            // 4: perkv.cluster.ScanRequest
+	(*ScanResponse)(nil),           // 5: perkv.cluster.ScanResponse
+	(*Mutation)(nil),               // 6: perkv.cluster.Mutation
+	(*PrewriteRequest)(nil),        // 7: perkv.cluster.PrewriteRequest
+	(*PrewriteResponse)(nil),       // 8: perkv.cluster.PrewriteResponse
+	(*CommitRequest)(nil),          // 9: perkv.cluster.CommitRequest
+	(*CommitResponse)(nil),         // 10: perkv.cluster.CommitResponse
+	(*RollbackRequest)(nil),        // 11: perkv.cluster.RollbackRequest
+	(*LockResolution)(nil),         // 12: perkv.cluster.LockResolution
+	(*ResolveLocksRequest)(nil),    // 13: perkv.cluster.ResolveLocksRequest
+	(*CheckStatusRequest)(nil),     // 14: perkv.cluster.CheckStatusRequest
+	(*CheckStatusResponse)(nil),    // 15: perkv.cluster.CheckStatusResponse
+	(*KeepAliveRequest)(nil),       // 16: perkv.cluster.KeepAliveRequest
+	(*ResolveBatchRequest)(nil),    // 17: perkv.cluster.ResolveBatchRequest
+	(*ResolveBatchResponse)(nil),   // 18: perkv.cluster.ResolveBatchResponse
+	(*LoadRowsRequest)(nil),        // 19: perkv.cluster.LoadRowsRequest
+	(*SplitRangeRequest)(nil),      // 20: perkv.cluster.SplitRangeRequest
+	(*ChangeReplicasRequest)(nil),  // 21: perkv.cluster.ChangeReplicasRequest
+	(*TransferLeaderRequest)(nil),  // 22: perkv.cluster.TransferLeaderRequest
+	(*RaiseSafePointRequest)(nil),  // 23: perkv.cluster.RaiseSafePointRequest
+	(*RaiseSafePointResponse)(nil), // 24: perkv.cluster.RaiseSafePointResponse
+	(*CheckRangeRequest)(nil),      // 25: perkv.cluster.CheckRangeRequest
+	(*ReplicaChecksum)(nil),        // 26: perkv.cluster.ReplicaChecksum
+	(*CheckRangeResponse)(nil),     // 27: perkv.cluster.CheckRangeResponse
+	(*GetChecksumRequest)(nil),     // 28: perkv.cluster.GetChecksumRequest
+	(*RangeDescriptor)(nil),        // 29: perkv.cluster.RangeDescriptor
 }
 var file_perkvpb_store_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
 	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
 	12, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
 	1,  // 3: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
-	27, // 4: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
-	24, // 5: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
+	29, // 4: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
+	26, // 5: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1908,7 +2014,7 @@ func file_perkvpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_proto_rawDesc), len(file_perkvpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

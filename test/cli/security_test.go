@@ -164,7 +164,7 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 	}
 	adminMethods := []transport.Method{
 		transport.MethodInit, transport.MethodAdvanceOracle, transport.MethodRemoveNode, transport.MethodChangeReplicas,
-		transport.MethodTransferLeader, transport.MethodCheckRange,
+		transport.MethodTransferLeader, transport.MethodCheckRange, transport.MethodRaiseSafePoint,
 	}
 	writeMethods := []transport.Method{
 		transport.MethodPrewrite, transport.MethodCommit, transport.MethodRollback, transport.MethodResolveLocks,

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -15,21 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/pingcap/log"
-	"github.com/tikv/client-go/v2/txnkv"
 	"go.uber.org/zap"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/batch"
-	gatewaypb "github.com/perkv/perkv/proto/gateway"
 )
 
 const (
-	holdInterval     = 500 * time.Millisecond
-	holdTTL          = 2 * resolveTimeout
-	holdMargin       = 2 * ticksPerSecond // A batch id may be fetched before its call.
-	longSnapshotTime = 20 * time.Second
 	maxPrintedCount  = 10
 	loadedWriteCount = 500
 )
@@ -58,7 +49,10 @@ type Audit struct {
 	latestTS     atomic.Uint64 // A recently issued timestamp.
 	heldTS       atomic.Uint64
 	roundStartTS uint64
-	tasks        sync.WaitGroup
+	roundCount   int
+	lifetime     context.Context // Ends when Close begins.
+	tasks        sync.WaitGroup  // The child processes.
+	resolutions  sync.WaitGroup  // See startLateResolution.
 	closers      []func()
 }
 
@@ -77,37 +71,19 @@ func Open(config Config) (_ *Audit, err error) {
 			a.Close()
 		}
 	}()
-	var databases [2]*client.Client
-	for index := range databases {
-		if databases[index], err = connectClient(config.Endpoints, index == 1); err != nil {
-			return nil, err
-		}
-		a.closers = append(a.closers, func() { databases[index].Close() })
-	}
 	gatewayAddress, gatewayErr := a.startService(ctx, "gateway", rand.New(rand.NewPCG(config.Seed, 1<<32)))
 	tikvAddress, tikvErr := a.startService(ctx, "tikv", rand.New(rand.NewPCG(config.Seed, 2<<32)))
 	if err := errors.Join(gatewayErr, tikvErr); err != nil {
 		return nil, err
 	}
-	var tikv *txnkv.Client
-	if err := retryCall(func(context.Context) (err error) {
-		tikv, err = txnkv.NewClient([]string{tikvAddress})
-		return err
-	}); err != nil {
+	var closeFrontEnds func()
+	a.frontEnds, closeFrontEnds, err = a.connectFrontEnds(config.Endpoints, gatewayAddress, tikvAddress)
+	if a.closers = append(a.closers, closeFrontEnds); err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	gateway := gatewaypb.NewGatewayClient(&http.Client{Transport: transport}, "http://"+gatewayAddress, connect.WithGRPC())
-	merging := &mergingGateway{GatewayClient: gateway, recorder: &a.recorder}
-	a.database, a.closers = databases[0], append(a.closers, func() { tikv.Close() }, transport.CloseIdleConnections)
-	a.frontEnds = map[string]frontEnd{
-		"native":  nativeFrontEnd{a.keySpace, databases[0], databases[1]},
-		"native2": nativeFrontEnd{a.keySpace, databases[1], databases[0]},
-		"gateway": gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load},
-		"merged":  gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load},
-		"tikv":    tikvFrontEnd{a.keySpace, tikv},
-	}
+	lifetime, endLifetime := context.WithCancel(ctx)
+	a.lifetime, a.closers = lifetime, append(a.closers, a.resolutions.Wait, endLifetime)
+	a.database = a.frontEnds["native"].(nativeFrontEnd).database
 	for index := range config.WorkerCount + 2 {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
 		a.workers = append(a.workers, &worker{
@@ -116,18 +92,6 @@ func Open(config Config) (_ *Audit, err error) {
 	}
 	_, err = a.readAllKeys()
 	return a, err
-}
-
-// connectClient repeats NewClient, which makes only one attempt on each endpoint.
-func connectClient(endpoints []string, sharesHomes bool) (database *client.Client, err error) {
-	err = retryCall(func(ctx context.Context) (err error) {
-		if sharesHomes {
-			ctx = batch.WithSharedHomes(ctx)
-		}
-		database, err = client.NewClient(ctx, client.Config{Endpoints: endpoints})
-		return err
-	})
-	return database, err
 }
 
 // Close ends the child processes and the connections.
@@ -198,7 +162,12 @@ func (a *Audit) RunRound(injectFaults func()) error {
 			a.updateHold(minTS)
 		}
 	})
-	others.Go(func() { a.readLongSnapshot(ctx) })
+	// Either would hide a failure of the other.
+	if a.roundCount++; a.roundCount%2 == 1 {
+		others.Go(func() { a.readLongSnapshot(ctx) })
+	} else {
+		others.Go(func() { a.readHeldSnapshot(ctx) })
+	}
 	if a.config.HasBackups {
 		others.Go(func() {
 			time.Sleep(time.Second + rand.N(3*time.Second))
@@ -216,37 +185,6 @@ func (a *Audit) RunRound(injectFaults func()) error {
 		return fmt.Errorf("read the final state: %w", err)
 	}
 	return a.checkRound(final)
-}
-
-// updateHold keeps the records that undecided writes need, and lets GC collect everything older.
-func (a *Audit) updateHold(minTS uint64) {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	name := "audit-" + strings.Split(string(a.keySpace), "/")[1]
-	a.heldTS.Store(max(a.heldTS.Load(), minTS))
-	if a.database.CreateHold(ctx, name, client.Timestamp(minTS-holdMargin), holdTTL) != nil {
-		a.incrementCount("hold_errors")
-	}
-}
-
-// readLongSnapshot scans one snapshot repeatedly while it ages, so that only the client's own hold protects it.
-func (a *Audit) readLongSnapshot(roundContext context.Context) {
-	ctx, cancel := context.WithTimeout(roundContext, longSnapshotTime)
-	defer cancel()
-	native := a.frontEnds["native2"].(nativeFrontEnd)
-	snapshot, err := native.database.OpenSnapshot(ctx)
-	if err != nil {
-		return
-	}
-	defer snapshot.Close()
-	for ; ctx.Err() == nil; time.Sleep(holdInterval) {
-		read := &readRecord{Interface: "long_snapshot", EndKey: keyCount, Timestamp: uint64(snapshot.GetTimestamp())}
-		if err := a.recordRead(read, func() error { return native.readFrom(ctx, snapshot, read) }); errors.Is(
-			err, client.ErrSnapshotTooOld) {
-			a.incrementCount("long_snapshot.lost_holds") // Documented for a client that cannot reach meta.
-			return
-		}
-	}
 }
 
 func (a *Audit) readAllKeys() (*readRecord, error) {
@@ -291,7 +229,8 @@ func (a *Audit) CheckCoverage() (err error) {
 	for _, name := range []string{
 		"native.batch.commits", "native.transaction.commits", "native.reads", "gateway.batch.commits",
 		"gateway.transaction.commits", "gateway.reads", "tikv.transaction.commits", "tikv.reads",
-		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits",
+		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits", "native.own.reads",
+		"late_resolutions.answers",
 	} {
 		if a.counts[name] == 0 {
 			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))

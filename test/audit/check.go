@@ -47,7 +47,9 @@ func checkHistory(h *history) *checker {
 		c.checkRead(read)
 	}
 	for _, write := range h.Writes {
-		if write.Failure != nil {
+		if write.Failure != nil && write.StartTS != 0 {
+			c.checkFailedInsert(write)
+		} else if write.Failure != nil {
 			c.checkFailure(write)
 		}
 	}
@@ -115,6 +117,11 @@ func (c *checker) findVersion(key int, timestamp uint64) version {
 	return c.versions[key][c.findVersionIndex(key, timestamp)]
 }
 
+// listVersions returns the versions of key that a read between minTS and maxTS may see.
+func (c *checker) listVersions(key int, minTS, maxTS uint64) []version {
+	return c.versions[key][c.findVersionIndex(key, minTS) : c.findVersionIndex(key, max(minTS, maxTS))+1]
+}
+
 // checkTimestamps checks that each timestamp is unique, and exceeds all that were returned before its call began.
 func (c *checker) checkTimestamps(committed []*writeRecord) {
 	records, isIssued := slices.Clone(c.Timestamps), map[uint64]bool{}
@@ -161,7 +168,25 @@ func (c *checker) findMinTimestampAfter(at time.Duration) uint64 {
 	return math.MaxUint64
 }
 
+// listVersionsDuring returns the versions of key that may have been the newest at some time of call.
+func (c *checker) listVersionsDuring(key int, call interval) []version {
+	return c.listVersions(key, c.findMaxTimestampBefore(call.Invoke), c.findMinTimestampAfter(call.Return)-1)
+}
+
+// applyOperations returns the value of key after operations, whether or not their conditions hold.
+func applyOperations(operations []operation, key int, current value) value {
+	for _, o := range operations {
+		if o.Key == key {
+			current, _ = applyOperation(o, current)
+		}
+	}
+	return current
+}
+
 func (c *checker) checkRead(read *readRecord) {
+	if next := c.findMinTimestampAfter(read.Return); read.Timestamp != newestTimestamp && next <= read.Timestamp {
+		c.reportViolation("future timestamps", "timestamp=%d was issued after %+v", next, *read)
+	}
 	keyCount, rows := cmp.Or(len(read.Keys), read.EndKey-read.StartKey), read.Rows
 	for index := 0; index < keyCount && (read.Limit == 0 || len(read.Rows)-len(rows) < read.Limit); index++ {
 		key := read.StartKey + index
@@ -174,10 +199,16 @@ func (c *checker) checkRead(read *readRecord) {
 		if len(rows) > 0 && rows[0].Key == key {
 			actual, rows = rows[0].Value, rows[1:]
 		}
-		if expected := c.findVersion(key, read.Timestamp); expected.isUnknown {
+		candidates := []version{c.findVersion(key, read.Timestamp)}
+		if read.Timestamp == newestTimestamp {
+			candidates = c.listVersionsDuring(key, read.interval)
+		}
+		if slices.ContainsFunc(candidates, func(v version) bool { return v.isUnknown }) {
 			c.skippedCount++
-		} else if actual != expected.value {
-			c.reportViolation("snapshots", "key=%d is %+v, expected %+v, in %+v", key, actual, expected, *read)
+		} else if !slices.ContainsFunc(candidates, func(v version) bool {
+			return actual == applyOperations(read.OwnWrites, key, v.value)
+		}) {
+			c.reportViolation("snapshots", "key=%d is %+v, expected one of %+v, in %+v", key, actual, candidates, *read)
 			return
 		}
 	}
@@ -189,18 +220,10 @@ func (c *checker) checkRead(read *readRecord) {
 // checkFailure looks for a version, current at some point of the call, on which the reported operation fails. Each
 // earlier operation on another key must likewise have a version on which it passes.
 func (c *checker) checkFailure(write *writeRecord) {
-	minTS := c.findMaxTimestampBefore(write.Invoke)
-	maxTS := max(c.findMinTimestampAfter(write.Return)-1, minTS)
 	for index, o := range write.Operations[:write.Failure.Index+1] {
-		isFailed := index == write.Failure.Index
-		candidates := c.versions[o.Key][c.findVersionIndex(o.Key, minTS) : c.findVersionIndex(o.Key, maxTS)+1]
+		isFailed, candidates := index == write.Failure.Index, c.listVersionsDuring(o.Key, write.interval)
 		if !slices.ContainsFunc(candidates, func(candidate version) bool {
-			current := candidate.value
-			for _, earlier := range write.Operations[:index] {
-				if earlier.Key == o.Key {
-					current, _ = applyOperation(earlier, current)
-				}
-			}
+			current := applyOperations(write.Operations[:index], o.Key, candidate.value)
 			_, isSatisfied := applyOperation(o, current)
 			isReported := !isFailed || write.Failure.Found == nil || *write.Failure.Found == current
 			return candidate.isUnknown || isSatisfied != isFailed && isReported
@@ -209,6 +232,20 @@ func (c *checker) checkFailure(write *writeRecord) {
 				index, *write, write.Failure.Index, write.Failure.Found, candidates)
 		}
 	}
+}
+
+// checkFailedInsert looks for an insert of a transaction whose key had a value between its start and its failure.
+func (c *checker) checkFailedInsert(write *writeRecord) {
+	maxTS := c.findMinTimestampAfter(write.Return) - 1
+	for index, o := range write.Operations {
+		for _, candidate := range c.listVersions(o.Key, write.StartTS, maxTS) {
+			_, isSatisfied := applyOperation(o, applyOperations(write.Operations[:index], o.Key, candidate.value))
+			if o.Kind == operationInsert && (candidate.isUnknown || !isSatisfied) {
+				return
+			}
+		}
+	}
+	c.reportViolation("failed conditions", "no inserted key had a value during %+v", *write)
 }
 
 func (c *checker) checkOutages(committed []*writeRecord) {
@@ -227,7 +264,9 @@ func (c *checker) checkOutages(committed []*writeRecord) {
 			}
 		} else {
 			for _, read := range c.Reads {
-				checkCall(read.interval, read)
+				if read.OwnWrites == nil { // The buffer can answer without a request.
+					checkCall(read.interval, read)
+				}
 			}
 		}
 	}

@@ -50,6 +50,16 @@ func TestCheckerReportsEachAnomaly(t *testing.T) {
 		{"wrong result", "batch results", func(h *history) { h.Writes[1].Results[0].Number++ }},
 		{"shared sequence", "batch order", func(h *history) { h.Writes[2].Sequence = 0 }},
 		{"stale failure", "failed conditions", func(h *history) { h.Writes[3].Failure.Found.Number = 8 }},
+		{"failed insert of an absent key", "failed conditions", func(h *history) {
+			h.Writes = append(h.Writes, &writeRecord{
+				interval: interval{1, 2}, StartTS: 10, Operations: h.Writes[0].Operations, Failure: &conditionFailure{},
+			})
+		}},
+		{"own write not seen", "snapshots", func(h *history) { h.Reads[0].OwnWrites = h.Writes[0].Operations }},
+		{"stale read of the newest data", "snapshots", func(h *history) {
+			h.Reads[0].interval, h.Reads[0].Timestamp = interval{7, 8}, newestTimestamp
+		}},
+		{"read ahead of the oracle", "future timestamps", func(h *history) { h.Reads[1].interval = interval{7, 8} }},
 		{"stale snapshot", "real time", func(h *history) { h.Timestamps[1].Timestamp = 25 }},
 		{"repeated timestamp", "timestamps", func(h *history) { h.Timestamps = append(h.Timestamps, h.Timestamps[0]) }},
 		{"read without a majority", "majority", func(h *history) { h.Outages = []outageRecord{{interval{8, 11}, false}} }},

@@ -1,9 +1,12 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 
 	"connectrpc.com/connect"
 
@@ -11,17 +14,27 @@ import (
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
+const maxPageLimit = 200
+
 type gatewayFrontEnd struct {
 	keySpace
-	gateway  pb.GatewayClient
-	database *client.Client
-	minTS    func() uint64 // A readable timestamp that precedes every undecided write.
+	gateway   pb.GatewayClient
+	database  *client.Client
+	minTS     func() uint64 // A readable timestamp that precedes every undecided write.
+	usesPages bool          // Scans call ScanPage instead of ScanRange.
 }
 
 func (g gatewayFrontEnd) readRows(ctx context.Context, read *readRecord) error {
+	return g.readFrom(ctx, "", read)
+}
+
+// readFrom reads inside transactionID, unless that is empty.
+func (g gatewayFrontEnd) readFrom(ctx context.Context, transactionID string, read *readRecord) error {
 	if read.Keys != nil {
 		request := &pb.GetValuesRequest{Keys: g.encodeKeys(read.Keys)}
-		if read.Timestamp != 0 {
+		if transactionID != "" {
+			request.Source = &pb.GetValuesRequest_TransactionId{TransactionId: transactionID}
+		} else if read.Timestamp != 0 {
 			request.Source = &pb.GetValuesRequest_ReadTs{ReadTs: read.Timestamp}
 		}
 		response, err := g.gateway.GetValues(ctx, request)
@@ -32,8 +45,13 @@ func (g gatewayFrontEnd) readRows(ctx context.Context, read *readRecord) error {
 		StartKey: g.encodeKey(read.StartKey), EndKey: g.encodeKey(read.EndKey), Limit: uint32(read.Limit),
 		Reverse: read.IsReverse,
 	}
-	if read.Timestamp != 0 {
+	if transactionID != "" {
+		request.Source = &pb.ScanRequest_TransactionId{TransactionId: transactionID}
+	} else if read.Timestamp != 0 {
 		request.Source = &pb.ScanRequest_ReadTs{ReadTs: read.Timestamp}
+	}
+	if g.usesPages {
+		return g.scanPages(ctx, request, read)
 	}
 	stream, err := g.gateway.ScanRange(ctx, request)
 	if err != nil {
@@ -41,12 +59,38 @@ func (g gatewayFrontEnd) readRows(ctx context.Context, read *readRecord) error {
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		read.Timestamp = stream.Msg().ReadTs
-		for _, scanned := range stream.Msg().Rows {
-			read.addRow(g.decodeKey(scanned.Key), scanned.Value, true)
-		}
+		g.addScannedRows(read, stream.Msg())
 	}
 	return stream.Err()
+}
+
+func (g gatewayFrontEnd) addScannedRows(read *readRecord, response *pb.ScanResponse) {
+	read.Timestamp = response.ReadTs
+	for _, scanned := range response.Rows {
+		read.addRow(g.decodeKey(scanned.Key), scanned.Value, true)
+	}
+}
+
+// scanPages follows the resume keys, in pages of random limits.
+func (g gatewayFrontEnd) scanPages(ctx context.Context, request *pb.ScanRequest, read *readRecord) error {
+	for limit := cmp.Or(read.Limit, math.MaxInt); len(read.Rows) < limit; {
+		request.Limit = uint32(min(1+rand.IntN(maxPageLimit), limit-len(read.Rows)))
+		response, err := g.gateway.ScanPage(ctx, request)
+		if err != nil {
+			return err
+		}
+		if g.addScannedRows(read, response); len(response.ResumeKey) == 0 {
+			break
+		} else if read.IsReverse {
+			request.EndKey = response.ResumeKey
+		} else {
+			request.StartKey = response.ResumeKey
+		}
+		if request.Source == nil {
+			request.Source = &pb.ScanRequest_ReadTs{ReadTs: response.ReadTs}
+		}
+	}
+	return nil
 }
 
 func (r *readRecord) setValues(timestamp uint64, values []*pb.Value) {
@@ -59,7 +103,14 @@ func (r *readRecord) setValues(timestamp uint64, values []*pb.Value) {
 	}
 }
 
-func (g gatewayFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (commitFunc, error) {
+type gatewayTransaction struct {
+	gatewayFrontEnd
+	begun       *pb.BeginTransactionResponse
+	mutations   []*pb.Mutation // Not sent yet.
+	isCommitted bool           // CommitTransaction was called.
+}
+
+func (g gatewayFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (openTransaction, error) {
 	begun, err := g.gateway.BeginTransaction(ctx, &pb.BeginTransactionRequest{
 		Keys:      g.encodeKeys(read.Keys),
 		Mutations: []*pb.Mutation{{Key: g.encodeKey(read.Keys[0]), Action: &pb.Mutation_LockKey{LockKey: &pb.Empty{}}}},
@@ -68,27 +119,59 @@ func (g gatewayFrontEnd) beginTransaction(ctx context.Context, read *readRecord)
 		return nil, err
 	}
 	read.setValues(begun.StartTs, begun.Values)
-	return func(ctx context.Context, write *writeRecord) error {
-		request := &pb.CommitTransactionRequest{TransactionId: begun.TransactionId}
-		for _, o := range write.Operations {
-			mutation := &pb.Mutation{Key: g.encodeKey(o.Key), Action: &pb.Mutation_LockKey{LockKey: &pb.Empty{}}}
-			switch o.Kind {
-			case operationSet:
-				mutation.Action = &pb.Mutation_SetValue{SetValue: o.content}
-			case operationInsert:
-				mutation.Action = &pb.Mutation_InsertValue{InsertValue: o.content}
-			case operationDelete:
-				mutation.Action = &pb.Mutation_DeleteKey{DeleteKey: &pb.Empty{}}
-			}
-			request.Mutations = append(request.Mutations, mutation)
+	return &gatewayTransaction{gatewayFrontEnd: g, begun: begun}, nil
+}
+
+func (g *gatewayTransaction) bufferOperations(_ context.Context, operations []operation) error {
+	for _, o := range operations {
+		mutation := &pb.Mutation{Key: g.encodeKey(o.Key), Action: &pb.Mutation_LockKey{LockKey: &pb.Empty{}}}
+		switch o.Kind {
+		case operationSet:
+			mutation.Action = &pb.Mutation_SetValue{SetValue: o.content}
+		case operationInsert:
+			mutation.Action = &pb.Mutation_InsertValue{InsertValue: o.content}
+		case operationDelete:
+			mutation.Action = &pb.Mutation_DeleteKey{DeleteKey: &pb.Empty{}}
 		}
-		response, err := g.gateway.CommitTransaction(ctx, request)
-		write.CommitTS = response.GetCommitTs()
-		if detail := findErrorDetail(err); err != nil && (detail == nil || detail.CommitToken != "") {
-			return g.resolveToken(begun.CommitToken)
-		}
+		g.mutations = append(g.mutations, mutation)
+	}
+	return nil
+}
+
+func (g *gatewayTransaction) readRows(ctx context.Context, read *readRecord) error {
+	request := &pb.BufferMutationsRequest{TransactionId: g.begun.TransactionId, Mutations: g.mutations}
+	if _, err := g.gateway.BufferMutations(ctx, request); err != nil {
 		return err
-	}, nil
+	}
+	g.mutations = nil
+	return g.readFrom(ctx, g.begun.TransactionId, read)
+}
+
+func (g *gatewayTransaction) getResolver() (resolveFunc, error) {
+	return g.newResolver(g.begun.CommitToken), nil
+}
+
+func (g *gatewayTransaction) commitWrite(ctx context.Context, write *writeRecord) error {
+	g.isCommitted = true
+	response, err := g.gateway.CommitTransaction(ctx,
+		&pb.CommitTransactionRequest{TransactionId: g.begun.TransactionId, Mutations: g.mutations})
+	write.CommitTS = response.GetCommitTs()
+	if detail := findErrorDetail(err); err != nil && (detail == nil || detail.CommitToken != "") {
+		return &unknownOutcome{g.newResolver(g.begun.CommitToken), true}
+	} else if detail.GetReason() == pb.Reason_REASON_KEY_EXISTS {
+		write.Failure = &conditionFailure{}
+		return nil
+	}
+	return err
+}
+
+func (g *gatewayTransaction) releaseTransaction() {
+	if !g.isCommitted {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		// After a failure, the transaction ends with the gateway or at its idle timeout.
+		_, _ = g.gateway.RollbackTransaction(ctx, &pb.RollbackTransactionRequest{TransactionId: g.begun.TransactionId})
+	}
 }
 
 func findErrorDetail(err error) *pb.ErrorDetail {
@@ -103,11 +186,11 @@ func findErrorDetail(err error) *pb.ErrorDetail {
 	return nil
 }
 
-func (g gatewayFrontEnd) resolveToken(token string) error {
-	return &unknownOutcome{func(ctx context.Context) (uint64, error) {
+func (g gatewayFrontEnd) newResolver(token string) resolveFunc {
+	return func(ctx context.Context) (uint64, error) {
 		response, err := g.gateway.ResolveCommit(ctx, &pb.ResolveCommitRequest{CommitToken: token})
 		return response.GetCommitTs(), err
-	}}
+	}
 }
 
 func (g gatewayFrontEnd) executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error {
@@ -142,9 +225,9 @@ func (g gatewayFrontEnd) executeBatch(ctx context.Context, markerKey []byte, wri
 			write.Results = append(write.Results, newValue(result.Value, result.Found))
 		}
 	case detail == nil:
-		return &unknownOutcome{func(ctx context.Context) (uint64, error) { return g.cancelBatch(ctx, markerKey) }}
+		return &unknownOutcome{func(ctx context.Context) (uint64, error) { return g.cancelBatch(ctx, markerKey) }, false}
 	case detail.CommitToken != "":
-		return g.resolveToken(detail.CommitToken)
+		return &unknownOutcome{g.newResolver(detail.CommitToken), true}
 	case detail.FailedOperation != nil:
 		write.Failure = &conditionFailure{Index: int(detail.FailedOperation.Index) - 1}
 		if found := detail.FailedOperation.Value; found != nil {

@@ -18,7 +18,8 @@ const (
 	maxMergedCallCount = 128
 )
 
-// mergingGateway sends the calls that begin within mergeDelay in one ExecuteCalls. Scans keep their own streams.
+// mergingGateway sends the calls that begin within mergeDelay in one ExecuteCalls. ScanRange and RollbackTransaction
+// keep their own requests.
 type mergingGateway struct {
 	pb.GatewayClient
 	recorder *recorder
@@ -128,4 +129,16 @@ func (m *mergingGateway) ResolveCommit(
 ) (*pb.ResolveCommitResponse, error) {
 	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_ResolveCommit{ResolveCommit: request}})
 	return result.GetResolveCommit(), err
+}
+
+func (m *mergingGateway) ScanPage(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_ScanPage{ScanPage: request}})
+	return result.GetScanPage(), err
+}
+
+func (m *mergingGateway) BufferMutations(
+	ctx context.Context, request *pb.BufferMutationsRequest,
+) (*pb.BufferMutationsResponse, error) {
+	result, err := m.executeCall(ctx, &pb.Call{Request: &pb.Call_BufferMutations{BufferMutations: request}})
+	return result.GetBufferMutations(), err
 }

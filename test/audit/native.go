@@ -14,19 +14,33 @@ type frontEnd interface {
 	// readRows fills read.Rows, and read.Timestamp if that is 0.
 	readRows(ctx context.Context, read *readRecord) error
 	// beginTransaction reads read.Keys at a new timestamp. The first key is the lowest, and will be written.
-	beginTransaction(ctx context.Context, read *readRecord) (commitFunc, error)
+	beginTransaction(ctx context.Context, read *readRecord) (openTransaction, error)
+}
+
+// openTransaction is a transaction of a frontEnd. The caller uses its methods in this order, and each at most once.
+type openTransaction interface {
+	bufferOperations(ctx context.Context, operations []operation) error
+	// readRows fills read.Rows from the snapshot and the buffered operations.
+	readRows(ctx context.Context, read *readRecord) error
+	getResolver() (resolveFunc, error)
+	commitWrite(ctx context.Context, write *writeRecord) error
+	// releaseTransaction ends a transaction that has not been committed.
+	releaseTransaction()
 }
 
 type commitFunc func(ctx context.Context, write *writeRecord) error
+
+// resolveFunc is the documented way to learn the commit timestamp of a write, which is 0 after an abort.
+type resolveFunc func(ctx context.Context) (commitTS uint64, err error)
 
 type batchExecutor interface {
 	// executeBatch first inserts markerKey, which is unique, and then applies write.Operations.
 	executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error
 }
 
-// unknownOutcome carries the documented way to learn the commit timestamp, which is 0 after an abort.
 type unknownOutcome struct {
-	resolveOutcome func(ctx context.Context) (commitTS uint64, err error)
+	resolveOutcome resolveFunc
+	hasToken       bool // resolveOutcome may then be called at any later time.
 }
 
 func (*unknownOutcome) Error() string { return "the outcome is unknown" }
@@ -81,7 +95,12 @@ func (r *readRecord) addRow(key int, content []byte, isFound bool) {
 	}
 }
 
-func (n nativeFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (commitFunc, error) {
+type nativeTransaction struct {
+	nativeFrontEnd
+	transaction *client.Transaction
+}
+
+func (n nativeFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (openTransaction, error) {
 	transaction, err := n.database.BeginTransaction(ctx)
 	if err != nil {
 		return nil, err
@@ -90,41 +109,56 @@ func (n nativeFrontEnd) beginTransaction(ctx context.Context, read *readRecord) 
 		transaction.Rollback()
 		return nil, err
 	}
-	return func(ctx context.Context, write *writeRecord) error {
-		defer transaction.Rollback()
-		if err := n.bufferOperations(transaction, write.Operations); err != nil {
-			return err
-		}
-		commitTS, err := transaction.Commit(ctx)
-		write.CommitTS = uint64(commitTS)
-		return n.convertError(err)
-	}, nil
+	return nativeTransaction{n, transaction}, nil
 }
 
-func (n nativeFrontEnd) bufferOperations(transaction *client.Transaction, operations []operation) (err error) {
+func (n nativeTransaction) bufferOperations(_ context.Context, operations []operation) (err error) {
 	for _, o := range operations {
 		switch key := n.encodeKey(o.Key); o.Kind {
 		case operationSet:
-			err = errors.Join(err, transaction.SetValue(key, o.content))
+			err = errors.Join(err, n.transaction.SetValue(key, o.content))
 		case operationInsert:
-			err = errors.Join(err, transaction.InsertValue(key, o.content))
+			err = errors.Join(err, n.transaction.InsertValue(key, o.content))
 		case operationDelete:
-			err = errors.Join(err, transaction.DeleteKey(key))
+			err = errors.Join(err, n.transaction.DeleteKey(key))
 		default:
-			err = errors.Join(err, transaction.LockKey(key))
+			err = errors.Join(err, n.transaction.LockKey(key))
 		}
 	}
 	return err
 }
 
-func (n nativeFrontEnd) convertError(err error) error {
-	unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err)
-	if !isUnknown {
-		return err
+func (n nativeTransaction) readRows(ctx context.Context, read *readRecord) error {
+	return n.readFrom(ctx, n.transaction, read)
+}
+
+func (n nativeTransaction) commitWrite(ctx context.Context, write *writeRecord) error {
+	commitTS, err := n.transaction.Commit(ctx)
+	write.CommitTS = uint64(commitTS)
+	return n.convertCommitError(write, err)
+}
+
+func (n nativeTransaction) releaseTransaction() { n.transaction.Rollback() }
+
+func (n nativeTransaction) getResolver() (resolveFunc, error) {
+	token, err := n.transaction.GetCommitToken()
+	return n.newResolver(token), err
+}
+
+func (n nativeFrontEnd) convertCommitError(write *writeRecord, err error) error {
+	if unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err); isUnknown {
+		return &unknownOutcome{n.newResolver(unknown.Token), true}
+	} else if errors.Is(err, client.ErrKeyExists) {
+		write.Failure = &conditionFailure{}
+		return nil
 	}
-	return &unknownOutcome{func(ctx context.Context) (uint64, error) {
+	return err
+}
+
+func (n nativeFrontEnd) newResolver(issued client.CommitToken) resolveFunc {
+	return func(ctx context.Context) (uint64, error) {
 		var token client.CommitToken
-		if err := token.UnmarshalText([]byte(unknown.Token.String())); err != nil {
+		if err := token.UnmarshalText([]byte(issued.String())); err != nil {
 			return 0, err
 		}
 		commitTS, isCommitted, err := n.resolver.ResolveCommit(ctx, token)
@@ -132,7 +166,7 @@ func (n nativeFrontEnd) convertError(err error) error {
 			err = fmt.Errorf("ResolveCommit returned committed=%t with commit_ts=%d", isCommitted, commitTS)
 		}
 		return uint64(commitTS), err
-	}}
+	}
 }
 
 func (n nativeFrontEnd) executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error {
@@ -159,5 +193,5 @@ func (n nativeFrontEnd) executeBatch(ctx context.Context, markerKey []byte, writ
 	for _, content := range result.Values[min(offset, len(result.Values)):] {
 		write.Results = append(write.Results, newValue(content, content != nil))
 	}
-	return n.convertError(err)
+	return n.convertCommitError(write, err)
 }

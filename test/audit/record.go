@@ -6,6 +6,7 @@ package audit
 import (
 	"encoding/binary"
 	"hash/fnv"
+	"math"
 	"sync"
 	"time"
 )
@@ -70,8 +71,8 @@ func applyOperation(o operation, current value) (next value, isSatisfied bool) {
 	return current, true
 }
 
-// writeRecord is a committed transaction or batch, or a batch with a failed condition. An aborted write leaves no
-// record, so any effect of it contradicts a read.
+// writeRecord is a transaction or batch that committed or failed a condition. An aborted write leaves no record, so any
+// effect of it contradicts a read.
 type writeRecord struct {
 	interval
 	Interface  string
@@ -84,15 +85,19 @@ type writeRecord struct {
 }
 
 type conditionFailure struct {
-	Index int
+	Index int    // 0 for a transaction, whose error does not name the insert.
 	Found *value // Nil if the interface omitted it.
 }
+
+// newestTimestamp makes a TiKV client read the newest data.
+const newestTimestamp = math.MaxUint64
 
 // readRecord is a read of Keys or, without Keys, a scan of [StartKey, EndKey).
 type readRecord struct {
 	interval
 	Interface        string
-	Timestamp        uint64
+	Timestamp        uint64      // Or newestTimestamp.
+	OwnWrites        []operation // What the reading transaction had buffered.
 	Keys             []int
 	StartKey, EndKey int
 	Limit            int

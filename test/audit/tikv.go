@@ -26,7 +26,14 @@ func (t tikvFrontEnd) readRows(ctx context.Context, read *readRecord) (err error
 }
 
 func (t tikvFrontEnd) readFrom(ctx context.Context, snapshot *txnkv.KVSnapshot, read *readRecord) error {
-	if read.Keys != nil {
+	if len(read.Keys) == 1 {
+		entry, err := snapshot.Get(ctx, t.encodeKey(read.Keys[0]))
+		if tikverr.IsErrNotFound(err) {
+			return nil
+		}
+		read.addRow(read.Keys[0], entry.Value, true)
+		return err
+	} else if read.Keys != nil {
 		entries, err := snapshot.BatchGet(ctx, t.encodeKeys(read.Keys))
 		for _, key := range read.Keys {
 			entry, isFound := entries[string(t.encodeKey(key))]
@@ -45,39 +52,62 @@ func (t tikvFrontEnd) readFrom(ctx context.Context, snapshot *txnkv.KVSnapshot, 
 	return err
 }
 
-func (t tikvFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (commitFunc, error) {
+type tikvTransaction struct {
+	tikvFrontEnd
+	begun      *txnkv.KVTxn
+	primaryKey []byte
+}
+
+func (t tikvFrontEnd) beginTransaction(ctx context.Context, read *readRecord) (openTransaction, error) {
 	begun, err := t.tikv.Begin()
 	if err != nil {
 		return nil, err
 	}
 	read.Timestamp = begun.StartTS()
-	return func(ctx context.Context, write *writeRecord) (err error) {
-		for _, o := range write.Operations {
-			switch key := t.encodeKey(o.Key); o.Kind {
-			case operationSet:
-				err = errors.Join(err, begun.Set(key, o.content))
-			case operationInsert:
-				err = errors.Join(err, begun.GetMemBuffer().SetWithFlags(key, o.content, kv.SetPresumeKeyNotExists))
-			case operationDelete:
-				err = errors.Join(err, begun.Delete(key))
-			default:
-				err = errors.Join(err, begun.LockKeys(ctx, &kv.LockCtx{}, key))
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if err = begun.Commit(ctx); err == nil {
-			write.CommitTS = transaction.TxnProbe{KVTxn: begun}.GetCommitTS()
-		} else if tikverr.IsErrorUndetermined(err) {
-			return &unknownOutcome{func(context.Context) (uint64, error) {
-				status, err := t.tikv.GetLockResolver().GetTxnStatus(write.StartTS, 0, t.encodeKey(read.Keys[0]))
-				if err == nil && status.TTL() != 0 {
-					err = fmt.Errorf("start_ts=%d is undecided", write.StartTS)
-				}
-				return status.CommitTS(), err
-			}}
-		}
-		return err
-	}, t.readFrom(ctx, begun.GetSnapshot(), read)
+	return tikvTransaction{t, begun, t.encodeKey(read.Keys[0])}, t.readFrom(ctx, begun.GetSnapshot(), read)
 }
+
+func (t tikvTransaction) bufferOperations(ctx context.Context, operations []operation) (err error) {
+	for _, o := range operations {
+		switch key := t.encodeKey(o.Key); o.Kind {
+		case operationSet:
+			err = errors.Join(err, t.begun.Set(key, o.content))
+		case operationInsert:
+			err = errors.Join(err, t.begun.GetMemBuffer().SetWithFlags(key, o.content, kv.SetPresumeKeyNotExists))
+		case operationDelete:
+			err = errors.Join(err, t.begun.Delete(key))
+		default:
+			err = errors.Join(err, t.begun.LockKeys(ctx, &kv.LockCtx{}, key))
+		}
+	}
+	return err
+}
+
+// readRows is unsupported because client-go merges a transaction's writes into its reads without the front end.
+func (tikvTransaction) readRows(context.Context, *readRecord) error { return errors.ErrUnsupported }
+
+func (t tikvTransaction) getResolver() (resolveFunc, error) { return t.resolveOutcome, nil }
+
+func (t tikvTransaction) resolveOutcome(context.Context) (uint64, error) {
+	status, err := t.tikv.GetLockResolver().GetTxnStatus(t.begun.StartTS(), 0, t.primaryKey)
+	if err == nil && status.TTL() != 0 {
+		err = fmt.Errorf("start_ts=%d is undecided", t.begun.StartTS())
+	}
+	return status.CommitTS(), err
+}
+
+func (t tikvTransaction) commitWrite(ctx context.Context, write *writeRecord) error {
+	switch err := t.begun.Commit(ctx); {
+	case err == nil:
+		write.CommitTS = transaction.TxnProbe{KVTxn: t.begun}.GetCommitTS()
+	case tikverr.IsErrorUndetermined(err):
+		return &unknownOutcome{t.resolveOutcome, true}
+	case tikverr.IsErrKeyExist(err):
+		write.Failure = &conditionFailure{}
+	default:
+		return err
+	}
+	return nil
+}
+
+func (t tikvTransaction) releaseTransaction() { _ = t.begun.Rollback() } // It fails after a commit.

@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
 )
 
@@ -27,6 +26,10 @@ const (
 	shortTimeoutRate = 0.02
 	resolveTimeout   = 3 * time.Minute
 	ticksPerSecond   = 1000 << 18
+	// A write of largeValueSize needs its own prewrite request. With it, or with largeOperationCount operations, a batch
+	// runs as a transaction in the client.
+	largeValueSize      = 1<<20 + 8
+	largeOperationCount = 1025
 )
 
 // keySpace is the prefix of the keys of one run.
@@ -115,10 +118,16 @@ func (w *worker) drawKeys(count int, hotRate float64) (keys []int) {
 	return slices.Compact(keys)
 }
 
-// newWrite returns a write of a unique value: inline, beyond the version cache's limit, or in the data column.
+// newWrite returns a write of a unique value (inline, beyond the version cache's limit, or in the data column), or
+// rarely of an empty one.
 func (w *worker) newWrite(kind operationKind, key int) operation {
 	content := binary.BigEndian.AppendUint64(nil, w.random.Uint64())
-	if w.random.IntN(4) == 0 {
+	switch choice := w.random.IntN(16384); {
+	case choice == 0:
+		content = bytes.Repeat(content, largeValueSize/len(content))
+	case choice < 128:
+		content = content[:0]
+	case choice < 4096:
 		content = bytes.Repeat(content, 2+w.random.IntN(1<<w.random.IntN(9)))
 	}
 	return operation{kind, key, newValue(content, true), content}
@@ -128,19 +137,31 @@ func newNumberOperation(kind operationKind, key int, number int64) operation {
 	return operation{kind, key, value{true, number}, binary.BigEndian.AppendUint64(nil, uint64(number))}
 }
 
+// drawScan makes read a scan of a span that contains key.
+func (w *worker) drawScan(read *readRecord, key int) {
+	width := 1 + w.random.IntN(1<<w.random.IntN(10))
+	read.StartKey = max(key-w.random.IntN(width), 0)
+	read.EndKey, read.IsReverse = min(read.StartKey+width, keyCount), w.random.IntN(2) == 0
+	read.Limit = w.random.IntN(2) * w.random.IntN(width)
+}
+
 func (w *worker) runRead(name string) {
 	read := &readRecord{Interface: name}
 	if w.random.IntN(4) > 0 {
 		read.Keys = w.drawKeys(1+w.random.IntN(2)*w.random.IntN(12), 0.4)
 	} else {
-		width := 1 + w.random.IntN(1<<w.random.IntN(10))
-		read.StartKey = max(w.drawKeys(1, 0.5)[0]-w.random.IntN(width), 0)
-		read.EndKey, read.IsReverse = min(read.StartKey+width, keyCount), w.random.IntN(2) == 0
-		read.Limit = w.random.IntN(2) * w.random.IntN(width)
+		w.drawScan(read, w.drawKeys(1, 0.5)[0])
 	}
-	if w.random.IntN(5) == 0 { // From just now to well below the safe point.
-		age := w.random.Uint64N(uint64(32*ticksPerSecond) >> w.random.IntN(14))
-		read.Timestamp = max(w.latestTS.Load()-age, w.roundStartTS)
+	offset := w.random.Uint64N(uint64(32*ticksPerSecond) >> w.random.IntN(14))
+	switch choice := w.random.IntN(100); {
+	case choice < 20: // From just now to well below the safe point.
+		read.Timestamp = max(w.latestTS.Load()-offset, w.roundStartTS)
+	case choice < 22: // Usually ahead of the oracle.
+		read.Timestamp = w.latestTS.Load() + offset
+		w.incrementCount("future_reads")
+	case choice < 32 && name == "tikv" && len(read.Keys) == 1:
+		read.Timestamp = newestTimestamp
+		w.incrementCount("tikv.newest_reads")
 	}
 	ctx, cancel := w.newCallContext()
 	defer cancel()
@@ -164,68 +185,6 @@ func (a *Audit) recordRead(read *readRecord, call func() error) error {
 	return nil
 }
 
-// drawMutations returns one mutation for each key that a transaction has read.
-func (w *worker) drawMutations(read *readRecord) (operations []operation) {
-	for _, key := range read.Keys {
-		var current value
-		if index := slices.IndexFunc(read.Rows, func(r row) bool { return r.Key == key }); index >= 0 {
-			current = read.Rows[index].Value
-		}
-		switch choice := w.random.IntN(10); {
-		case choice == 0:
-			operations = append(operations, operation{Kind: operationLock, Key: key})
-		case key%counterStride == 0:
-			operations = append(operations, newNumberOperation(operationSet, key, current.Number+w.random.Int64N(999)-499))
-		case choice < 4 && current.IsPresent:
-			operations = append(operations, operation{Kind: operationDelete, Key: key})
-		case choice < 5 || choice < 8 && !current.IsPresent:
-			operations = append(operations, w.newWrite(operationInsert, key))
-		default:
-			operations = append(operations, w.newWrite(operationSet, key))
-		}
-	}
-	return operations
-}
-
-func (w *worker) runTransaction(name string) {
-	w.commitAfterRead(&readRecord{Interface: name, Keys: w.drawKeys(1+w.random.IntN(5), 0.05)}, w.drawMutations)
-}
-
-// commitAfterRead runs one transaction. The result has a CommitTS if it committed.
-func (w *worker) commitAfterRead(read *readRecord, drawMutations func(*readRecord) []operation) *writeRecord {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	write := &writeRecord{Interface: read.Interface + ".transaction"}
-	var commit commitFunc
-	if w.recordRead(read, func() (err error) {
-		commit, err = w.frontEnds[read.Interface].beginTransaction(ctx, read)
-		return err
-	}) != nil {
-		return write
-	}
-	write.StartTS, write.Operations = read.Timestamp, drawMutations(read)
-	w.recordWrite(write, commit)
-	return write
-}
-
-// runQueuedTransaction uses RunTransaction, which reserves contended keys and runs its function again.
-func (w *worker) runQueuedTransaction() {
-	native, keys := w.frontEnds["native"].(nativeFrontEnd), w.drawKeys(2, 0.3)
-	w.recordWrite(&writeRecord{Interface: "native.queued"}, func(ctx context.Context, write *writeRecord) error {
-		commitTS, err := native.database.RunTransaction(ctx, func(transaction *client.Transaction) error {
-			read := &readRecord{Interface: "native", Keys: keys, Timestamp: uint64(transaction.GetTimestamp())}
-			w.recordTimestamp("native", write.Invoke, read.Timestamp)
-			if err := w.recordRead(read, func() error { return native.readFrom(ctx, transaction, read) }); err != nil {
-				return err
-			}
-			write.StartTS, write.Operations, write.Invoke = read.Timestamp, w.drawMutations(read), w.getTime()
-			return native.bufferOperations(transaction, write.Operations)
-		})
-		write.CommitTS = uint64(commitTS)
-		return native.convertError(err)
-	})
-}
-
 func (w *worker) runBatch(name string, executor batchExecutor) {
 	write := &writeRecord{Interface: name + ".batch"}
 	hotRate := 0.35 * float64(w.random.IntN(2)) // Only a batch without hot keys can go to a shared home.
@@ -234,6 +193,11 @@ func (w *worker) runBatch(name string, executor batchExecutor) {
 	}
 	if w.random.IntN(2) == 0 {
 		slices.Reverse(write.Operations)
+	}
+	if strings.HasPrefix(name, "native") && w.random.IntN(512) == 0 {
+		addition := newNumberOperation(operationAdd, w.random.IntN(keyCount)&^(counterStride-1), 1)
+		write.Interface = "native.large_batch"
+		write.Operations = append(write.Operations, slices.Repeat([]operation{addition}, largeOperationCount)...)
 	}
 	w.recordBatch(write, executor)
 }
@@ -267,60 +231,6 @@ func (w *worker) drawBatchOperations(key int) []operation {
 		return []operation{{Kind: operationDelete, Key: key}}
 	}
 	return []operation{w.newWrite(operationSet, key)}
-}
-
-// recordWrite sends write, resolves an unknown outcome, and records it unless it was aborted.
-func (w *worker) recordWrite(write *writeRecord, send commitFunc) {
-	ctx, cancel := w.newCallContext()
-	defer cancel()
-	write.Invoke = w.getTime()
-	err := send(ctx, write)
-	if unknown, isUnknown := errors.AsType[*unknownOutcome](err); isUnknown {
-		err = w.resolveWrite(write, unknown)
-	}
-	write.Return = w.getTime()
-	for index := range write.Operations {
-		write.Operations[index].content = nil
-	}
-	switch {
-	case write.StartTS == 0 && errors.Is(err, client.ErrConflict) && write.Interface != "native.queued":
-		w.recordFailure(fmt.Sprintf("a batch failed with a conflict: %v", err))
-	case errors.Is(err, client.ErrOverloaded):
-		w.incrementCount(write.Interface + ".refusals")
-	case err != nil:
-		w.incrementCount(write.Interface + ".aborts")
-	case write.Results != nil && len(write.Results) != len(write.Operations),
-		write.Failure != nil && write.Failure.Index >= len(write.Operations):
-		w.recordFailure(fmt.Sprintf("the reply does not match the operations of %+v", *write))
-	case write.Failure == nil:
-		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".commits")
-	case write.Failure.Index < 0:
-		w.recordFailure(fmt.Sprintf("a batch found its own marker key, so it was applied before: %+v", *write))
-	default:
-		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".failed_conditions")
-	}
-}
-
-// resolveWrite asks for the outcome twice, and returns an error if the write was aborted.
-func (w *worker) resolveWrite(write *writeRecord, unknown *unknownOutcome) error {
-	w.incrementCount(write.Interface + ".unknown_outcomes")
-	var outcomes [2]uint64
-	for index := range outcomes {
-		if err := retryCall(func(ctx context.Context) (err error) {
-			outcomes[index], err = unknown.resolveOutcome(ctx)
-			return err
-		}); err != nil {
-			w.recordFailure(fmt.Sprintf("the outcome of %+v stayed unknown: %v", *write, err))
-			return err
-		}
-	}
-	if write.CommitTS = outcomes[0]; outcomes[0] != outcomes[1] {
-		w.recordFailure(fmt.Sprintf("one write resolved to the commit timestamps %d: %+v", outcomes, *write))
-	}
-	if write.CommitTS == 0 {
-		return errors.New("the write was rolled back")
-	}
-	return nil
 }
 
 // retryCall repeats call until it succeeds or resolveTimeout ends.

@@ -94,6 +94,9 @@ func (e *Executor) Close() {
 	e.coordinator.Close()
 }
 
+// HasBatches reports whether a call of ExecuteBatch is in progress.
+func (e *Executor) HasBatches() bool { return e.batchCount.Load() > 0 }
+
 // ExecuteBatch serves request. It returns an error only before the batch has started, or if the store does not lead
 // the home key; response.Failure holds the other failures, which say nothing about the client's route.
 func (e *Executor) ExecuteBatch(

@@ -70,7 +70,7 @@ type Host struct {
 
 	isStarted, isRecovered, isResigning, isDiskSlow, isStalled atomic.Bool
 	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
-	hasCaughtUp                                                atomic.Bool
+	hasCaughtUp, isCheckpointRequested                         atomic.Bool
 
 	voteFloors      atomic.Pointer[voteFloors] // Nil on a first start, and after their deadline.
 	syncDelayTicks  atomic.Int32               // The longest recent sync.

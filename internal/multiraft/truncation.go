@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -29,20 +30,28 @@ func (h *Host) runTruncation() {
 	_ = h.pollUntil(h.ctx, truncationInterval, func() (bool, error) {
 		size, appliedSize := h.log.GetSize(), h.appliedSize.Load()
 		isDue := time.Since(lastTime) >= checkpointInterval
-		retainedSize := int64(math.MaxInt64)
+		retainedSize, isRequested := int64(math.MaxInt64), h.isCheckpointRequested.Load()
 		switch {
 		case size > maxSize && (isDue || size > lastSize+maxSize/checkpointSizeDivisor): // The log may be pinned.
 			retainedSize = maxSize / 2
 		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
 			retainedSize = maxSize / idleSizeDivisor
-		case appliedSize < maxSize/checkpointSizeDivisor && (!isDue || appliedSize == 0):
+		case !isRequested && appliedSize < maxSize/checkpointSizeDivisor && (!isDue || appliedSize == 0):
 			return false, nil
 		}
 		h.appliedSize.Add(-appliedSize)
 		err := h.truncateLog(retainedSize, size < 2*maxSize)
 		lastTime, lastSize = time.Now(), h.log.GetSize()
+		h.isCheckpointRequested.CompareAndSwap(isRequested, false)
 		return false, err
 	})
+}
+
+// FlushCheckpoints returns once the applied state of every group is durable, so that a restart need not replay it, or
+// when ctx ends.
+func (h *Host) FlushCheckpoints(ctx context.Context) {
+	h.isCheckpointRequested.Store(true)
+	_ = h.pollUntil(ctx, pollInterval, func() (bool, error) { return !h.isCheckpointRequested.Load(), nil })
 }
 
 // truncateLog releases what is older than the newest retainedSize bytes. If sparesFollowers is true, it keeps the

@@ -28,6 +28,7 @@ const (
 	resignTimeout = 5 * time.Second
 	// redirectPeriod is how long a stopping store keeps answering with the new leaders.
 	redirectPeriod = 100 * time.Millisecond
+	drainInterval  = 10 * time.Millisecond
 	// callTimeout is the least time that getCallContext leaves for a call to another node.
 	callTimeout = time.Second
 	// A visit to an idle replica costs 100 to 300 ns in cache misses, so each periodic scan takes about 0.1% of a core.
@@ -171,7 +172,11 @@ func (s *store) resignLeadership() {
 	ctx, cancel := context.WithTimeout(s.ctx, resignTimeout)
 	defer cancel()
 	s.host.ResignLeadership(ctx)
+	// A batch that ended with the process would leave its locks and reservations to their TTLs.
+	for s.executor.HasBatches() && retry.Sleep(ctx, drainInterval) == nil {
+	}
 	_ = retry.Sleep(ctx, redirectPeriod)
+	s.host.FlushCheckpoints(ctx)
 }
 
 // closeComponents releases whatever startComponents has opened.

@@ -212,7 +212,7 @@ func TestReturningStoreDelaysNoTransfer(t *testing.T) {
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {
 	c := startMeasuredCluster(t, clusterConfig{})
-	const restartInterval = 2 * time.Second
+	const restartInterval = 4 * time.Second
 	database := c.newClient()
 	config := newMeasuredMix(time.Duration(len(c.nodes)+2) * restartInterval)
 	config.Rate = c.selectRate(database)

@@ -54,12 +54,8 @@ func (l *leader) registerStore(
 	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	current := l.getState()
 	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
-	if position := l.stores.getActivity(
-		response.NodeId,
-	).position; state.IsPositionAhead(
-		position,
-		response.RecordedPosition,
-	) {
+	position := l.stores.getActivity(response.NodeId).position
+	if state.IsPositionAhead(position, response.RecordedPosition) {
 		response.RecordedPosition = position
 	}
 	l.server.logger.Info("registered a store", "node_id", response.NodeId, "address", request.Address)

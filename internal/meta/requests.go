@@ -33,11 +33,8 @@ func (l *leader) locateRanges(
 	request *pb.LocateRangesRequest,
 	response *pb.LocateRangesResponse,
 ) error {
-	ranges := l.directory.LocateRanges(
-		request.Key,
-		min(max(int(request.Limit), 1), maxPageRangeCount),
-		request.IsReverse,
-	)
+	limit := min(max(int(request.Limit), 1), maxPageRangeCount)
+	ranges := l.directory.LocateRanges(request.Key, limit, request.IsReverse)
 	current := l.getState()
 	switch {
 	case len(ranges) > 0:
@@ -80,12 +77,8 @@ func (l *leader) allocateRangeIDs(
 	ctx context.Context, request *pb.AllocateRangeIdsRequest, response *pb.AllocateRangeIdsResponse,
 ) error {
 	if request.Count == 0 || request.Count > maxRangeIDCount {
-		return kv.NewError(
-			pb.Code_CODE_INVALID_ARGUMENT,
-			"range id count=%d: expected 1 to %d",
-			request.Count,
-			maxRangeIDCount,
-		)
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"range id count=%d: expected 1 to %d", request.Count, maxRangeIDCount)
 	}
 	nextRangeID := l.nextRangeID.Add(uint64(request.Count))
 	response.FirstRangeId = nextRangeID - uint64(request.Count)
@@ -117,12 +110,7 @@ func (l *leader) deleteHold(ctx context.Context, request *pb.DeleteHoldRequest, 
 
 func validateHoldName(name string) error {
 	if name == "" || len(name) > maxNameSize {
-		return kv.NewError(
-			pb.Code_CODE_INVALID_ARGUMENT,
-			"hold name has %d bytes: expected 1 to %d",
-			len(name),
-			maxNameSize,
-		)
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold name has %d bytes: expected 1 to %d", len(name), maxNameSize)
 	}
 	return nil
 }

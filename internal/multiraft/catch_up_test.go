@@ -101,3 +101,16 @@ func TestLeadershipWaitsUntilEveryGroupOfTheTargetHasCaughtUp(t *testing.T) {
 		checkNoError(t, transferLeadership())
 	})
 }
+
+func TestFlushCheckpointsLeavesNothingToReplay(t *testing.T) {
+	runSeededCluster(t, 3, 1, 1<<30, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		checkNoError(t, leader.proposeValue("value"))
+		c.waitForConvergence(1, time.Second)
+		c.getProcess(3).host.FlushCheckpoints(t.Context())
+		c.nodes[3].crash(simnet.CrashWithResets)
+		if index, expected := c.nodes[3].flushed[1].Index, leader.getState().Index; index != expected {
+			t.Errorf("flushed_index=%d: expected %d", index, expected)
+		}
+	})
+}

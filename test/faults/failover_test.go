@@ -212,9 +212,9 @@ func TestReturningStoreDelaysNoTransfer(t *testing.T) {
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {
 	c := startMeasuredCluster(t, clusterConfig{})
-	const restartInterval = 4 * time.Second
+	const restartInterval = 2 * time.Second
 	database := c.newClient()
-	config := newMeasuredMix(time.Duration(len(c.nodes)+2) * restartInterval)
+	config := newMeasuredMix(time.Duration(2*len(c.nodes)) * restartInterval) // Under load, a restart takes longer.
 	config.Rate = c.selectRate(database)
 	mix := c.startWalletMix(database, config)
 	for _, n := range c.nodes {

@@ -144,7 +144,8 @@ func delayStores(ctx context.Context, cluster *testcluster.Cluster, stores []*te
 	}
 }
 
-func TestHotPayerAndHotPayeesAllProgress(t *testing.T) {
+// runOnSlowNetwork calls test once the ranges are spread over the stores.
+func runOnSlowNetwork(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster, clients []*client.Client)) {
 	config := testcluster.Config{StoreCount: storeCount, SyncDelay: 300 * time.Microsecond}
 	testcluster.RunSimulated(t, config, func(t *testing.T, cluster *testcluster.Cluster) {
 		var clients []*client.Client
@@ -160,6 +161,12 @@ func TestHotPayerAndHotPayeesAllProgress(t *testing.T) {
 		}
 		time.Sleep(20 * time.Second) // Placement spreads the ranges.
 		cluster.Network.SetDefaultLink(simnet.Link{Latency: time.Millisecond, Jitter: *linkJitter})
+		test(t, cluster, clients)
+	})
+}
+
+func TestHotPayerAndHotPayeesAllProgress(t *testing.T) {
+	runOnSlowNetwork(t, func(t *testing.T, cluster *testcluster.Cluster, clients []*client.Client) {
 		hotLeaders := map[*testcluster.Node]bool{}
 		for _, walletID := range []int{cashbackID, getMerchantID(0), getMerchantID(1)} {
 			leader, err := cluster.FindRangeLeader(t.Context(), newBalanceKey(walletID))

@@ -64,9 +64,8 @@ func mergeRanges(previous, reported *Range, now time.Time) *Range {
 		return &merged
 	}
 	if previous.Leader != 0 && previous.Leader != reported.Leader {
-		merged.inheritedLoad, merged.PreviousLeader, merged.LeaderChangeTime = previous.GetLoad(
-			now,
-		), previous.Leader, now
+		merged.inheritedLoad = previous.GetLoad(now)
+		merged.PreviousLeader, merged.LeaderChangeTime = previous.Leader, now
 	}
 	merged.Leader, merged.Term = reported.Leader, reported.Term
 	merged.SizeBytes, merged.Load = reported.SizeBytes, reported.Load

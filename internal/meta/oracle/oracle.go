@@ -113,10 +113,7 @@ func (o *Oracle) serveRequest(r request) {
 // Advance makes every later timestamp, in any term, exceed minimumTS, and then calls receive.
 func (o *Oracle) Advance(minimumTS kv.Timestamp, receive Receiver) {
 	if minimumTS > maxMinimumTS {
-		receive(
-			0,
-			kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "minimum_ts=%d: expected at most %d", minimumTS, maxMinimumTS),
-		)
+		receive(0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "minimum_ts=%d: expected at most %d", minimumTS, maxMinimumTS))
 		return
 	}
 	o.mutex.Lock()

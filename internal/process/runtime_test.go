@@ -26,3 +26,11 @@ func TestHeapGoalExceedsAPointerFreeHeapByTheHeadroom(t *testing.T) {
 		runtime.KeepAlive(live)
 	}
 }
+
+func TestHeadroomGrowsWithTheScanSizeWithinBounds(t *testing.T) {
+	for scanSize, expected := range map[uint64]uint64{10: 100, 40: 160, 150: 200, 500: 500} {
+		if headroom := selectHeadroom(100, scanSize); headroom != expected {
+			t.Errorf("headroom is %d with scan_size=%d: expected %d", headroom, scanSize, expected)
+		}
+	}
+}

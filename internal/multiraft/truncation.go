@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 const (
 	truncationInterval = 250 * time.Millisecond
-	// A checkpoint bounds the replay after a restart. It is due after checkpointInterval, or once a
+	// A checkpoint bounds the replay after a restart. It is due after checkpointInterval, or once about a
 	// checkpointSizeDivisor-th of MaxLogSize has been applied.
 	checkpointInterval    = 30 * time.Second
 	checkpointSizeDivisor = 5
@@ -27,6 +28,11 @@ const (
 func (h *Host) runTruncation() {
 	lastTime, maxSize := time.Now(), h.config.MaxLogSize
 	var lastSize int64
+	// Replicas apply the same bytes, so a fixed size would make them flush and compact together. See journal/overload.md.
+	drawDueSize := func(minPercent, maxPercent int64) int64 {
+		return maxSize / checkpointSizeDivisor * (minPercent + rand.N(maxPercent-minPercent)) / 100
+	}
+	dueSize := drawDueSize(30, 100)
 	_ = h.pollUntil(h.ctx, truncationInterval, func() (bool, error) {
 		size, appliedSize := h.log.GetSize(), h.appliedSize.Load()
 		isDue := time.Since(lastTime) >= checkpointInterval
@@ -36,10 +42,11 @@ func (h *Host) runTruncation() {
 			retainedSize = maxSize / 2
 		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
 			retainedSize = maxSize / idleSizeDivisor
-		case !isRequested && appliedSize < maxSize/checkpointSizeDivisor && (!isDue || appliedSize == 0):
+		case !isRequested && appliedSize < dueSize && (!isDue || appliedSize == 0):
 			return false, nil
 		}
 		h.appliedSize.Add(-appliedSize)
+		dueSize = drawDueSize(75, 110)
 		err := h.truncateLog(retainedSize, size < 2*maxSize)
 		lastTime, lastSize = time.Now(), h.log.GetSize()
 		h.isCheckpointRequested.CompareAndSwap(isRequested, false)

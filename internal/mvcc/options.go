@@ -21,7 +21,8 @@ const (
 	pebbleStallThreshold = 1 << 20
 )
 
-func getMemTableSize(memoryLimit int64) int64 { return min(max(memoryLimit/24, 512<<10), 256<<20) }
+// getMemTableSize exceeds the writes between two checkpoints, so that each causes one flush and one sublevel, not two.
+func getMemTableSize(memoryLimit int64) int64 { return min(max(memoryLimit/16, 512<<10), 256<<20) }
 
 // newPebbleOptions trades read time for fewer compactions: every replica writes, and only the leader reads.
 // journal/wide-workloads.md has the measurements.

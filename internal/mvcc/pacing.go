@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A flush, a compaction or a garbage collection pass occupies a processor for up to seconds, and the replicas of a range
-// start theirs together. While the store has other work, each is spread over a longer time. See journal/overload.md.
+// A flush, a compaction or a garbage collection pass occupies a processor for up to seconds. While the store has other
+// work, each is spread over a longer time. See journal/overload.md.
 const (
 	pacingInterval = time.Millisecond // Of work between two checks.
 	// maxCountedWorkTime bounds a pause. A longer time between two checks was spent waiting for the disk or a CPU.

@@ -72,6 +72,46 @@ With 1,024 callers and a gateway changed to return fixed replies, one run each. 
 
 The real shares are lower, because the nodes take 350 to 520 us at these rates, against 230 to 270 at the native one.
 
+## On 32 vCPUs
+
+A whole machine, with the defaults of `cluster start`. Runs took 1 to 5 s.
+
+**The benchmark was wrong.** The Go client stopped at 32,000 transfers/s with 256 callers and with 1,024, and connect-go's
+gRPC at 11,000 to 14,000 with 4 connections or 16. Goroutine dumps showed under 70 of 1,024 calls inside the gateway. All
+callers shared one context, so every `select` in either library locked the same channel. With a context for each caller the
+Go client reaches 70,000 to 78,000 with 1,024 callers, which halves the shares. The sections above have the shared context.
+
+The table has the corrected benchmark: thousands of transfers/s in 3 alternating runs, and the gateway's CPU with grpc-go
+and 1,024 callers. All rows but the first have huge pages. The Go client had 20, 35, 35 and 45, 69, 72.
+
+| Gateway | 256 callers: grpc-go | connect-go | JSON | 1,024 callers: grpc-go | connect-go | JSON | CPU, us |
+|---|---|---|---|---|---|---|---|
+| GOMAXPROCS 32, as before | 12.9, 13.7, 14.8 | 13.1, 14.3, 14.5 | 14.1, 17.0, 17.5 | 15.7, 14.7, 16.9 | 14.3, 13.9, 15.6 | 23.5, 24.6, 25.9 | 546-586 |
+| 12 | 18.5, 18.3, 19.2 | 16.4, 16.4, 17.4 | 17.4, 17.8, 19.5 | 22.2, 20.7, 22.0 | 19.5, 20.4, 20.1 | 23.7, 22.5, 26.7 | 359-371 |
+| 8, kept | 18.9, 19.3, 20.4 | 17.4, 17.2, 18.2 | 16.2, 17.0, 18.6 | 22.3, 21.4, 23.1 | 19.7, 18.6, 19.8 | 22.3, 23.3, 24.9 | 304-317 |
+| 6 | 17.0, 18.7, 19.5 | 17.2, 17.9, 18.8 | 15.6, 16.1, 17.0 | 23.6, 22.0, 23.2 | 20.1, 19.3, 20.5 | 18.0, 20.0, 19.8 | 239-257 |
+| 8, with the server of grpc-go | 23.7, 25.6, 26.9 | 21.0, 22.4, 22.8 | | 42.0, 42.1, 41.3 | 25.3, 26.6, 26.3 | | 147-156 |
+
+`cluster start` therefore gives a front end 8 threads, or a quarter of the cores if that is more. It costs JSON 5% with
+1,024 callers. `perkv gateway` keeps all cores by default, because a limit would cap a dedicated machine; that was not measured.
+
+Each option alone, with grpc-go callers and the shared context:
+
+| Option | Thousands of transfers/s, 256 callers | 1,024 callers | Decision |
+|---|---|---|---|
+| GOMAXPROCS 32 | 14.8, 14.4, 15.1 | 17.8, 17.6, 15.5 | |
+| GOMAXPROCS 8, the base of the rows below | 18.3, 18.5, 18.1 | 23.9, 22.9, 22.3 | Kept. |
+| Huge pages | 18.1, 20.8, 20.7 | 24.2, 23.4, 24.5 | Kept. |
+| 2,048 streams on a connection instead of 250 | 17.5, 18.4, 18.4 | 23.3, 23.4, 22.8 | No gain. `net/http` callers then open one connection, and fall from 12.4 to 5.4. |
+| 1 ms before each write | 17.4, 17.7, 17.8 | 22.8, 23.4, 23.3 | No gain, nor with 0.3 ms. |
+| `GOGC=1500`, with 32 threads, one run | | 12.3 against 13.0 | No gain: collection is 1% of the profile. |
+
+**What remains.** JSON keeps about 23 vCPUs busy, which is as many as any load does on this machine. gRPC waits for the one
+goroutine that `net/http` runs for each connection: with 32 threads, its `select` and those of the handlers that send to it
+were over half of the mutex profile. One connection carries 5,000 to 5,900 transfers/s, and 29,000 to 30,000 on the server of
+grpc-go. That server would lift grpc-go callers to about 59% with 1,024 callers, and leave connect-go at 37% and JSON unchanged.
+It is still not kept, for the reasons above; it is the next step if callers cannot open several connections.
+
 ## Many calls in one request
 
 The cost is the HTTP request itself, on both sides. These runs had everything on 5 vCPUs, and no buffered sockets.

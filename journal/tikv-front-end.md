@@ -75,6 +75,34 @@ stayed near 400 us, against 250 to 280 for the native client in the same runs.
 
 The servers' binary links kvproto, etcd's API and gRPC, and is 57 MB unstripped. client-go is linked only into tests.
 
+## On 32 vCPUs
+A whole machine, with runs of 1.5 to 3 s. The native rate is 37,000 with 256 workers and 70,000 to 90,000 with 1,024.
+
+**One instance of client-go is the limit.** In goroutine dumps with 1,024 workers, 605 waited to enter the channel of its send
+loop, and fewer than 70 commands were inside the front end. Every request selects on the same two channels, which was 39% of
+the client's mutex profile. A client process runs at one of two rates: about 13,500 or 19,500 transactions/s with 256 workers,
+and 12,000 or 21,000 with 1,024. Both occur with every option below. The cause was not proved; `select` locks channels in the
+order of their addresses, which would fit. With GOMAXPROCS 8 in the client's process it reached 23,000 to 33,000.
+
+Wrong guess: that a change to the stream's workers had cost 40%. Its runs had mostly drawn the lower rate. The options were
+then compared with four instances, which have one rate. Cells are 3 alternating runs, in thousands of transactions/s.
+
+| Front end | 256 workers | 1,024 workers | Front end CPU with 1,024, us | Decision |
+| --- | --- | --- | --- | --- |
+| GOMAXPROCS 32, workers without `select` | 15.1, 15.7, 16.0 | 26.3, 28.6, 29.2 | 204-217 | |
+| GOMAXPROCS 4 | 16.0, 16.4, 16.2 | 27.8, 29.5, 29.1 | 115-122 | |
+| 4, workers without `select` | 16.0, 16.5, 16.2 | 27.7, 28.4, 29.1 | 115-120 | No gain, although those selects were 44% of the mutex profile. |
+| That with huge pages | 16.6, 17.0, 17.0 | 30.2, 28.6, 28.6 | 111-116 | Huge pages kept. |
+| That with a yield before each send | 16.6, 17.3, 16.8 | 29.0, 30.1, 28.2 | 108-113 | No gain. |
+| That with GOMAXPROCS 8 | 17.3, 17.6, 17.2 | 29.3, 28.6, 26.4 | 150-159 | 8 threads kept, as for the gateway. |
+
+With one instance, 1 ms between a stream's sends raised the lower rate with 256 workers by about 7%, and 8 ms lowered it by a
+quarter. It was not kept. Sixteen instances reached 27,000 to 28,000 with 1,024 workers.
+
+Four instances keep about 21 vCPUs busy, as the native client does. client-go takes 250 us for a transaction and the nodes at
+least 170, against 240 for a whole native one. So half the native rate leaves the front end 60 us, and only if the nodes were
+as cheap as at the native rate; they take 290.
+
 ## Checks
 The history test (splits, leader transfers, killed stores, a killed meta leader, a restarted front end and cancelled
 commits) found no violation. Three deliberate defects (an unguarded rollback, a replaced commit timestamp, a key error

@@ -26,3 +26,9 @@ the client's; the three pairs give +7%, -4% and +12% for the server. That sugges
 The speed of the host doubled during the first series, so only the second compares the modes: TLS has 95%, 102% and 102%
 of the plaintext rate. A profile does not depend on that speed. In 7 s of a store, `crypto/tls` took 11.8% of the samples,
 of which 10.3% were the socket calls below it, so encryption and framing are 1.5%.
+
+## Repeated on a whole machine of 32 vCPUs
+
+1,000,000 wallets, 2,048 callers, 8 s after a warm-up of 4 s. The rates are in
+[docs/performance.md](../docs/performance.md#tls). Server CPU per transfer was 270, 290 and 277 us in plaintext, and 283,
+294 and 280 with TLS. No run had an error or a violation.

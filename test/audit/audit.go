@@ -84,6 +84,7 @@ func Open(config Config) (_ *Audit, err error) {
 	lifetime, endLifetime := context.WithCancel(ctx)
 	a.lifetime, a.closers = lifetime, append(a.closers, a.resolutions.Wait, endLifetime)
 	a.database = a.frontEnds["native"].(nativeFrontEnd).database
+	a.closers = append(a.closers, a.releaseHold)
 	for index := range config.WorkerCount + 2 {
 		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
 		a.workers = append(a.workers, &worker{

@@ -29,6 +29,13 @@ func (a *Audit) updateHold(minTS uint64) {
 	}
 }
 
+// releaseHold lets GC continue after the run. If it fails, the hold ends with its TTL.
+func (a *Audit) releaseHold() {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	_ = a.database.DeleteHold(ctx, a.getHoldName("outcomes"))
+}
+
 // readLongSnapshot scans one snapshot repeatedly while it ages, so that only the client's own hold protects it.
 func (a *Audit) readLongSnapshot(roundContext context.Context) {
 	ctx, cancel := context.WithTimeout(roundContext, longSnapshotTime)

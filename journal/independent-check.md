@@ -5,53 +5,61 @@ from the documentation: a new list of promises, a new recorder and checker (`tes
 
 ## Promises
 
-A is checked by the audit on every run. R was checked by reading the code, and has directed tests elsewhere. N was not
-checked here. The list was made again from the documentation for the [release check](#release-check), which repeated
-every A; the R entries date from the reviews below.
+A is checked by the audit on every run; A* was added for the [final check](#final-check). R has no check in the audit: it was
+checked by reading the code in the reviews below, and has directed tests elsewhere. N has neither here. For the final check, a model
+that had written none of the code made the list again from the design and the documentation, before it read the earlier one.
 
 | Area | Promise | Check |
 | --- | --- | --- |
 | Durability | A commit survives kills, pauses, partitions, the kill of all nodes, and one empty or old disk | A |
-| | It survives power loss on one, two or all nodes | A, on separate machines |
+| | It survives power loss on one, two or all nodes, a slow disk and a destroyed node | A, on separate machines |
 | | It survives a failed sync and a corrupt disk | R |
 | | A follower with deferred effects serves all of them once it leads, and has the same checksum | A |
 | | No lock or record is lost in a split, move or leader change; replicas hold the same data | A |
 | | A node with an old disk does not vote away a commit | A, findings 1 and 2 |
 | Reads | A get, multi-get or scan at T shows exactly the commits up to T; scans keep order, bounds and limit | A |
-| | A read below the safe point fails, and is never partial; an open snapshot or a hold keeps T readable | A |
+| | The same for absent keys and long values, which miss the version cache; for empty values and those over 1 MiB | A; A* |
+| | A read below the safe point fails, and is never partial; an open snapshot keeps T readable | A |
+| | A named hold keeps T readable | A* |
 | | A reader that passes a leader-timed lock misses no commit at or before T | A |
-| | A transaction reads its own writes, combined as the table in `docs/client.md` says | R |
-| | A future timestamp is refused | R |
+| | A transaction reads its own writes, combined as the table in `docs/client.md` says | A* |
+| | A future timestamp is refused | A* |
 | | Readers take no locks and do not wait for a TTL | R |
 | | Stores remove orphaned locks unaided | A |
 | Writes | Of two concurrent writers or lockers of a key, at most one commits, across all interfaces | A |
 | | An insert commits only over an absent key | A |
+| | A transaction fails with `ErrKeyExists` only if an inserted key had a value | A* |
 | | Any error but an unknown outcome means that the write never commits | A |
-| | An unknown outcome resolves to one result, in any client; below the safe point it is never "aborted" | A; R |
+| | An unknown outcome resolves to one result, in any client | A |
+| | A token that is resolved during its commit gives the final result; below the safe point a commit is never "aborted" | A* |
 | | `RunTransaction` repeats its function only after an abort | A |
 | Batches | All or none, in order, at most once, with the reported values, ordered by `CommitTS` and `Sequence` | A |
-| | A failed condition held during the call, with the reported value; no batch fails with a conflict | A |
-| | A batch over 1 MiB or 1,024 operations has the same result | R |
+| | A failed condition held during the call, with the reported value; no batch fails with a conflict | A, for each key by itself |
+| | A batch over 1 MiB or 1,024 operations has the same result | A* |
+| | An overflow, or a value of another length, fails an addition | N |
 | | The idempotent transfer of `docs/payments.md` pays once | R, finding 4 |
 | Bulk load | A part is atomic, commits during the call and in key order, and changes no snapshot | A |
 | | It never overwrites a value or a later write or delete, skips no other row, and may be repeated | A |
 | | A call of more than 4 MiB for one range commits in several parts | N |
 | Overload | A call that the client or a store refuses has no effect | A |
 | Timestamps | Unique, and above every one that was returned before the call, through failovers | A |
-| | The same through relays and under clock jumps | R |
-| Majority | Without one, no read, commit or timestamp succeeds | A |
+| | The same under clock jumps; through relays | A, on separate machines; R |
+| Majority | Without one, no read, commit or timestamp succeeds | A, on one machine |
 | Gateway | An error detail means no commit; a token or a cancellation record settles a lost reply | A |
-| | Each call of `ExecuteCalls` has its own result or error, with the same promises | A; `ScanPage`, `BufferMutations` and `RollbackTransaction` N |
-| TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A, finding 3 |
+| | Each call of `ExecuteCalls` has its own result or error, with the same promises | A |
+| | The pages of `ScanPage` add up to the scan; a read after `BufferMutations` shows them | A* |
+| TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A |
+| | A single get is right; the timestamp 2^64-1 reads the newest data; an empty value is never reported as absent | A*, finding 3 |
 | | `DeleteRange` keeps older snapshots; unsupported calls fail | R; N |
 | Backup | A restored backup equals the snapshot at its timestamp | A |
-| | A damaged backup changes nothing; an interrupted restore continues | R |
+| | A restored cluster refuses the backup's timestamp, and issues later ones | A*, which found a violation |
+| | A damaged backup changes nothing; an interrupted restore continues; the old cluster's tokens are refused | R; R; N |
 | Full disk | Reads, deletes, commits and GC continue | R, finding 5 |
 | Other | Failover within 2 s, queue limits and order, memory limit, TLS roles, size limits, format upgrade, CLI output | N |
 
 ## Findings
 
-The audit found no violation. The review found these; each test failed before its fix.
+The first runs of the audit found no violation. The review found these; each test failed before its fix.
 
 1. **A slightly old disk lost a commit although its other holder was up.** The disk was rolled back by less than one
    report to meta, and the other holder had restarted, which erases its record of that disk. The rolled-back node then
@@ -142,7 +150,7 @@ Suspicions that proved wrong:
 
 ## The audit can fail
 
-`TestCheckerReportsEachAnomaly` alters a valid history in 15 ways. Eight bugs were also planted in the product, one at a
+`TestCheckerReportsEachAnomaly` alters a valid history in 19 ways. Eight bugs were also planted in the product, one at a
 time, and run with faults.
 
 | Planted bug | Violations in the first failing round |
@@ -251,3 +259,41 @@ commit's own test covers its new path.
 The unchanged audit also ran at `a0c74a0`, after the changes to reader waits, shared homes, write stalls and pacing: 5 minutes on one
 machine, 608,163 calls, 115 node and network faults and 40 kills of a front end, with no violation. Its load of 3,000 calls/s was not
 a measured share of capacity, its list of promises was not renewed, and power loss on separate machines was not repeated.
+
+## Final check
+
+### One violation
+
+The first run with the new checks failed: **just after `perkv restore` had returned, a TiKV read at the backup's timestamp got no
+rows and no error.** An earlier fix had raised only meta's safe point, and its test slept until the stores had learnt it.
+[bugs.md](bugs.md#a-restored-cluster-answered-reads-from-before-the-restore) has the fix.
+
+The memtable filter, the catch-up rounds, the graceful stop and the leader transfer were also read, with no finding. The filter needs
+a long value to reach the tables no later than its commit record. That holds for prewrites, replay, snapshots and both forms of a
+bulk load.
+
+### The new checks can fail
+
+Each bug ran alone, with faults, at 1,500 calls/s. The count is that of the first failing round, of 20 or 30 s.
+
+| Planted bug | Violations |
+| --- | --: |
+| A scan with a limit does not fetch more rows for those that its transaction deleted | 1 |
+| A second write drops the condition of an insert | 51 |
+| An insert fails over a deleted key | 499 |
+| `ResolveCommit` reports an undecided transaction as aborted, without a rollback | 79 |
+| `ResolveCommit` reports a collected commit as aborted | 6 |
+| Future timestamps are accepted | 135 |
+| GC ignores a named hold | 1 |
+| The resume key of a reverse page skips a row | 2 |
+| A large batch omits one key | 15 |
+| TiKV's newest read is 20 ms old | 4 |
+| TiKV's get returns an empty value | 24 |
+| The memtable filter ignores its previous generation | 10 |
+| The filter retires a generation at every flush | Missed in 90 s |
+| The filter ignores range deletions | Missed in 90 s |
+| The filter ignores the deletions of GC | Missed in 90 s |
+
+The three misses seldom or never change an answer. The first needs two memtables that wait for separate flushes. The second needs a
+read of a destroyed span, but the snapshot that brings a range back flushes that span first. The third only shows a reader versions
+that it does not select. Unit tests of the filter cover the first two.

@@ -83,3 +83,39 @@ With several processors, `go test -race` of this package often aborts inside Thr
 or a segmentation fault), without a race report. The stack ends in the runtime's
 `maybeRunChan`, which fires a due timer on the selecting goroutine with a race context that the whole bubble shares. With `-cpu 1` the
 tests pass and report no race.
+
+## What delays timestamps beside a large directory
+
+The p99 of a single caller tripled with 150,000 ranges and 1,000 simulated stores. Those stores already had their own process, but
+shared its vCPUs. They send 4,000 heartbeats with 60,000 range reports, and 20,000 look-ups, each second. Their ranges violate the
+layout and every move fails, so the planner never idles. All figures are from 4 vCPUs of a busy machine, in ms.
+
+With the members and the caller in one process on 3 vCPUs, and the stores on the fourth, one run each:
+
+| Load | p99 |
+| --- | --- |
+| Empty directory | 0.26 to 0.36 |
+| 150,000 ranges, no requests and no planner | 0.25 |
+| Heartbeats; the same with the planner | 0.63; 0.55 |
+| Heartbeats and look-ups; the same with the planner | 1.56; 2.91 |
+
+The size of the directory costs nothing, and **the request rate is the cause**: Go has no priorities, so a timestamp request waits
+behind whatever is runnable. The first suspect, garbage collection, marked for 70 ms every 4 to 5 s and was not isolated further.
+
+| Change | Effect |
+| --- | --- |
+| A report of a new size or load takes only the read lock and leaves the tree alone; the planner reuses 11 MB | 4.7 to 4.1 us for a report; p99 1.6 against 2.4 |
+| Busy planner rounds take a tenth of a core instead of a third | p99 1.8 and 2.6: none |
+| The stores tick at random phases instead of sleeping after each reply | None |
+| Each member has its own process | None; see below |
+
+With the leader alone on 2 vCPUs, the followers and the caller on one, and the stores on one. The empty directory had 0.26 to 0.49.
+
+| Look-ups/s | Before the first two changes | After | Empty requests at the same rate, no ranges |
+| --: | --- | --- | --- |
+| 20,000 | 1.9, 3.7, 2.1, 5.3 | 3.1, 2.8, 1.8, 1.7 | 0.69, 0.75 |
+| 1,000 | 0.74, 0.65, 0.87, 0.76 | 0.68, 0.73, 0.76, 0.77 | 0.40, 0.40 |
+
+The changes are kept for their CPU time (the leader used 1.22 cores instead of 1.38, and 1.04 instead of 1.15, in one run each).
+**Their effect on the p99 is within the noise, and the goal is missed.** Even empty requests raise it, so cheaper handlers cannot
+reach the goal. The directory would have to be served by another process or by a follower; that was not built.

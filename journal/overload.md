@@ -80,7 +80,7 @@ load without crashes (138 and 172 ms against 107 and 165 ms). The final runs the
 
 ## Not solved
 - In all three runs the p99 was 1.4 to 1.9 s about 3 s after a killed store had restarted. A paused store at 4,500
-  transfers/s showed no such rise. The cause is not known; leaders return to the store after 2 s, when its caches are cold.
+  transfers/s showed no such rise. The cause was found later: see [catch-up.md](catch-up.md).
 - Failover at 75% was measured under merchant skew only. The fix for the backlog on 32 CPUs was checked only on 7.
 
 ## On more CPUs

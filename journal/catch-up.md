@@ -47,8 +47,8 @@ together. Seconds without a fault had 100 to 400 ms. No run had an error.
 | SIGKILL | 432, 872, 1,147 | 315, 238, 215 |
 | SIGSTOP | 807, 942, 967 | 276, 391, 451 |
 
-On an earlier commit, four runs of the old code at 7,000/s to 7,500/s had 840, 2,064, 1,384 and 2,195 ms after SIGKILL. Two runs of the
-new code at 75% of their own peak had 1,229 ms (10,234/s) and 696 ms (7,079/s). In the first, the p99 stayed near 0.9 s to the end, so
+On an earlier commit, four runs of the old code at 7,000/s to 7,500/s had 840, 2,064, 1,384 and 2,195 ms after SIGKILL, the last three with extra
+logging. Two runs of the new code at 75% of their own peak had 1,229 ms (10,234/s) and 696 ms (7,079/s). In the first, the p99 stayed near 0.9 s to the end, so
 that rate was probably above the capacity with compactions.
 
 A restart of all 8 nodes, one every 4 s, with each further change. Two runs each, in ms:
@@ -65,6 +65,7 @@ One node every 2 s, or as soon as the previous one was healthy, in six alternati
 | --- | --- | --- | --- |
 | Before | 1,579, 1,458, 2,130, 661, 2,693, 1,082 | 3,459, 2,636, 3,607, 1,488, 3,633, 2,054 | 881, 961, 779, 872, 920, 973 |
 | After | 905, 4,006, 873, 588, 567, 1,468 | 1,564, 4,592, 1,426, 1,599, 1,294, 1,919 | 775, 774, 609, 412, 353, 912 |
+| After, four more runs at `81df026` | 688, 891, 287, 616 | 1,402, 1,564, 871, 1,560 | 761, 475, 221, 871 |
 
 ## Not solved
 - The test's bound of 800 ms for the slowest call holds at its default rate (105 ms), and in none of these runs.

@@ -164,7 +164,95 @@ Every run of the overload test on 5 + 3 vCPUs, on the disk. A miss gives its p99
 | `1fb571a`, paced; another process loaded the disk for the first six | 1.09, 0.87, 1.02 | 0.89, 1.05, 1.01 | 0.87 (miss: 172, 69 ms), 0.93, 0.92 |
 | `3d5b3fe`, paced | 0.94, 1.03 (miss: 211, 100 ms), 1.03 | 1.01, 0.88, 0.90 (miss: 211, 93 ms) | 0.92, 0.85, 0.98 |
 
-The misses are smaller and **not gone**. The last two fell on a flush, with a normal sync latency. In the interactive one, the mean sync
+The misses were smaller and not gone. The last two fell on a flush, with a normal sync latency. In the interactive one, the mean sync
 latency of all three stores rose from 2 to 8 ms for a second, during a compaction. I suspected the deletion of tables on a file system
-with `discard`, but writing or deleting 48 MiB did not slow the syncs of a separate file. Flushes that are staggered between the
-replicas, and pacing by the measured queueing delay, were not tried.
+with `discard`, but writing or deleting 48 MiB did not slow the syncs of a separate file.
+
+## Pacing that does not wait for a queue
+All runs below are on 5 + 3 vCPUs of a shared host, with 3 stores of 2 processors and 1 GiB unless stated.
+
+### Where a transfer waits
+An execution trace of one store at 9,000 transfers/s, half of the peak, showed no single long wait. A batch took 50 ms: half a group
+of waiting, and its own group's reservations, timestamps and Raft commits. A Raft commit took 6.7 ms, of which the sync was 0.75 ms.
+The rest is wake-ups. The nodes use 84% of their CPUs at any such load, since smaller groups fill the spare time, and a store's threads
+wait 0.5 to 1.3 s per second in the kernel's run queues. The median therefore follows every loss of CPU: 20 to 30 ms in quiet
+seconds, and 50 to 97 ms in those with a flush or compaction. Mutexes and lock checkpoints were negligible.
+
+**The pacing was mostly off.** It required a wait of 1 ms in Go's run queue, which does not show a wait in the kernel's. A flush paused
+at 27 of 227 checks, and a compaction at 38 of 898.
+
+### Scheduling changes gained nothing
+Separate runs differed more than the variants did, so one run switched between them every 2 s. Geometric means of 16 seconds each:
+
+| Variant | Transfer p50 | Transfer p99 | Read p99 |
+| --- | --: | --: | --: |
+| Unchanged | 45 ms | 105 ms | 31 ms |
+| A kernel time slice of 0.3 ms instead of 2.8 | 50 | 120 | 35 |
+| A slice of 10 ms | 45 | 118 | 35 |
+| The log releases its processor before each sync | 48 | 108 | 31 |
+| `GOMAXPROCS` 3 | 43 | 106 | 30 |
+| 2 ms between syncs | 60 | 134 | 38 |
+| 0.5 ms between writes to a socket | 61 | 126 | 36 |
+
+One run each with the data on tmpfs and with 200 MiB more heap headroom had a p99 of 157 and 232 ms, within the noise of that hour.
+
+### Changes
+1. **Table writes pause whenever the store applies writes** (`0c1aed8`), down to a sixteenth of the processors for each task. The pause
+   shrinks linearly with the task's own backlog, so there is no threshold at which a compaction jumps to full speed.
+2. **A memtable is 1/16 of the engine's limit, not 1/24.** It held 21 MiB and a checkpoint came after 25, so each cycle flushed twice
+   and added two sublevels to level 0.
+3. **A checkpoint is due at a random size**, so the replicas flush and compact at different times (`bd46965`, with 2).
+4. Only one follower window is applied at a time, because a checkpoint seals all of them together. No gain; not kept.
+
+At a steady 9,000 transfers/s for 28 s, in three alternating rounds. Each row includes those above it.
+
+| Code | Transfer p99, ms | Worst second, ms | Read p99, ms |
+| --- | --- | --- | --- |
+| Before | 104, 111, 100 | 155, 146, 135 | 29, 32, 27 |
+| 1 | 67, 78, 54 | 101, 111, 69 | 24, 27, 21 |
+| 2 | 68, 66, 54 | 93, 115, 67 | 24, 24, 20 |
+| 3 | 68, 70, 54 | 103, 117, 75 | 23, 24, 20 |
+| 4 (the host took CPU time in rounds 1 and 3) | 89, 69, 71 | 125, 99, 96 | 27, 20, 24 |
+
+Changes 2 and 3 gain nothing there. They were kept for the time after a surge, when the tree is larger and compactions run all the time.
+In four alternating pairs of the overload test, the worst p99 of seconds 6 to 8 was 215, 174, 96 and 144 ms with change 1 alone, and
+97, 110, 122 and 84 ms with both. They were not measured apart under a surge. Of two earlier runs with a prototype of change 1, one
+failed with 365 against 84 ms.
+
+With 5 processors and 4 GiB for each store, at 11,000 transfers/s under merchant skew, the three changes show **no clear gain**: a p99 of
+119, 118 and 123 ms against 130, 124 and 100. Those 15 processors shared 5 vCPUs. Their cost at a sustained peak was not measured.
+
+### Heap headroom
+Stores peaked at 754 to 963 MiB of their 1,024 in ten surges. I first blamed the slower flushes, but the growth was in the Go heap: the
+headroom was four times the scan size, and one goal was 499 MB for 111 MB of live data. The scan size also counts what was allocated
+since the collection, which probably inflates it under overload. With the headroom at most doubled (`2470c0f`), 17 runs
+peaked at 500 to 811 MiB. In a build with cgo, the runtime's limit still does not count Pebble's caches.
+
+### Nine consecutive runs of `bd46965`
+| Load | Peak, transfers/s | Share | MiB | Transfer p99 before, ms | In seconds 2 to 5 after the surge | In seconds 6 to 8 |
+| --- | --: | --: | --: | --- | --- | --- |
+| Uniform | 25,624 | 0.93 | 776 | 61, 47, 61, 84 | 205, 103, 116, 127 | 83, 73, 86 |
+| Merchant | 24,144 | 0.90 | 784 | 63, 61, 86, 108 | 461, 125, 110, 131 | 125, 131, 93 |
+| Interactive | 22,586 | 0.93 | 568 | 25, 51, 36, 42 | 55, 50, 55, 57 | 52, 45, 44 |
+| Uniform | 20,369 | 1.01 | 671 | 51, 61, 50, 67 | 155, 159, 326, 87 | 128, 119, **199 (miss)** |
+| Merchant | 17,095 | 0.93 | 708 | 91, 71, 64, 72 | 328, 115, 146, 178 | 128, 179, 89 |
+| Interactive | 18,964 | 0.90 | 519 | 37, 44, 45, 50 | 90, 65, 63, 59 | 79, 61, 56 |
+| Uniform | 14,612 | 1.17 | 654 | 72, 69, 120, 80 | 86, 146, 121, 109 | 122, 81, 83 |
+| Merchant | 17,171 | 1.04 | 659 | 105, 135, 60, 58 | 245, 114, 122, 132 | 123, 81, 91 |
+| Interactive | 21,200 | 0.90 | 500 | 38, 40, 45, 51 | 62, 91, 91, 70 | 59, 48, 57 |
+
+**One miss remains**, and that run was not traced. The bound is relative, so it fell with the p99 before the surge. Sampled runs show
+three things that use up its margin:
+
+- The surge about doubles the data. Reads then search 5 to 9 sorted runs instead of 3 or 4, and the p99 is about 1.5 times as high.
+- The load generator's first collection after the surge stops it for 10 to 17 ms and marks for 20 to 40 ms. It often falls in seconds 6 to 8.
+- The host's speed varies: the peak of one load ranged from 14,600 to 25,600 transfers/s within these seven minutes.
+
+### Version garbage collection
+The gain of pacing the passes (`f44f60d`), with a retention of 6 s, at 9,000 transfers/s for 36 s, alternating. Flushes and
+compactions are paced in both rows.
+
+| Passes | Transfer p99, ms | Worst second, ms | Read p99, ms | Thousand records deleted by one store |
+| --- | --- | --- | --- | --- |
+| At full speed | 179, 196, 191 | 319, 371, 299 | 44, 42, 40 | 402, 402, 399 |
+| Paced | 80, 74, 78 | 108, 98, 109 | 25, 25, 26 | 407, 406, 404 |

@@ -114,7 +114,7 @@ fell by over half for about a minute, at intervals of five minutes, and calls ti
 and 39% in compactions. All ranges are written at the same rate, so they become due together.
 
 Passes now take about a sixteenth of the processors while the store applies writes (`f44f60d`). A later pass reads no more for each record that it
-deletes. Garbage that is two hours below the safe point is not paced. **The gain is not measured**: that run was lost with its machine.
+deletes. Garbage that is two hours below the safe point is not paced. [overload.md](overload.md#version-garbage-collection) has the gain.
 
 ## Against the roofline
 80,000 transfers/s at 32 vCPUs allows 400 µs for servers and client together. On 16 vCPUs they take 270; on 32 they take

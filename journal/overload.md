@@ -223,7 +223,7 @@ With 5 processors and 4 GiB for each store, at 11,000 transfers/s under merchant
 119, 118 and 123 ms against 130, 124 and 100. Those 15 processors shared 5 vCPUs. Their cost at a sustained peak was not measured.
 
 ### Heap headroom
-Stores peaked at 754 to 963 MiB of their 1,024 in ten surges. I first blamed the slower flushes, but the growth was in the Go heap: the
+Stores peaked at 683 to 963 MiB of their 1,024 in eleven surges. I first blamed the slower flushes, but the growth was in the Go heap: the
 headroom was four times the scan size, and one goal was 499 MB for 111 MB of live data. The scan size also counts what was allocated
 since the collection, which probably inflates it under overload. With the headroom at most doubled (`2470c0f`), 17 runs
 peaked at 500 to 811 MiB. In a build with cgo, the runtime's limit still does not count Pebble's caches.

@@ -297,3 +297,44 @@ Each bug ran alone, with faults, at 1,500 calls/s. The count is that of the firs
 The three misses seldom or never change an answer. The first needs two memtables that wait for separate flushes. The second needs a
 read of a destroyed span, but the snapshot that brings a range back flushes that span first. The third only shows a reader versions
 that it does not select. Unit tests of the filter cover the first two.
+
+### Runs
+
+The code of `feaea3f`, with 5 stores, 3 meta members, 1 MiB ranges and a GC retention of 6 s. **Neither run found a violation**, and no
+node exited by itself. Each was run once.
+
+| | One machine | Separate machines |
+| --- | --- | --- |
+| CPUs | 10 vCPUs for all processes | 2 for each store, 1 for each meta member, 6 for the clients |
+| Capacity, closed loop for 20 s | 7,036, 6,586 and **7,627** calls/s with 400, 800 and 1,600 callers | 4,239, 5,010 and **6,243** with 512, 1,536 and 3,072 |
+| Offered, 70% | 5,338 calls/s from 1,024 callers | 4,370 calls/s from 3,072 callers |
+| Time under load; seed | 15 min; 4038603829 | 11 min, with faults in the first 9.5; 3136899416 |
+| Calls, without bursts and loads | 2,153,267 | 2,096,468 |
+| Go client: committed transactions; batches; reads | 195,025; 313,162; 789,204 | 141,475; 245,766; 762,151 |
+| Gateway: the same | 64,863; 118,259; 291,034 | 46,332; 99,385; 299,580 |
+| TiKV: committed transactions; reads | 138,034; 366,596 | 105,340; 379,530 |
+| Failed conditions; refused writes | 295,570; 12,038 | 253,600; 34,319 |
+| Unknown outcomes, each resolved twice | 234,959 | 282,446 |
+| Further resolutions: answered; failed | 50,531; 23,112 | 56,963; 27,325 |
+| Loaded parts; restored backups | 725; 15 | 464; 11 |
+| Skipped comparisons | 13,293 | 13,748 |
+| Node faults | 54 SIGKILL, 68 SIGSTOP; 22 each of SIGTERM, SIGKILL during recovery, of a majority and of all | Power loss: 4 on one node, 3 on two stores, 1 on all meta members, 3 on all nodes |
+| Disks | 13 empty, 15 old | 3 limited to 20 operations/s; 1 store destroyed and replaced |
+| Partitions | 88, of which 22 one-way | 7, of which 3 one-way |
+| Clock jumps | None | 5: all meta members an hour back, forward again and a day forward; three stores a day forward and back |
+| Kills of the gateway or TiKV front end | 133 | 90 |
+| Splits; moves; leader transfers | 151; 409; 626 | 79; 263; 344 |
+| Replica checksums | Equal after each round | Equal in all 346 ranges at the end |
+
+Limits and observations:
+
+- **Fewer calls were made than offered**, because a caller waits through an outage: 2,390 calls/s on one machine and 3,180 on separate
+  ones. The slowest round on one machine had 61,000 calls and the fastest 206,000. In the slow rounds, restarted nodes waited 10 s for
+  the former id of a node that had just lost its disk.
+- **The capacity is imprecise.** It counts calls that end in a conflict or a timeout. On separate machines commits were most frequent
+  with 512 callers, at 1,650/s. A run with 6,144 callers showed 52,000 calls/s, over four fifths of them refused or failed, and was
+  discarded. The run with faults was first started at 70% of that figure by mistake, and stopped after 23 s, before any check.
+  The one machine had reached 8,853 calls/s an hour earlier, on `59c6e51`.
+- Outages are recorded only on one machine, so only that run checks that nothing succeeds without a majority.
+- Three shorter runs on one machine, after the restore's fix, also found nothing: 8 minutes on `59c6e51` and 7 on `feaea3f` at 6,200
+  calls/s, and 4 minutes on `2011c04` with the race detector in every process.

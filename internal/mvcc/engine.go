@@ -38,8 +38,9 @@ var (
 )
 
 const (
-	// FormatVersion 2 is a superset of version 1: it adds leader-timed locks and ingestions to the effects.
-	FormatVersion  = 2
+	// FormatVersion covers the commands in a store's log too. Each version is a superset of the previous one: 2 adds
+	// leader-timed locks and ingestions, and 3 the command that raises the safe point.
+	FormatVersion  = 3
 	minMemoryLimit = 8 << 20
 
 	identityKey  = string(rune(columnEngine)) + "identity\x00"
@@ -182,13 +183,13 @@ func (e *Engine) readUint64s(key string, count int) ([]uint64, error) {
 	return decodeTimestampList(d.readFixed(8 * uint64(count))), d.getError("engine record")
 }
 
-// checkIdentity verifies the format version and cluster id, or stores them in an engine that is new or of version 1.
+// checkIdentity verifies the format version and cluster id, or stores them in an engine that is new or of an older version.
 func (e *Engine) checkIdentity() error {
 	identity, err := e.readUint64s(identityKey, 2)
 	if err != nil {
 		return err
 	}
-	if identity != nil && identity[0] != 1 {
+	if identity != nil && (identity[0] == 0 || identity[0] >= FormatVersion) {
 		return e.compareIdentity(identity[0], identity[1])
 	}
 	if identity != nil {

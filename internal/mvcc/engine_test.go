@@ -48,20 +48,22 @@ func TestOpenRefusesForeignData(t *testing.T) {
 	expectRefusal(config, "belongs to cluster 0000000000000007")
 	config.MemoryLimit = 1
 	expectRefusal(config, "memory limit is 1 bytes")
-	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 3, testClusterID), pebble.NoSync))
+	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 99, testClusterID), pebble.NoSync))
 	requireNoError(t, f.engine.Flush())
-	expectRefusal(newConfig(f.memory.CrashClone(vfs.CrashCloneCfg{})), "format version is 3")
+	expectRefusal(newConfig(f.memory.CrashClone(vfs.CrashCloneCfg{})), "format version is 99")
 }
 
-func TestVersion1EngineOpensAndBecomesVersion2(t *testing.T) {
-	f := newFixture(t)
-	f.prewrite(newPrewrite(10, newPut("key", "value"))) // Version 1 encodes a lock without the leader-timed flag.
-	requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, 1, testClusterID), pebble.NoSync))
-	f.flushCheckpoint()
-	upgraded := f.crashAndReplay()
-	identity, err := upgraded.engine.readUint64s(identityKey, 2)
-	if requireNoError(t, err); identity[0] != FormatVersion || getChecksum(t, upgraded.Range, 0) != getChecksum(t, f.Range, 0) {
-		t.Fatalf("identity=%v: expected version %d and an unchanged range", identity, FormatVersion)
+func TestOlderEngineOpensAndTakesTheCurrentVersion(t *testing.T) {
+	for version := uint64(1); version < FormatVersion; version++ {
+		f := newFixture(t)
+		f.prewrite(newPrewrite(10, newPut("key", "value"))) // Version 1 encodes a lock without the leader-timed flag.
+		requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, version, testClusterID), pebble.NoSync))
+		f.flushCheckpoint()
+		upgraded := f.crashAndReplay()
+		identity, err := upgraded.engine.readUint64s(identityKey, 2)
+		if requireNoError(t, err); identity[0] != FormatVersion || getChecksum(t, upgraded.Range, 0) != getChecksum(t, f.Range, 0) {
+			t.Fatalf("version=%d identity=%v: expected version %d and an unchanged range", version, identity, FormatVersion)
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ type scanLimiter struct {
 
 const (
 	// After a page during which the store committed, its slot stays taken for scanPauseFactor times as long.
-	scanPauseFactor = 3
+	scanPauseFactor = 7
 	maxScanPause    = 100 * time.Millisecond // A page that waited for the disk used no processor.
 )
 

@@ -338,3 +338,39 @@ Limits and observations:
 - Outages are recorded only on one machine, so only that run checks that nothing succeeds without a majority.
 - Three shorter runs on one machine, after the restore's fix, also found nothing: 8 minutes on `59c6e51` and 7 on `feaea3f` at 6,200
   calls/s, and 4 minutes on `2011c04` with the race detector in every process.
+
+### Repeat on the final code
+
+Commit `1d8abcd` then raised the storage format version to 3, and lengthened the pause between the pages of a scan. Its diff was read,
+with no finding, and both runs were repeated on it with the same configuration and the unchanged audit. **Neither found a violation**,
+and no node exited by itself. Each was run once.
+
+| | One machine | Separate machines |
+| --- | --- | --- |
+| Capacity, closed loop for 20 s | 6,689, **6,963** and 6,432 calls/s with 400, 800 and 1,600 callers | 4,447, 4,957 and **6,104** with 512, 1,536 and 3,072 |
+| Offered, 70% | 4,874 calls/s from 1,024 callers | 4,273 calls/s from 3,072 callers |
+| Achieved | 2,684 calls/s | 3,007 calls/s |
+| Time under load; seed | 10 min; 2513351996 | 11 min, with faults in the first 9.5; 3476134997 |
+| Calls, without bursts and loads | 1,610,416 | 1,984,351 |
+| Go client: committed transactions; batches; reads | 154,053; 240,981; 599,123 | 130,729; 225,666; 714,144 |
+| Gateway: the same | 53,350; 95,469; 232,683 | 42,916; 91,487; 282,522 |
+| TiKV: committed transactions; reads | 97,399; 248,882 | 98,949; 359,316 |
+| Failed conditions; refused writes | 229,893; 1,793 | 234,082; 4,483 |
+| Unknown outcomes, each resolved twice; those of bursts | 143,309; 105,170 | 321,070; 150,680 |
+| Further resolutions: answered; failed | 32,473; 14,299 | 61,300; 31,905 |
+| Loaded parts; restored backups | 609; 10 | 459; 11 |
+| Skipped comparisons | 7,931 | 13,172 |
+| Node faults | 49 SIGKILL, 38 SIGSTOP, 15 SIGTERM; SIGKILL: 16 during recovery, 15 of a majority, 15 of all | Power loss: 4 on one node, 3 on two stores, 1 on all meta members, 3 on all nodes |
+| Disks | 9 empty, 9 old | 3 limited to 20 operations/s; 1 store destroyed and replaced |
+| Partitions | 61, of which 15 one-way | 7, of which 3 one-way |
+| Clock jumps | None | The same 5 as above |
+| Kills of the gateway or TiKV front end | 87 | 95 |
+| Splits; moves; leader transfers | 121; 359; 476 | 88; 279; 368 |
+| Replica checksums | Equal after each round | Equal in all 328 ranges at the end |
+
+The limits above on the achieved rate, the capacity and the recorded outages apply here too. In addition:
+
+- Both runs created their clusters at version 3, so only `TestOlderEngineOpensAndTakesTheCurrentVersion` covers the upgrade.
+- A power loss on two stores or on all nodes was applied in two steps, which began at most 0.7 s apart.
+- The capacities are 9% and 2% below those of `feaea3f`. Single runs cannot separate that from noise: the one machine had varied by
+  16% between earlier runs, and the separate machines were newly allocated, with processors that can differ in speed.

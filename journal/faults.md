@@ -79,3 +79,7 @@ wait for the same silence in both cases.
   90 s. Other jobs on the machine lowered the capacity, and 273 seconds had errors, 328,082 in all. There was no violation, no
   silent peer and no meta election, and the longest time without a commit was 156 ms. The stores had 63 candidacies and 18
   splits. Planned transfers were not counted, so the run does not prove that none of the other 45 was spurious.
+
+## An hour of process faults, repeated
+At `27bffd0`, 60 rounds in 74 minutes had 1,519 faults, 661 splits, 1,769 moves and 3,164 leader transfers, and no violation.
+At `1d8abcd`, simulation seeds 1 to 5,000 passed.

@@ -248,6 +248,10 @@ three things that use up its margin:
 - The load generator's first collection after the surge stops it for 10 to 17 ms and marks for 20 to 40 ms. It often falls in seconds 6 to 8.
 - The host's speed varies: the peak of one load ranged from 14,600 to 25,600 transfers/s within these seven minutes.
 
+Nine more runs on `1d8abcd`, on an otherwise idle machine, were worse: five passed. One kept only 72% of its peak while its host was contended.
+Three had a late second at 2.6 to 2.9 times the earlier p99 (181 against 70, 176 against 61 and 155 against 59 ms), two of them under merchant
+skew on a quiet host. So other jobs on the machine were not the cause, and the larger tree is the first suspect.
+
 ### Version garbage collection
 The gain of pacing the passes (`f44f60d`), with a retention of 6 s, at 9,000 transfers/s for 36 s, alternating. Flushes and
 compactions are paced in both rows.

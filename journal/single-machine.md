@@ -92,8 +92,9 @@ pairs of closed loops gave 69,158, 76,336 and 73,256 transfers/s against 53,485 
 was still 7% of the profile; about 30% of its bytes belong to Raft's messages and entries. Reuse in batches and reservations, which
 had allocated a fifth of the bytes, changed no CPU time either ([hot-keys.md](hot-keys.md)).
 
-With 10 threads for each store and 8,192 callers, the rate stayed near 75,000/s with about 7 vCPUs idle. Something serial limits it. The one
-reader of each client connection is a suspect; that was not tested.
+With 10 threads for each store and 8,192 callers, the rate stayed near 75,000/s with about 7 vCPUs idle. We suspected the one
+reader of each client connection. An execution trace at 52,600/s on 22 vCPUs showed no saturated goroutine: that reader ran 23% of the time and the busier
+event loop 39%, and the loops waited for a processor for another 30%. Work arrives in bursts of hundreds of goroutines, behind which they queue.
 
 ## Scans beside transfers
 The benchmark had run the scans and the transfers in one process, so it timed that process's collections too. With the transfers in
@@ -106,7 +107,12 @@ A page during which the store committed now keeps its slot for three times as lo
 | No pause | 9.7, 13.7, 11.0, 16.3, 17.0, 18.4 | -85 (a stall without scans), +76, +45, +20, +18, +57 |
 | Pause (kept) | 6.9, 6.6, 2.7, 4.6, 7.0, 10.2 | +44, +52, 0, +33, -8, -2 |
 
-The cost is clear and the gain is within the noise. It stays because reports are meant to yield; it needs a repeat on a quiet host.
+The cost was clear and the gain within the noise. A repeat at 20,000 transfers/s compared two pauses; the first three pairs of each had a contended host.
+
+| Pause | Million rows/s | Change of the transfer p99, % |
+| --- | --- | --- |
+| 3 times the page | 5.2 to 9.0 | +65, +97, +1,884; +12, -30, +30, +20, +33, +26 |
+| 7 times (kept, `1d8abcd`) | 1.6 to 4.6 | +27, +6, +30; +12, +9, +8, +4, -33, +6 |
 
 ## Garbage collection comes in bursts
 No run at load had outlasted the GC retention with a profile. In two runs at 80% of an early capacity, with all nodes on 3 vCPUs, throughput
@@ -116,12 +122,28 @@ and 39% in compactions. All ranges are written at the same rate, so they become 
 Passes now take about a sixteenth of the processors while the store applies writes (`f44f60d`). A later pass reads no more for each record that it
 deletes. Garbage that is two hours below the safe point is not paced. [overload.md](overload.md#version-garbage-collection) has the gain.
 
+## Twenty minutes
+A closed loop on 40 million wallets had averaged 50,883 transfers/s for 9 minutes, with p99s of 107 and 26 ms, and used 48 GiB of disk. The first run of
+20 minutes held 30,000 transfers/s, but from the tenth minute most seconds had a read p99 of 40 to 300 ms (`docs/performance.md`). Version garbage
+collection starts then, yet its passes were 2% of the profile, and each store had idle processors.
+
+Without cgo, every block in Pebble's cache is three objects on the Go heap, and its entries are a linked list. A store had 7 million objects. Marking
+was 4.9% of a profile of 60 s, two thirds of it in assists. At about one collection in 5 s that is 1.4 CPU-seconds each, or 200 ms on 8 threads, and
+a request depends on all three stores. This matches the delays, but no experiment has confirmed it. Short runs never filled the cache, which is why
+"Pebble's memory in that heap too" looked like a gain.
+
+Not yet tried:
+- The same run with cgo, which would confirm the cause.
+- A smaller block cache without cgo, with the kernel's page cache behind it. Filters and indexes of a large store must still fit.
+- Blocks of 16 KiB, for a quarter of the objects.
+- Starting the collection early. That failed for marks of 30 ms, and may work for long ones.
+
 ## Against the roofline
-80,000 transfers/s at 32 vCPUs allows 400 µs for servers and client together. On 16 vCPUs they take 270; on 32 they take
-360 to 380 and leave a quarter of the machine idle. Twice the vCPUs thus give a third more throughput. The same code is
-slower there, the client's too (76 against 60 µs), which suggests that the vCPUs share cores and caches; the guest cannot see
-that, and has no hardware counters. So the gap from 65,000 to 80,000 is mostly in how this machine scales, and the gap from
-30,000 within the bounds to 65,000 is queueing behind collections, flushes and wake-ups.
+80,000 transfers/s at 32 vCPUs allows 400 µs for servers and client together. On 16 vCPUs they take 250; on 32 they take
+290 to 310 and leave a fifth of the machine idle. Twice the vCPUs thus give about half as much throughput again. The same code is
+slower there, the client's too (70 against 57 µs), which suggests that the vCPUs share cores and caches; the guest cannot see
+that, and has no hardware counters. With a million wallets the machine saturates just above 80,000/s, and the gap from
+30,000 within the bounds is queueing behind collections, flushes and wake-ups.
 
 The costs above 5% of a store, and what was measured against each:
 
@@ -129,7 +151,7 @@ The costs above 5% of a store, and what was measured against each:
 | --- | --- | --- | --- |
 | Version inserts and compaction | 24%, and up to 31% more | Apply at once against sorted windows; the shapes of [wide-workloads.md](wide-workloads.md) | Below the roofline's 72 µs without compaction |
 | Sockets | 13% | Event-driven against paced writes, on loopback and between machines | Pacing saved nothing on loopback |
-| Reservations and the absence check | 11% | Cache against Pebble; a new key is never cached | A filter of the memtable's keys would save an estimated 2% |
+| Reservations and the absence check | 11% | Cache against Pebble; [a filter of the memtables' keys](memtable-filter.md), added after this profile | A new key still probes every table's filter |
 | Two-phase commit | 6% | One transaction for each batch against shared homes | Already grouped |
 | Allocation | 7% | | No site has more than 11% of the bytes |
 | Scans; scheduling | 5% each | | Scans are at the roofline |

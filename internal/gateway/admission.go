@@ -73,9 +73,6 @@ func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.R
 		return
 	}
 	ctx := request.Context()
-	if request.ProtoMajor == 2 {
-		ctx.Value(socketKey{}).(*socket).enableBuffering()
-	}
 	switch request.URL.Path {
 	case pb.GatewayScanRangeProcedure:
 		ctx = context.WithValue(ctx, responseControllerKey{}, http.NewResponseController(writer))

@@ -22,6 +22,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/gateway/h2server"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -63,33 +64,27 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &service{config: config, transactions: newTransactionTable(config), connectSlot: make(chan struct{}, 1)}
 	defer s.releaseResources()
 
-	server := &http.Server{
-		Handler: s.newHandler(), Protocols: &http.Protocols{}, MaxHeaderBytes: 64 << 10, ConnContext: withSocket,
+	server := h2server.NewServer(&http.Server{
+		Handler: s.newHandler(), MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: 2 * time.Minute,
 		WriteTimeout: 2*transferTimeout + config.RequestTimeout,
 		ErrorLog:     slog.NewLogLogger(config.Logger.Handler(), slog.LevelInfo),
-	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(config.TLS == nil)
-	listener = socketListener{listener}
+	})
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, tlsConfig)
 	}
+	serveContext, fail := context.WithCancel(ctx)
 	serveErrs := make(chan error, 1)
-	go func() { serveErrs <- server.Serve(listener) }()
-	select {
-	case err := <-serveErrs:
-		return errors.Join(err, server.Close())
-	case <-ctx.Done():
-	}
+	go func() {
+		defer fail()
+		serveErrs <- server.Serve(listener)
+	}()
+	<-serveContext.Done()
 	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	if server.Shutdown(shutdownContext) != nil {
-		_ = server.Close() // It only repeats the listener's error.
-	}
+	server.Shutdown(shutdownContext)
 	if err := <-serveErrs; !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

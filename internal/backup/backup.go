@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
-	"github.com/perkv/perkv/internal/fsutil"
 )
 
 // span is the part of the key space that one worker copies.
@@ -49,16 +47,11 @@ func CreateBackup(
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := fsutil.CreateDirectory(job.FS, job.Directory); err != nil {
-		return Summary{}, err
-	}
-	names, err := job.FS.List(job.Directory)
+	releaseDirectory, err := claimDirectory(job.FS, job.Directory)
 	if err != nil {
 		return Summary{}, err
 	}
-	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
-		return Summary{}, fmt.Errorf("directory %s holds %q: expected an empty or absent directory", job.Directory, names[0])
-	}
+	defer releaseDirectory()
 	if err := job.copySpans(ctx, spans); err != nil {
 		job.removeFiles(spans)
 		return Summary{}, err

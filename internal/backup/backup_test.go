@@ -416,3 +416,41 @@ func TestReplacedRestoreKeepsTheLaterHistory(t *testing.T) {
 		requireSuccess(t, session.Client.CreateHold(t.Context(), "report", laterTS, time.Hour))
 	})
 }
+
+// listHookFS calls afterList once, after a directory was listed.
+type listHookFS struct {
+	vfs.FS
+	afterList func()
+}
+
+func (fs *listHookFS) List(path string) ([]string, error) {
+	names, err := fs.FS.List(path)
+	if hook := fs.afterList; hook != nil {
+		fs.afterList = nil
+		hook()
+	}
+	return names, err
+}
+
+// TestConcurrentBackupsToOneDirectoryLeaveTheAcknowledgedOne starts a second backup when the first has found the
+// directory empty.
+func TestConcurrentBackupsToOneDirectoryLeaveTheAcknowledgedOne(t *testing.T) {
+	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+		loadFewRows(t, session)
+		fs := &listHookFS{FS: vfs.NewMem()}
+		options := backup.Options{FS: fs, Directory: directoryName}
+		var acknowledged []backup.Summary
+		runBackup := func() {
+			if summary, err := backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), options); err == nil {
+				acknowledged = append(acknowledged, summary)
+			}
+		}
+		fs.afterList = runBackup
+		runBackup()
+		stored, err := backup.VerifyBackup(t.Context(), options)
+		if err != nil || len(acknowledged) != 1 || acknowledged[0] != stored {
+			t.Fatalf("acknowledged=%+v stored=%+v error=%v: expected one acknowledged backup, which is the stored one",
+				acknowledged, stored, err)
+		}
+	})
+}

@@ -105,7 +105,7 @@ behind whatever is runnable. The first suspect, garbage collection, marked for 7
 | Change | Effect |
 | --- | --- |
 | A report of a new size or load takes only the read lock and leaves the tree alone; the planner reuses 11 MB | 4.7 to 4.1 us for a report; p99 1.6 against 2.4 |
-| Busy planner rounds take a tenth of a core instead of a third | p99 1.8 and 2.6: none |
+| Busy planner rounds take a tenth of a core instead of a third | p99 1.8 and 2.6: none. Reverted, since it also makes a large rebalancing plan up to 3.7 times less often |
 | The stores tick at random phases instead of sleeping after each reply | None |
 | Each member has its own process | None; see below |
 

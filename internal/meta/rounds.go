@@ -16,7 +16,7 @@ import (
 const (
 	// The pause between placement rounds is at least the interval, and at least the factor times the last round's
 	// duration, which bounds the share of one core that placement takes.
-	busyRoundInterval, busyRoundFactor = 10 * time.Millisecond, 10
+	busyRoundInterval, busyRoundFactor = 10 * time.Millisecond, 2
 	idleRoundInterval, idleRoundFactor = 100 * time.Millisecond, 20
 	// directoryTimeout bounds the wait of a new leader for the stores' reports.
 	directoryTimeout = 3 * time.Second

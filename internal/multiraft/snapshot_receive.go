@@ -204,9 +204,6 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 	switch {
 	case g.term != s.start.LeaderTerm || g.isLeader():
 		return false, errSnapshotObsolete
-	case g.stateMachine != nil && g.appliedIndex < g.commit && !g.isExcluded:
-		// An unapplied split may be the only source of a state machine for entries that this node has acknowledged.
-		return false, errors.New("replica is still applying its log")
 	case g.hasUnappliedCommits():
 		// One of them may create a group, whose data the snapshot lacks.
 		return false, fmt.Errorf("replica has applied_index=%d and must first reach commit=%d", g.appliedIndex, g.commit)

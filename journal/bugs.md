@@ -180,3 +180,23 @@ replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts 
   stop a restore while one store is down, so the restore now replicates the safe point in each range.
 - **Tests:** `TestRestoredClusterRefusesOlderTimestamps`, `TestRestoreRaisesTheSafePointOfStoresThatGetNoHeartbeatReply`,
   `TestReplacedRestoreKeepsTheLaterHistory`.
+
+## A start on empty directories made the intact directories unusable
+- **Found:** by comparing the limit "unavailable until enough replicas return with their data" with the registration code.
+- **Cause:** a store that registered at a known address retired that address's id for good. After a failed mount or a wrong
+  `--data-directory` on two of three stores, meta refused their real directories as old copies, and they discarded their ids. Every
+  commit was intact on three disks, and no range had a quorum again.
+- **Fix:** a replaced store that returns is active again, and replaces its successor. To Raft it was only down, and it compares its
+  log position as on any start. This is a new meta command, because old logs must replay to the same state. Meta members need no
+  such rule: a replacement commits only while the others have a quorum.
+- **Rejected without a run:** refusing the empty store while a range needs its predecessor depends on the directory, which is only a cache.
+- **The same kind:** a new store with a copied `--advertise` address retired the *running* store at that address, which then exited
+  with code 3. A registration now waits until the address's holder is down, for at most 3 s, and fails if it sends a heartbeat.
+- **Tests:** `TestStoresReturnWithTheirDataAfterAStartWithoutIt`, `TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote`,
+  `TestNewStoreCannotTakeTheAddressOfARunningStore`.
+
+## Two backups to one directory both succeeded
+- **Found:** by reading. The directory was checked for files long before the first one was written, and both runs use the same names.
+  One acknowledged backup was overwritten; overlapping writes could damage both, and a failing run deleted the other's manifest.
+- **Fix:** a backup holds a file lock in the directory from the check to its end.
+- **Test:** `TestConcurrentBackupsToOneDirectoryLeaveTheAcknowledgedOne`.

@@ -8,87 +8,8 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
-	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
-
-// maxNameSize bounds the addresses, zones and hold names that the replicated state stores.
-const maxNameSize = 512
-
-// registerNode applies registration and returns the node's id.
-func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistration) (kv.NodeID, error) {
-	record := registration.Node
-	if record.GetAddress() == "" || max(len(record.Address), len(record.HttpAddress), len(record.Zone)) > maxNameSize {
-		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
-			"node registration: expected an address, and at most %d bytes in each address and in the zone", maxNameSize)
-	}
-	if record.NodeId == 0 && record.RegistrationToken == 0 {
-		return 0, kv.NewError(
-			pb.Code_CODE_INVALID_ARGUMENT,
-			"node registration: expected a node_id or a registration_token",
-		)
-	}
-	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: registration}})
-	if err != nil || record.NodeId != 0 {
-		return record.NodeId, err
-	}
-	return l.getState().FindNode(record.RegistrationToken).NodeId, nil
-}
-
-func (l *leader) registerStore(
-	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
-) (err error) {
-	if err := l.waitForAddressRelease(ctx, request); err != nil {
-		return err
-	}
-	response.NodeId, err = l.registerNode(ctx, &pb.NodeRegistration{
-		ReplacedNodeId: request.ReplacedNodeId,
-		Node: &pb.NodeRecord{
-			NodeId: request.NodeId, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone,
-			RegistrationToken: request.RegistrationToken,
-		},
-	})
-	if err != nil {
-		return err
-	}
-	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
-	current := l.getState()
-	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
-	position := l.stores.getActivity(response.NodeId).position
-	if state.IsPositionAhead(position, response.RecordedPosition) {
-		response.RecordedPosition = position
-	}
-	l.server.logger.Info("registered a store", "node_id", response.NodeId, "address", request.Address)
-	return nil
-}
-
-// waitForAddressRelease lets a store change its address once it is down at the former one. It fails if the store
-// sends heartbeats from there in the meantime.
-func (l *leader) waitForAddressRelease(ctx context.Context, request *pb.RegisterStoreRequest) error {
-	record := l.getState().GetNode(request.NodeId)
-	if record == nil || record.IsMeta || state.IsRetired(record) || record.Address == request.Address {
-		return nil
-	}
-	startUptimeMs := l.clock.readUptimeMs()
-	for {
-		activity := l.stores.getActivity(request.NodeId)
-		if activity.getSilenceMs(l.clock.readUptimeMs()) >= downDelayMs {
-			return nil
-		}
-		// A heartbeat that was in flight when the request arrived proves nothing.
-		if activity.contactUptimeMs > startUptimeMs+uint64(tickInterval.Milliseconds()) {
-			return newAddressError(record, request.Address)
-		}
-		if err := retry.Sleep(ctx, probeInterval); err != nil {
-			return err
-		}
-	}
-}
-
-func newAddressError(record *pb.NodeRecord, address string) error {
-	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "store node_id=%d runs at %s, so the data directory at %s is a "+
-		"copy: start that store with an empty data directory", record.NodeId, record.Address, address)
-}
 
 func (l *leader) receiveHeartbeat(
 	ctx context.Context, request *pb.StoreHeartbeatRequest, response *pb.StoreHeartbeatResponse,

@@ -101,6 +101,17 @@ func TestRegistrationIsIdempotentAndRefusesCopies(t *testing.T) {
 	})
 }
 
+func TestNewStoreCannotTakeTheAddressOfARunningStore(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		store := c.startServing(nil, "a", "b", "c")[0]
+		request := &pb.RegisterStoreRequest{Address: store.address, Zone: "a", RegistrationToken: 99}
+		c.requireCode(c.callLeader(transport.MethodRegisterStore, request, nil), pb.Code_CODE_INVALID_ARGUMENT)
+		if status := c.getStatus(); getStoreState(status, store.nodeID) != "up" || len(status.Stores) != 3 {
+			c.Errorf("status=%v, expected the 3 original stores", status)
+		}
+	})
+}
+
 func TestReplacedStoreIsRepairedAtOnceAndReleased(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		old := c.startServing(nil, "a", "b", "c")[0]
@@ -109,12 +120,12 @@ func TestReplacedStoreIsRepairedAtOnceAndReleased(t *testing.T) {
 		successor := c.addStore(old.host, "a", old.nodeID)
 		c.requireCode(c.callLeader(transport.MethodStoreHeartbeat,
 			&pb.StoreHeartbeatRequest{NodeId: old.nodeID, Address: old.address}, nil), pb.Code_CODE_NODE_REMOVED)
-		c.requireCode(c.callLeader(transport.MethodRegisterStore,
-			&pb.RegisterStoreRequest{NodeId: old.nodeID, Address: old.address}, nil), pb.Code_CODE_NODE_REMOVED)
 		c.waitUntil("the former id is released", 10*time.Second, func() bool {
 			response, _ := successor.getResult()
 			return slices.Contains(response.GetReleasedNodeIds(), old.nodeID)
 		})
+		c.requireCode(c.callLeader(transport.MethodRegisterStore,
+			&pb.RegisterStoreRequest{NodeId: old.nodeID, Address: "other:1"}, nil), pb.Code_CODE_NODE_REMOVED)
 		if status := c.getStatus(); status.UnderReplicatedRangeCount != 0 || len(status.Stores) != 3 ||
 			len(status.Problems) > 0 {
 			c.Errorf("status=%v, expected 3 stores and no problem", status)

@@ -31,7 +31,7 @@ type NodePhase int32
 const (
 	NodePhase_NODE_PHASE_ACTIVE   NodePhase = 0
 	NodePhase_NODE_PHASE_DRAINING NodePhase = 1 // RemoveNode was accepted. The node serves until it has no replica.
-	NodePhase_NODE_PHASE_REPLACED NodePhase = 2 // The node has lost its data and registered again under another id.
+	NodePhase_NODE_PHASE_REPLACED NodePhase = 2 // Another id has registered at its address or from its directory.
 	NodePhase_NODE_PHASE_REMOVED  NodePhase = 3 // No Raft group includes the node.
 )
 
@@ -856,6 +856,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetFirstRange
 	//	*MetaCommand_SetLayout
 	//	*MetaCommand_RaiseReadSafePoint
+	//	*MetaCommand_ReinstateStore
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -997,6 +998,15 @@ func (x *MetaCommand) GetRaiseReadSafePoint() uint64 {
 	return 0
 }
 
+func (x *MetaCommand) GetReinstateStore() *NodeRecord {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_ReinstateStore); ok {
+			return x.ReinstateStore
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1045,6 +1055,10 @@ type MetaCommand_RaiseReadSafePoint struct {
 	RaiseReadSafePoint uint64 `protobuf:"varint,11,opt,name=raise_read_safe_point,json=raiseReadSafePoint,proto3,oneof"`
 }
 
+type MetaCommand_ReinstateStore struct {
+	ReinstateStore *NodeRecord `protobuf:"bytes,12,opt,name=reinstate_store,json=reinstateStore,proto3,oneof"` // A replaced store has returned with its data directory.
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1066,6 +1080,8 @@ func (*MetaCommand_SetFirstRange) isMetaCommand_Command() {}
 func (*MetaCommand_SetLayout) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
+
+func (*MetaCommand_ReinstateStore) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1341,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xde\x04\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xa4\x05\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1341,7 +1357,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"set_layout\x18\n" +
 	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
-	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePointB\t\n" +
+	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12D\n" +
+	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStoreB\t\n" +
 	"\acommand\"-\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xed\x02\n" +
@@ -1424,17 +1441,18 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	3,  // 20: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
 	19, // 21: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
 	8,  // 22: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	1,  // 23: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 24: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	20, // 25: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 26: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	18, // 27: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	2,  // 28: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	1,  // 23: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	1,  // 24: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 25: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	20, // 26: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 27: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	18, // 28: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	2,  // 29: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -1456,6 +1474,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetFirstRange)(nil),
 		(*MetaCommand_SetLayout)(nil),
 		(*MetaCommand_RaiseReadSafePoint)(nil),
+		(*MetaCommand_ReinstateStore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -424,6 +424,15 @@ func (m *MetaCommand_RaiseReadSafePoint) CloneVT() isMetaCommand_Command {
 	return r
 }
 
+func (m *MetaCommand_ReinstateStore) CloneVT() isMetaCommand_Command {
+	if m == nil {
+		return (*MetaCommand_ReinstateStore)(nil)
+	}
+	r := new(MetaCommand_ReinstateStore)
+	r.ReinstateStore = m.ReinstateStore.CloneVT()
+	return r
+}
+
 func (m *ProbeMemberRequest) CloneVT() *ProbeMemberRequest {
 	if m == nil {
 		return (*ProbeMemberRequest)(nil)
@@ -1196,6 +1205,31 @@ func (this *MetaCommand_RaiseReadSafePoint) EqualVT(thatIface isMetaCommand_Comm
 	}
 	if this.RaiseReadSafePoint != that.RaiseReadSafePoint {
 		return false
+	}
+	return true
+}
+
+func (this *MetaCommand_ReinstateStore) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_ReinstateStore)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReinstateStore, that.ReinstateStore; p != q {
+		if p == nil {
+			p = &NodeRecord{}
+		}
+		if q == nil {
+			q = &NodeRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2242,6 +2276,25 @@ func (m *MetaCommand_RaiseReadSafePoint) MarshalToSizedBufferVT(dAtA []byte) (in
 	dAtA[i] = 0x58
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_ReinstateStore) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_ReinstateStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReinstateStore != nil {
+		size, err := m.ReinstateStore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ProbeMemberRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2845,6 +2898,18 @@ func (m *MetaCommand_RaiseReadSafePoint) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.RaiseReadSafePoint))
+	return n
+}
+func (m *MetaCommand_ReinstateStore) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReinstateStore != nil {
+		l = m.ReinstateStore.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *ProbeMemberRequest) SizeVT() (n int) {
@@ -5060,6 +5125,47 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_RaiseReadSafePoint{RaiseReadSafePoint: v}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstateStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*MetaCommand_ReinstateStore); ok {
+				if err := oneof.ReinstateStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NodeRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &MetaCommand_ReinstateStore{ReinstateStore: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7682,6 +7788,47 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_RaiseReadSafePoint{RaiseReadSafePoint: v}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstateStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*MetaCommand_ReinstateStore); ok {
+				if err := oneof.ReinstateStore.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NodeRecord{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &MetaCommand_ReinstateStore{ReinstateStore: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ func (s State) listNodes(isMeta bool) iter.Seq[*pb.NodeRecord] {
 	}
 }
 
-// IsRetired reports whether node may no longer take part in the cluster.
+// IsRetired reports whether node takes no part in the cluster.
 func IsRetired(node *pb.NodeRecord) bool { return node.GetPhase() >= pb.NodePhase_NODE_PHASE_REPLACED }
 
 // CheckNode returns an error unless nodeID is a node of the given role that is not retired.
@@ -69,14 +69,36 @@ func (d Draft) registerNode(registration *pb.NodeRegistration) error {
 		d.replaceNode(node)
 		return nil
 	}
-	for other := range d.listNodes(node.IsMeta) {
-		if other.Address == node.Address || other.NodeId == registration.ReplacedNodeId {
-			d.setPhase(other.NodeId, pb.NodePhase_NODE_PHASE_REPLACED)
-		}
-	}
+	d.retirePredecessors(node, registration.ReplacedNodeId)
 	node.NodeId = kv.NodeID(len(d.Nodes) + 1)
 	d.Nodes = append(slices.Clip(d.Nodes), node)
 	return nil
+}
+
+// retirePredecessors marks replacedID and the nodes with the role and address of successor as replaced.
+func (d Draft) retirePredecessors(successor *pb.NodeRecord, replacedID kv.NodeID) {
+	for other := range d.listNodes(successor.IsMeta) {
+		if other.Address == successor.Address || other.NodeId == replacedID {
+			d.setPhase(other.NodeId, pb.NodePhase_NODE_PHASE_REPLACED)
+		}
+	}
+}
+
+// IsReplacedStore reports whether nodeID is a store that was replaced and that some range may still count on.
+func (s State) IsReplacedStore(nodeID kv.NodeID) bool {
+	node := s.GetNode(nodeID)
+	return node.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED && !node.IsMeta
+}
+
+// reinstateStore is registerNode for a store with an id, which becomes active again if it was replaced.
+func (d Draft) reinstateStore(record *pb.NodeRecord) error {
+	if d.IsReplacedStore(record.NodeId) {
+		d.retirePredecessors(record, 0)
+		active := d.GetNode(record.NodeId).CloneVT()
+		active.Phase = pb.NodePhase_NODE_PHASE_ACTIVE
+		d.replaceNode(active)
+	}
+	return d.registerNode(&pb.NodeRegistration{Node: record})
 }
 
 func (d Draft) drainNode(nodeID kv.NodeID) error {

@@ -1,0 +1,107 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// maxNameSize bounds the addresses, zones and hold names that the replicated state stores.
+const maxNameSize = 512
+
+// registerNode applies registration and returns the node's id.
+func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistration) (kv.NodeID, error) {
+	record := registration.Node
+	if record.GetAddress() == "" || max(len(record.Address), len(record.HttpAddress), len(record.Zone)) > maxNameSize {
+		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"node registration: expected an address, and at most %d bytes in each address and in the zone", maxNameSize)
+	}
+	if record.NodeId == 0 && record.RegistrationToken == 0 {
+		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node registration: expected a node_id or a registration_token")
+	}
+	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: registration}})
+	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) && l.getState().IsReplacedStore(record.NodeId) {
+		// The directory may hold the last copy of a commit. As on any start, the store votes only if its log is not behind.
+		err = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReinstateStore{ReinstateStore: record}})
+	}
+	if err != nil || record.NodeId != 0 {
+		return record.NodeId, err
+	}
+	return l.getState().FindNode(record.RegistrationToken).NodeId, nil
+}
+
+func (l *leader) registerStore(
+	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
+) (err error) {
+	if err := l.waitForDisplacedStores(ctx, request); err != nil {
+		return err
+	}
+	response.NodeId, err = l.registerNode(ctx, &pb.NodeRegistration{
+		ReplacedNodeId: request.ReplacedNodeId,
+		Node: &pb.NodeRecord{
+			NodeId: request.NodeId, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone,
+			RegistrationToken: request.RegistrationToken,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
+	current := l.getState()
+	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
+	position := l.stores.getActivity(response.NodeId).position
+	if state.IsPositionAhead(position, response.RecordedPosition) {
+		response.RecordedPosition = position
+	}
+	l.server.logger.Info("registered a store", "node_id", response.NodeId, "address", request.Address)
+	return nil
+}
+
+// waitForDisplacedStores returns once every store whose id or address request would take over is down. It fails if one
+// of them sends heartbeats in the meantime.
+func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.RegisterStoreRequest) error {
+	startUptimeMs := l.clock.readUptimeMs()
+	for {
+		isWaiting := false
+		for _, record := range listDisplacedStores(l.getState(), request) {
+			activity := l.stores.getActivity(record.NodeId)
+			// A heartbeat that was in flight when the request arrived proves nothing.
+			if activity.contactUptimeMs > startUptimeMs+uint64(tickInterval.Milliseconds()) {
+				return newAddressError(record, request.Address)
+			}
+			isWaiting = isWaiting || activity.getSilenceMs(l.clock.readUptimeMs()) < downDelayMs
+		}
+		if !isWaiting {
+			return nil
+		}
+		if err := retry.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// listDisplacedStores returns the stores that have the id of request at another address, or its address under another id.
+func listDisplacedStores(current state.State, request *pb.RegisterStoreRequest) (displaced []*pb.NodeRecord) {
+	nodeID := cmp.Or(request.NodeId, current.FindNode(request.RegistrationToken).GetNodeId())
+	for record := range current.ListStores() {
+		hasSameID, hasSameAddress := record.NodeId == nodeID, record.Address == request.Address
+		if hasSameID != hasSameAddress && !state.IsRetired(record) && record.NodeId != request.ReplacedNodeId {
+			displaced = append(displaced, record)
+		}
+	}
+	return displaced
+}
+
+// newAddressError refuses a store at address that has the id or the address of the running store record.
+func newAddressError(record *pb.NodeRecord, address string) error {
+	if record.Address == address {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "store node_id=%d is running and advertises %s: "+
+			"give each store its own --advertise address", record.NodeId, address)
+	}
+	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "store node_id=%d runs at %s, so the data directory at %s is a "+
+		"copy: start that store with an empty data directory", record.NodeId, record.Address, address)
+}

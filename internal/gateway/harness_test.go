@@ -23,6 +23,7 @@ type harness struct {
 	t          *testing.T
 	cluster    *testcluster.Cluster
 	httpClient *http.Client
+	listener   pipeListener
 }
 
 func newHTTP2Client(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
@@ -70,10 +71,8 @@ func runGateway(t *testing.T, config gateway.Config, test func(*testing.T, *harn
 				t.Error(err)
 			}
 		}()
-		test(
-			t,
-			&harness{pb.NewGatewayClient(httpClient, "http://"+gatewayAddress, connect.WithGRPC()), t, cluster, httpClient},
-		)
+		gatewayClient := pb.NewGatewayClient(httpClient, "http://"+gatewayAddress, connect.WithGRPC())
+		test(t, &harness{gatewayClient, t, cluster, httpClient, listener})
 	})
 }
 

@@ -2,6 +2,7 @@ package h2server
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -102,8 +103,15 @@ func (s *stream) sendData(data []byte) bool {
 // encodeFields adds the trailers or the other fields of the response to the header block. The block changes the
 // compression state of the connection, so the caller must send it before it releases the mutex.
 func (s *stream) encodeFields(areTrailers bool) {
+	var declaredTrailers []string
+	for _, list := range s.response.header["Trailer"] {
+		for key := range strings.SplitSeq(list, ",") {
+			declaredTrailers = append(declaredTrailers, http.CanonicalHeaderKey(strings.TrimSpace(key)))
+		}
+	}
 	for key, values := range s.response.header {
-		if name, isTrailer := strings.CutPrefix(key, http.TrailerPrefix); isTrailer == areTrailers {
+		name, hasPrefix := strings.CutPrefix(key, http.TrailerPrefix)
+		if isTrailer := hasPrefix || slices.Contains(declaredTrailers, key); isTrailer == areTrailers {
 			for _, value := range values {
 				_ = s.connection.encoder.WriteField(hpack.HeaderField{Name: strings.ToLower(name), Value: value})
 			}

@@ -2,9 +2,9 @@
 // frame through one goroutine's select. Here a handler queues its own frames, and the frames of many handlers share a
 // system call. Package golang.org/x/net/http2 encodes and validates the frames. See journal/gateway.md.
 //
-// It has what RPC handlers use: request and response bodies as streams, trailers with http.TrailerPrefix, and the
-// server's read, write and idle timeouts. It has no push, priorities, informational responses or request trailers, and
-// adds no response header.
+// It has what RPC handlers use: request and response bodies as streams, response trailers, and the server's read,
+// write and idle timeouts. It has no push, priorities, informational responses or request trailers, and adds no response
+// header.
 //
 // Invariants:
 //  1. A request body ends with io.EOF only if the caller ended its stream after the declared number of bytes.

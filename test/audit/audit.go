@@ -138,7 +138,7 @@ func (a *Audit) RunRound(injectFaults func()) error {
 		meanInterval = time.Duration(float64(a.config.WorkerCount) / a.config.Rate * float64(time.Second))
 	}
 	// The count of names is coprime to multiHotStride.
-	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2"}
+	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2", "json", "tikv"}
 	for index, w := range a.workers {
 		w.floorTS.Store(a.roundStartTS)
 		activeCount.Add(1)
@@ -223,15 +223,26 @@ func (a *Audit) checkRound(final *readRecord) error {
 	return nil
 }
 
-// CheckCoverage returns an error if an interface has had no successful call, so that the run proves nothing about it.
-func (a *Audit) CheckCoverage() (err error) {
+// CheckRun follows the last round. It makes the checks that span all rounds.
+func (a *Audit) CheckRun() error {
+	err := errors.Join(a.checkMarkers(), a.checkCoverage())
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, failure := range a.failures { // Of late resolutions that ended after the last round.
+		err = errors.Join(err, errors.New(failure))
+	}
+	return err
+}
+
+// checkCoverage returns an error if an interface has had no successful call, so that the run proves nothing about it.
+func (a *Audit) checkCoverage() (err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, name := range []string{
 		"native.batch.commits", "native.transaction.commits", "native.reads", "gateway.batch.commits",
 		"gateway.transaction.commits", "gateway.reads", "tikv.transaction.commits", "tikv.reads",
 		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits", "native.own.reads",
-		"late_resolutions.answers",
+		"json.batch.commits", "json.transaction.commits", "json.reads", "late_resolutions.answers",
 	} {
 		if a.counts[name] == 0 {
 			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))

@@ -55,7 +55,7 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := a.CheckCoverage(); err != nil {
+	if err := a.CheckRun(); err != nil {
 		t.Fatal(err)
 	}
 }

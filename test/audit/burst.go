@@ -26,7 +26,7 @@ func (w *worker) runBursts(ctx context.Context) {
 		for range burstWaveCount {
 			for range burstWaveSize {
 				caller := w.forkWorker(time.Duration(w.random.Int64N(int64(maxBurstTimeout))))
-				addition := newNumberOperation(operationAdd, w.random.IntN(keyCount)&^(counterStride-1), 1)
+				addition := newNumberOperation(operationAdd, w.random.IntN(warmKeyCount)&^(counterStride-1), 1)
 				calls.Go(func() {
 					caller.recordBatch(&writeRecord{Interface: "burst", Operations: []operation{addition}}, executor)
 				})

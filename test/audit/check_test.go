@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -47,6 +48,9 @@ func TestCheckerReportsEachAnomaly(t *testing.T) {
 		{"lost update", "isolation", func(h *history) { h.Writes[0].CommitTS = 35 }},
 		{"insert over a value", "conditions", func(h *history) { h.Initial[1].IsPresent = true }},
 		{"overdraft", "conditions", func(h *history) { h.Writes[1].Sequence = 2 }},
+		{"overflow", "conditions", func(h *history) {
+			h.Writes[1].Operations[0].Operand.Number, h.Writes = math.MaxInt64, h.Writes[:2]
+		}},
 		{"wrong result", "batch results", func(h *history) { h.Writes[1].Results[0].Number++ }},
 		{"shared sequence", "batch order", func(h *history) { h.Writes[2].Sequence = 0 }},
 		{"stale failure", "failed conditions", func(h *history) { h.Writes[3].Failure.Found.Number = 8 }},

@@ -20,7 +20,9 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 	var tikv *txnkv.Client
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
+	jsonTransport := &http.Transport{MaxIdleConnsPerHost: a.config.WorkerCount} // HTTP/1.1.
 	closeAll = func() {
+		jsonTransport.CloseIdleConnections()
 		transport.CloseIdleConnections()
 		if tikv != nil {
 			tikv.Close()
@@ -43,12 +45,15 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 		return nil, closeAll, err
 	}
 	gateway := gatewaypb.NewGatewayClient(&http.Client{Transport: transport}, "http://"+gatewayAddress, connect.WithGRPC())
+	jsonGateway := gatewaypb.NewGatewayClient(
+		&http.Client{Transport: jsonTransport}, "http://"+gatewayAddress, connect.WithProtoJSON())
 	merging := &mergingGateway{GatewayClient: gateway, recorder: &a.recorder}
 	return map[string]frontEnd{
 		"native":  nativeFrontEnd{a.keySpace, databases[0], databases[1]},
 		"native2": nativeFrontEnd{a.keySpace, databases[1], databases[0]},
 		"gateway": gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load, false},
 		"merged":  gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load, true},
+		"json":    gatewayFrontEnd{a.keySpace, jsonGateway, databases[0], a.heldTS.Load, false},
 		"tikv":    tikvFrontEnd{a.keySpace, tikv},
 	}, closeAll, nil
 }

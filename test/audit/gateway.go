@@ -194,7 +194,7 @@ func (g gatewayFrontEnd) newResolver(token string) resolveFunc {
 }
 
 func (g gatewayFrontEnd) executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error {
-	operations := []*pb.Operation{{Key: markerKey, Action: &pb.Operation_InsertValue{InsertValue: []byte("sent")}}}
+	operations := []*pb.Operation{{Key: markerKey, Action: &pb.Operation_InsertValue{InsertValue: []byte(markerValue)}}}
 	for _, o := range write.Operations {
 		encoded := &pb.Operation{Key: g.encodeKey(o.Key)}
 		switch {
@@ -241,17 +241,17 @@ func (g gatewayFrontEnd) executeBatch(ctx context.Context, markerKey []byte, wri
 // cancelBatch settles a batch whose reply was lost, by inserting a cancellation record at its marker key. If the batch
 // inserted the key first, a binary search over snapshots finds its commit timestamp.
 func (g gatewayFrontEnd) cancelBatch(ctx context.Context, markerKey []byte) (uint64, error) {
-	_, err := g.database.ExecuteBatch(ctx, client.InsertValue(markerKey, []byte("cancelled")))
+	_, err := g.database.ExecuteBatch(ctx, client.InsertValue(markerKey, []byte(cancellationValue)))
 	if failed, isFailed := errors.AsType[*client.OperationError](err); !isFailed {
 		return 0, err
-	} else if string(failed.Value) == "cancelled" {
+	} else if string(failed.Value) == cancellationValue {
 		return 0, nil
 	}
 	now, err := g.database.ExecuteBatch(ctx)
 	if err != nil {
 		return 0, err
 	}
-	commitTS, err := findCommitTS(ctx, g.database, markerKey, newValue([]byte("sent"), true), g.minTS(), uint64(now.CommitTS))
+	commitTS, err := findCommitTS(ctx, g.database, markerKey, newValue([]byte(markerValue), true), g.minTS(), uint64(now.CommitTS))
 	if err == nil && commitTS == 0 {
 		err = fmt.Errorf("an insert found marker_key=%q, which is absent at read_ts=%d", markerKey, now.CommitTS)
 	}

@@ -35,6 +35,7 @@ type resolveFunc func(ctx context.Context) (commitTS uint64, err error)
 
 type batchExecutor interface {
 	// executeBatch first inserts markerKey, which is unique, and then applies write.Operations.
+	// Only the Go client accepts a nil markerKey, which omits that insert.
 	executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error
 }
 
@@ -171,8 +172,8 @@ func (n nativeFrontEnd) newResolver(issued client.CommitToken) resolveFunc {
 
 func (n nativeFrontEnd) executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error {
 	var operations []client.Operation
-	if write.Invoke%2 == 0 { // Without the marker, the anchor key is a contended one.
-		operations = append(operations, client.InsertValue(markerKey, []byte("sent")))
+	if markerKey != nil {
+		operations = append(operations, client.InsertValue(markerKey, []byte(markerValue)))
 	}
 	offset := len(operations)
 	for _, o := range write.Operations {

@@ -66,7 +66,8 @@ func applyOperation(o operation, current value) (next value, isSatisfied bool) {
 		return current, current.IsPresent
 	case operationAdd, operationDebit:
 		sum := current.Number + o.Operand.Number
-		return value{true, sum}, o.Kind == operationAdd || sum >= 0
+		isOverflow := (sum < current.Number) != (o.Operand.Number < 0)
+		return value{true, sum}, !isOverflow && (o.Kind == operationAdd || sum >= 0)
 	}
 	return current, true
 }
@@ -133,11 +134,12 @@ type history struct {
 }
 
 type recorder struct {
-	startTime time.Time
-	mutex     sync.Mutex
-	history   history
-	counts    map[string]int
-	failures  []string
+	startTime  time.Time
+	mutex      sync.Mutex
+	history    history
+	counts     map[string]int
+	failures   []string
+	markerKeys [][]byte // Of the committed batches of all rounds.
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.startTime) }

@@ -49,7 +49,7 @@ func (w *worker) drawSecondMutation(first operation) operation {
 }
 
 func (w *worker) runTransaction(name string) {
-	w.commitAfterRead(&readRecord{Interface: name, Keys: w.drawKeys(1+w.random.IntN(5), 0.05)}, w.drawMutations)
+	w.commitAfterRead(&readRecord{Interface: name, Keys: w.drawWrittenKeys(1+w.random.IntN(5), 0.05)}, w.drawMutations)
 }
 
 // commitAfterRead runs one transaction. The result has a CommitTS if it committed.
@@ -101,7 +101,7 @@ func (w *worker) readOwnWrites(
 
 // runQueuedTransaction uses RunTransaction, which reserves contended keys and runs its function again.
 func (w *worker) runQueuedTransaction() {
-	native, keys := w.frontEnds["native"].(nativeFrontEnd), w.drawKeys(2, 0.3)
+	native, keys := w.frontEnds["native"].(nativeFrontEnd), w.drawWrittenKeys(2, 0.3)
 	w.recordWrite(&writeRecord{Interface: "native.queued"}, func(ctx context.Context, write *writeRecord) error {
 		commitTS, err := native.database.RunTransaction(ctx, func(transaction *client.Transaction) error {
 			read := &readRecord{Interface: "native", Keys: keys, Timestamp: uint64(transaction.GetTimestamp())}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -17,6 +18,12 @@ import (
 
 const (
 	keyCount = 8192
+	// Keys from warmKeyCount up are cold: only one write in coldWriteStride may draw them. Their newest versions therefore
+	// outlast flushes, GC passes and moves, and a later write does not hide a loss.
+	warmKeyCount    = 6144
+	coldWriteStride = 32
+	// A multi-get of bulkKeyCount draws exceeds the 256 keys from which it is a bulk read.
+	bulkKeyCount = 512
 	// Every counterStride-th key is a counter, which holds an int64. The others are registers, with unique values.
 	counterStride = 4
 	hotKeyCount   = 6 // Of each type, in each of the two sets of drawKeys.
@@ -102,12 +109,20 @@ func (w *worker) newCallContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), timeout)
 }
 
-// drawKeys returns distinct keys in ascending order.
-func (w *worker) drawKeys(count int, hotRate float64) (keys []int) {
+// drawWrittenKeys is drawKeys for a write.
+func (w *worker) drawWrittenKeys(count int, hotRate float64) []int {
+	if w.random.IntN(coldWriteStride) == 0 {
+		return w.drawKeys(count, hotRate, keyCount)
+	}
+	return w.drawKeys(count, hotRate, warmKeyCount)
+}
+
+// drawKeys returns distinct keys below endKey, in ascending order.
+func (w *worker) drawKeys(count int, hotRate float64, endKey int) (keys []int) {
 	for range count {
-		key := w.random.IntN(keyCount)
+		key := w.random.IntN(endKey)
 		if w.random.Float64() < hotRate {
-			key = w.random.IntN(hotKeyCount)*(keyCount/hotKeyCount&^(counterStride-1)) + w.random.IntN(4)/3
+			key = w.random.IntN(hotKeyCount)*(warmKeyCount/hotKeyCount&^(counterStride-1)) + w.random.IntN(4)/3
 			if !w.isMultiHot {
 				key, hotRate = key+100*counterStride, 0
 			}
@@ -147,10 +162,14 @@ func (w *worker) drawScan(read *readRecord, key int) {
 
 func (w *worker) runRead(name string) {
 	read := &readRecord{Interface: name}
-	if w.random.IntN(4) > 0 {
-		read.Keys = w.drawKeys(1+w.random.IntN(2)*w.random.IntN(12), 0.4)
-	} else {
-		w.drawScan(read, w.drawKeys(1, 0.5)[0])
+	switch choice := w.random.IntN(128); {
+	case choice == 0:
+		read.Keys = w.drawKeys(bulkKeyCount, 0.05, keyCount)
+		w.incrementCount("bulk_gets")
+	case choice < 96:
+		read.Keys = w.drawKeys(1+w.random.IntN(2)*w.random.IntN(12), 0.4, keyCount)
+	default:
+		w.drawScan(read, w.drawKeys(1, 0.5, keyCount)[0])
 	}
 	offset := w.random.Uint64N(uint64(32*ticksPerSecond) >> w.random.IntN(14))
 	switch choice := w.random.IntN(100); {
@@ -188,14 +207,14 @@ func (a *Audit) recordRead(read *readRecord, call func() error) error {
 func (w *worker) runBatch(name string, executor batchExecutor) {
 	write := &writeRecord{Interface: name + ".batch"}
 	hotRate := 0.35 * float64(w.random.IntN(2)) // Only a batch without hot keys can go to a shared home.
-	for _, key := range w.drawKeys(1+w.random.IntN(5), hotRate) {
+	for _, key := range w.drawWrittenKeys(1+w.random.IntN(5), hotRate) {
 		write.Operations = append(write.Operations, w.drawBatchOperations(key)...)
 	}
 	if w.random.IntN(2) == 0 {
 		slices.Reverse(write.Operations)
 	}
 	if strings.HasPrefix(name, "native") && w.random.IntN(512) == 0 {
-		addition := newNumberOperation(operationAdd, w.random.IntN(keyCount)&^(counterStride-1), 1)
+		addition := newNumberOperation(operationAdd, w.random.IntN(warmKeyCount)&^(counterStride-1), 1)
 		write.Interface = "native.large_batch"
 		write.Operations = append(write.Operations, slices.Repeat([]operation{addition}, largeOperationCount)...)
 	}
@@ -203,15 +222,23 @@ func (w *worker) runBatch(name string, executor batchExecutor) {
 }
 
 func (w *worker) recordBatch(write *writeRecord, executor batchExecutor) {
-	markerKey := fmt.Appendf(nil, "%smarker/%016x", w.keySpace, w.random.Uint64())
+	markerKey := fmt.Appendf(nil, "%s%016x", w.getMarkerPrefix(), w.random.Uint64())
+	if _, isNative := executor.(nativeFrontEnd); isNative && w.random.IntN(2) == 0 {
+		markerKey = nil // The anchor key is then a contended one.
+	}
 	w.recordWrite(write, func(ctx context.Context, write *writeRecord) error {
 		return executor.executeBatch(ctx, markerKey, write)
 	})
+	if write.CommitTS != 0 && markerKey != nil {
+		appendRecord(&w.recorder, &w.markerKeys, markerKey, "markers")
+	}
 }
 
 func (w *worker) drawBatchOperations(key int) []operation {
 	choice := w.random.IntN(16)
 	switch {
+	case key%counterStride == 0 && w.random.IntN(64) == 0: // The counter's sign decides which addition overflows.
+		return slices.Repeat([]operation{newNumberOperation(operationAdd, key, math.MaxInt64)}, 3)
 	case key%counterStride == 0 && choice < 8:
 		return []operation{newNumberOperation(operationAdd, key, w.random.Int64N(900))}
 	case key%counterStride == 0:

@@ -61,7 +61,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 		c.waitUntilHealthy()
 		c.checkReplicas()
 	}
-	requireNoError(t, "check the coverage", run.CheckCoverage())
+	requireNoError(t, "check the run", run.CheckRun())
 	c.waitUntil("every lock is settled", func(ctx context.Context) error {
 		status, err := c.session.GetStatus(ctx)
 		if err == nil && status.LockCount > 0 {

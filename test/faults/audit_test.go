@@ -43,6 +43,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	faults := &injector{
 		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, hadOldDisk: map[*node]bool{},
 		recorder: history.NewRecorder(io.Discard, "test"), beginOutage: run.BeginOutage, waitForLoad: run.WaitForLoad,
+		extraKinds: []faultKind{{"start without the disk", (*injector).detachDisk}},
 	}
 	changeRandom := rand.New(rand.NewPCG(seed, 1))
 	for remaining := *faultDuration; remaining > 0 && !t.Failed(); remaining -= *roundDuration {

@@ -21,9 +21,11 @@ const (
 	maxFaultDuration = 3 * time.Second
 	maxFaultInterval = 1500 * time.Millisecond
 	// oldDiskAge is far above the interval at which log positions are reported.
-	oldDiskAge     = 2 * time.Second
-	adminTimeout   = 2 * time.Second
-	maxChangeDelay = 300 * time.Millisecond
+	oldDiskAge = 2 * time.Second
+	// registrationDelay is the time after which a store on an empty directory replaces the silent one at its address.
+	registrationDelay = 3 * time.Second
+	adminTimeout      = 2 * time.Second
+	maxChangeDelay    = 300 * time.Millisecond
 )
 
 // injector draws and applies faults. The seed fixes the draws, but not which node leads when a fault begins.
@@ -32,6 +34,7 @@ type injector struct {
 	random      *rand.Rand
 	recorder    *history.Recorder
 	pending     []faultKind // Each kind runs once before any kind runs again.
+	extraKinds  []faultKind // Drawn besides faultKinds.
 	faultCounts map[string]int
 	// lostDiskRoles limits a round to one lost disk for each role, so that no group loses a majority.
 	lostDiskRoles map[string]bool
@@ -75,8 +78,9 @@ func (i *injector) injectFaults(ctx context.Context) {
 	i.lostDiskRoles = map[string]bool{}
 	for retry.Sleep(ctx, i.drawDuration(maxFaultInterval)) == nil && !i.t.Failed() {
 		if len(i.pending) == 0 {
-			for _, index := range i.random.Perm(len(faultKinds)) {
-				i.pending = append(i.pending, faultKinds[index])
+			kinds := slices.Concat(faultKinds, i.extraKinds)
+			for _, index := range i.random.Perm(len(kinds)) {
+				i.pending = append(i.pending, kinds[index])
 			}
 		}
 		if i.waitForLoad != nil && len(i.pending)%3 != 0 {
@@ -198,6 +202,26 @@ func (i *injector) restoreOldDisk(n *node) func() {
 	endFault := i.wipeDisk(n)
 	requireNoError(i.t, "restore the data directory", os.Rename(copyDirectory, n.getDataDirectory()))
 	return endFault
+}
+
+// detachDisk runs a store on an empty directory, as after a failed mount, and then on its intact one. The store
+// discards that directory if its replicas have been rebuilt meanwhile.
+func (i *injector) detachDisk(n *node) func() {
+	if n.role != roleStore || i.lostDiskRoles[n.role] {
+		return nil
+	}
+	intactDirectory := n.getDataDirectory() + ".intact"
+	n.stopProcess(syscall.SIGKILL)
+	requireNoError(i.t, "detach the data directory", os.Rename(n.getDataDirectory(), intactDirectory))
+	n.startProcess()
+	time.Sleep(registrationDelay)
+	i.lostDiskRoles[n.role] = true // The temporary directory may have received replicas.
+	return func() {
+		n.stopProcess(syscall.SIGKILL)
+		requireNoError(i.t, "remove the temporary data directory", os.RemoveAll(n.getDataDirectory()))
+		requireNoError(i.t, "attach the data directory", os.Rename(intactDirectory, n.getDataDirectory()))
+		n.startProcess()
+	}
 }
 
 func (i *injector) blockOneDirection(n *node) func() {

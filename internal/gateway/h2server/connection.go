@@ -23,8 +23,8 @@ const (
 	maxFrameSize      = 16 << 10
 	headerTableSize   = 4 << 10
 
-	maxStreamCount  = 256
-	maxHandlerCount = 4 * maxStreamCount // Includes the handlers of streams that the caller has reset.
+	maxStreamCount  = 2048
+	maxHandlerCount = 2 * maxStreamCount // Includes the handlers of streams that the caller has reset.
 	receiveWindow   = 4 << 20            // Of the connection. That of a stream is too large to need an update.
 
 	readBufferSize  = 64 << 10

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/semaphore"
@@ -19,9 +18,8 @@ const (
 	maxPendingSize  = 128 << 20
 	commandOverhead = 32 << 10
 
-	maxIdleWorkerCount = 256
-	maxResponseCount   = 128     // Of one message.
-	maxResponseSize    = 1 << 20 // A message takes no further response beyond this size.
+	maxResponseCount = 128     // Of one message.
+	maxResponseSize  = 1 << 20 // A message takes no further response beyond this size.
 )
 
 // streamCommand is one entry of a BatchCommands stream.
@@ -39,10 +37,8 @@ type commandStream struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 
-	capacity        *semaphore.Weighted
-	handOff         chan streamCommand // Unbuffered: a send succeeds only if a worker is idle.
-	finished        chan streamCommand
-	idleWorkerCount atomic.Int32
+	capacity *semaphore.Weighted
+	finished chan *streamCommand // A send never blocks, because capacity bounds the unanswered commands.
 
 	mutex   sync.Mutex // Orders the start of a worker with the end of the stream.
 	workers sync.WaitGroup
@@ -53,7 +49,7 @@ type commandStream struct {
 func (s *storeService) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 	c := &commandStream{
 		service: s, stream: stream, capacity: semaphore.NewWeighted(maxPendingSize),
-		handOff: make(chan streamCommand), finished: make(chan streamCommand, maxResponseCount),
+		finished: make(chan *streamCommand, maxPendingSize/commandOverhead),
 	}
 	c.ctx, c.fail = context.WithCancelCause(stream.Context())
 	go func() { c.fail(c.receiveCommands()) }() // A pending Recv ends only when this method returns.
@@ -86,54 +82,30 @@ func (c *commandStream) receiveCommands() error {
 			if err := c.capacity.Acquire(c.ctx, size); err != nil {
 				return err
 			}
-			c.startCommand(streamCommand{id: message.RequestIds[index], size: size, request: request})
+			c.startCommand(&streamCommand{id: message.RequestIds[index], size: size, request: request})
 		}
 	}
 }
 
-// startCommand prefers an idle worker, whose stack has already grown.
-func (c *commandStream) startCommand(command streamCommand) {
-	select {
-	case c.handOff <- command:
-	default:
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.ctx.Err() == nil {
-			c.workers.Go(func() { c.runWorker(command) })
-		}
-	}
-}
-
-func (c *commandStream) runWorker(command streamCommand) {
-	for {
-		var err error
-		if command.response, err = c.service.executeCommand(c.ctx, command.request); err != nil {
-			c.fail(err)
-			return
-		}
-		select {
-		case c.finished <- command:
-		case <-c.ctx.Done():
-			return
-		}
-		command = streamCommand{} // An idle worker retains no message.
-		if c.idleWorkerCount.Add(1) > maxIdleWorkerCount {
-			c.idleWorkerCount.Add(-1)
-			return
-		}
-		select {
-		case command = <-c.handOff:
-			c.idleWorkerCount.Add(-1)
-		case <-c.ctx.Done():
-			return
-		}
+func (c *commandStream) startCommand(command *streamCommand) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() == nil {
+		c.workers.Go(func() {
+			var err error
+			if command.response, err = c.service.executeCommand(c.ctx, command.request); err != nil {
+				c.fail(err)
+			} else {
+				c.finished <- command
+			}
+		})
 	}
 }
 
 // sendResponses puts the commands that have finished during one send into the next message.
 func (c *commandStream) sendResponses() error {
 	for {
-		var command streamCommand
+		var command *streamCommand
 		select {
 		case command = <-c.finished:
 		case <-c.ctx.Done():

@@ -67,6 +67,20 @@ One node every 2 s, or as soon as the previous one was healthy, in six alternati
 | After | 905, 4,006, 873, 588, 567, 1,468 | 1,564, 4,592, 1,426, 1,599, 1,294, 1,919 | 775, 774, 609, 412, 353, 912 |
 | After, four more runs at `81df026` | 688, 891, 287, 616 | 1,402, 1,564, 871, 1,560 | 761, 475, 221, 871 |
 
+## The length of the test
+These runs lengthened the mix of `TestRollingRestartCausesNoClientError` from 20 to 32 s. The test fails if the mix ends before the last
+restart, so that also loosened its bound on a restart. It is 20 s again. One run each at 200 transfers/s, on two busy vCPUs:
+
+| Planted bug | 20 s | 32 s |
+| --- | --- | --- |
+| None | Passes | Passes |
+| A store does not hand over its leaders | Fails, at 973 ms of 800 | Fails, at 804 ms |
+| A node exits 1.2 s late | Fails | **Passes** |
+| A node exits 2.2 s late | Fails | Fails |
+
+The margin for a missing handover is small in both. The selectable rate changes nothing without `-load-share`. At 7,500 transfers/s
+the restarts may outlast the mix; use `81df026` to repeat the runs above.
+
 ## Not solved
 - The test's bound of 800 ms for the slowest call holds at its default rate (105 ms), and in none of these runs.
 - The second run after the change fell behind and had not recovered 10 s after the last restart. Its cause was not traced, nor

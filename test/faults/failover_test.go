@@ -214,7 +214,7 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 	c := startMeasuredCluster(t, clusterConfig{})
 	const restartInterval = 2 * time.Second
 	database := c.newClient()
-	config := newMeasuredMix(time.Duration(2*len(c.nodes)) * restartInterval) // Under load, a restart takes longer.
+	config := newMeasuredMix(time.Duration(len(c.nodes)+2) * restartInterval) // It also bounds the time of the restarts.
 	config.Rate = c.selectRate(database)
 	mix := c.startWalletMix(database, config)
 	for _, n := range c.nodes {

@@ -192,8 +192,9 @@ replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts 
 - **Rejected without a run:** refusing the empty store while a range needs its predecessor depends on the directory, which is only a cache.
 - **The same kind:** a new store with a copied `--advertise` address retired the *running* store at that address, which then exited
   with code 3. A registration now waits until the address's holder is down, for at most 3 s, and fails if it sends a heartbeat.
+  A meta member with a copied address replaced the running one too; the leader now asks who answers at that address.
 - **Tests:** `TestStoresReturnWithTheirDataAfterAStartWithoutIt`, `TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote`,
-  `TestNewStoreCannotTakeTheAddressOfARunningStore`.
+  `TestNewStoreCannotTakeTheAddressOfARunningStore`, `TestNewMemberCannotTakeTheAddressOfARunningMember`.
 
 ## Two backups to one directory both succeeded
 - **Found:** by reading. The directory was checked for files long before the first one was written, and both runs use the same names.

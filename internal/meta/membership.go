@@ -26,6 +26,13 @@ func (l *leader) joinCluster(
 			request.Node,
 		)
 	}
+	// The registration would replace the member at that address, which would then join again and replace the caller.
+	for _, answer := range l.server.probeMembers(ctx, []string{request.Node.Address}) {
+		if holder := answer.GetMember(); holder != nil && holder.RegistrationToken != request.Node.RegistrationToken {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+				"another meta member is running at %s: give each member its own --advertise address", answer.address)
+		}
+	}
 	response.Genesis = l.getState().Genesis
 	response.NodeId, err = l.registerNode(ctx, request)
 	return err

@@ -201,8 +201,8 @@ func (b statusBuilder) addRanges(ranges *directory.Directory, stores []storeView
 	}
 	if summary.UnavailableCount > 0 {
 		b.addProblem(
-			"%d ranges have lost a majority of their replicas: restart the stores that are down with their data "+
-				"directories; if a majority is lost for good, restore a backup into a new cluster",
+			"%d ranges have lost a majority of their replicas: restart the stores that are down or replaced with their "+
+				"data directories; if a majority is lost for good, restore a backup into a new cluster",
 			summary.UnavailableCount,
 		)
 	}

@@ -112,6 +112,19 @@ func TestNewStoreCannotTakeTheAddressOfARunningStore(t *testing.T) {
 	})
 }
 
+func TestNewMemberCannotTakeTheAddressOfARunningMember(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.initializeCluster(nil)
+		c.waitForVoters(3)
+		_, followers := c.findMembers()
+		request := &pb.NodeRegistration{Node: &pb.NodeRecord{Address: followers[0].address, RegistrationToken: 99, IsMeta: true}}
+		c.requireCode(c.callLeader(methodJoinCluster, request, nil), pb.Code_CODE_INVALID_ARGUMENT)
+		if status := c.getStatus(); len(status.MetaMembers) != 3 {
+			c.Errorf("status=%v, expected the 3 original members", status)
+		}
+	})
+}
+
 func TestReplacedStoreIsRepairedAtOnceAndReleased(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		old := c.startServing(nil, "a", "b", "c")[0]

@@ -48,6 +48,9 @@ func (s State) CheckNode(nodeID kv.NodeID, isMeta bool) error {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is not registered in this cluster", nodeID)
 	case node.IsMeta != isMeta:
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is registered with another role", nodeID)
+	case s.IsReplacedStore(nodeID):
+		return kv.NewError(pb.Code_CODE_NODE_REMOVED, "node_id=%d was replaced by another store at %s: "+
+			"keep its data directory while `perkv status` lists it, and restart it if a range needs it", nodeID, node.Address)
 	case IsRetired(node):
 		return kv.NewError(pb.Code_CODE_NODE_REMOVED,
 			"node_id=%d was removed or replaced: start the node with an empty data directory to add it again", nodeID)

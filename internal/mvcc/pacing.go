@@ -1,10 +1,11 @@
 package mvcc
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/process"
 )
 
 // A flush, a compaction or a garbage collection pass occupies a processor for up to seconds. While the store has other
@@ -13,7 +14,6 @@ const (
 	pacingInterval = time.Millisecond // Of work between two checks.
 	// maxCountedWorkTime bounds a pause. A longer time between two checks was spent waiting for the disk or a CPU.
 	maxCountedWorkTime = 2 * pacingInterval
-	pacedShareDivisor  = 16 // A paced task takes at most this fraction of the processors.
 	recordsPerCheck    = 256
 
 	// The pauses of table writes shrink linearly to zero between these backlogs, so that their rate follows the writes.
@@ -30,8 +30,7 @@ type pacer struct {
 }
 
 func (h *healthMonitor) newPacer() pacer {
-	pauseFactor := max(pacedShareDivisor/float64(runtime.GOMAXPROCS(0))-1, 0)
-	return pacer{h, pauseFactor, time.Now(), h.applyCount.Load()}
+	return pacer{h, process.GetPauseFactor(1), time.Now(), h.applyCount.Load()}
 }
 
 // pauseIfDue sleeps if a check is due and the store has applied writes since the last one, or is busy. getUrgency

@@ -3,6 +3,8 @@ package store
 import (
 	"runtime"
 	"time"
+
+	"github.com/perkv/perkv/internal/process"
 )
 
 // scanLimiter makes the pages of long scans yield to other requests. See journal/single-machine.md.
@@ -10,16 +12,15 @@ type scanLimiter struct {
 	// slots leaves half of the processors free. The runtime polls the network only every 10 ms while all are busy.
 	slots   chan struct{}
 	commits *requestMeter
+	// After a page during which the store committed, its slot stays taken for pauseFactor times as long.
+	pauseFactor float64
 }
 
-const (
-	// After a page during which the store committed, its slot stays taken for scanPauseFactor times as long.
-	scanPauseFactor = 7
-	maxScanPause    = 100 * time.Millisecond // A page that waited for the disk used no processor.
-)
+const maxScanPause = 100 * time.Millisecond // A page that waited for the disk used no processor.
 
 func newScanLimiter(commits *requestMeter) scanLimiter {
-	return scanLimiter{make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), commits}
+	slotCount := max(runtime.GOMAXPROCS(0)/2, 1)
+	return scanLimiter{make(chan struct{}, slotCount), commits, process.GetPauseFactor(slotCount)}
 }
 
 // runPage calls readPage once a slot is free.
@@ -31,5 +32,6 @@ func (l *scanLimiter) runPage(readPage func()) {
 		<-l.slots
 		return
 	}
-	time.AfterFunc(min(scanPauseFactor*time.Since(startTime), maxScanPause), func() { <-l.slots })
+	pause := time.Duration(l.pauseFactor * float64(time.Since(startTime)))
+	time.AfterFunc(min(pause, maxScanPause), func() { <-l.slots })
 }

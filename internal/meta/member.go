@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -61,7 +62,9 @@ func (s *Server) runMember(ctx context.Context) error {
 	m.ctx, m.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer m.stop(nil)
 	m.machine = newMachine(s.directory, stored, m.setLeadership)
-	if err := m.openHost(); err != nil {
+	hostMetrics := node.NewScopedRegisterer(s.config.Metrics)
+	defer hostMetrics.UnregisterAll()
+	if err := m.openHost(hostMetrics); err != nil {
 		return err
 	}
 	s.member.Store(m)
@@ -101,7 +104,7 @@ func (s *Server) loadState() (state.State, error) {
 	return stored, err
 }
 
-func (m *member) openHost() (err error) {
+func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 	s, stored := m.server, m.machine.getState()
 	segmentSize := min(max(s.config.MemoryLimit/512, minLogSegmentSize), maxLogSegmentSize) &^ (minLogSegmentSize - 1)
 	m.host, err = multiraft.OpenHost(multiraft.Config{
@@ -109,7 +112,7 @@ func (m *member) openHost() (err error) {
 		FS: s.config.FS, Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
-		Logger: s.logger, Metrics: s.metrics.newHostRegisterer(), OnFailure: m.stop,
+		Logger: s.logger, Metrics: registerer, OnFailure: m.stop,
 	})
 	if err != nil || stored.AppliedIndex == 0 {
 		return err

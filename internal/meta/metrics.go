@@ -11,7 +11,6 @@ import (
 )
 
 type metrics struct {
-	registerer        prometheus.Registerer // Nil discards.
 	timestampRequests prometheus.Counter
 	timestamps        prometheus.Counter
 	actions           *prometheus.CounterVec
@@ -40,7 +39,6 @@ func newMetrics(s *Server) *metrics {
 		return kv.GetTime(l.getState().GcSafePoint).Sub(time.Unix(0, 0)).Seconds()
 	})
 	return &metrics{
-		registerer: s.config.Metrics,
 		timestampRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "perkv_meta_timestamp_requests_total", Help: "Timestamp requests that reached the leader.",
 		}),
@@ -59,27 +57,4 @@ func (m *metrics) countAction(reason placement.Reason, err error) {
 		result = "failure"
 	}
 	m.actions.WithLabelValues(reason.String(), result).Inc()
-}
-
-// newHostRegisterer returns the registerer for a Raft host. A node that joins again opens a second host, whose
-// collectors replace those of the first.
-func (m *metrics) newHostRegisterer() prometheus.Registerer {
-	if m.registerer == nil {
-		return nil
-	}
-	return replacingRegisterer{m.registerer}
-}
-
-type replacingRegisterer struct{ prometheus.Registerer }
-
-func (r replacingRegisterer) Register(collector prometheus.Collector) error {
-	r.Unregister(collector)
-	return r.Registerer.Register(collector)
-}
-
-func (r replacingRegisterer) MustRegister(collectors ...prometheus.Collector) {
-	for _, collector := range collectors {
-		r.Unregister(collector)
-	}
-	r.Registerer.MustRegister(collectors...)
 }

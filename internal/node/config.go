@@ -1,4 +1,4 @@
-// Package node holds the configuration that store and meta processes share.
+// Package node holds the configuration and the metric registration that store and meta processes share.
 package node
 
 import (

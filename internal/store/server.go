@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
@@ -50,9 +48,6 @@ type Server struct {
 func NewServer(config node.Config) (*Server, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	if config.Metrics == nil {
-		config.Metrics = prometheus.NewRegistry()
 	}
 	directory, err := datadir.Open(config.FS, config.DataDirectory, "store")
 	if err != nil {

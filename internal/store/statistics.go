@@ -190,25 +190,3 @@ func (m *requestMeter) takeSummary(elapsed time.Duration) (requestsPerSecond, p9
 	slices.Sort(latencies)
 	return requestsPerSecond, latencies[len(latencies)*99/100].Seconds() * 1000
 }
-
-// scopedRegisterer lets the components of a new node id register the metrics that the former id's components had.
-type scopedRegisterer struct {
-	prometheus.Registerer
-	collectors []prometheus.Collector
-}
-
-func (r *scopedRegisterer) Register(collector prometheus.Collector) error {
-	r.collectors = append(r.collectors, collector)
-	return r.Registerer.Register(collector)
-}
-
-func (r *scopedRegisterer) MustRegister(collectors ...prometheus.Collector) {
-	r.collectors = append(r.collectors, collectors...)
-	r.Registerer.MustRegister(collectors...)
-}
-
-func (r *scopedRegisterer) unregisterAll() {
-	for _, collector := range r.collectors {
-		r.Unregister(collector)
-	}
-}

@@ -67,7 +67,7 @@ type store struct {
 	ranks         reservation.RankTable
 	executor      *batch.Executor
 	statistics    *statistics
-	metrics       *scopedRegisterer
+	metrics       *node.ScopedRegisterer
 
 	readSafePoint, gcSafePoint atomic.Uint64
 	availableBytes             atomic.Uint64
@@ -80,7 +80,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	s := &store{
 		config: config, nodeID: directory.GetIdentity().NodeID, settings: settings, directory: directory,
 		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta),
-		addresses: newAddressBook(meta), metaPositions: positions, metrics: &scopedRegisterer{Registerer: config.Metrics},
+		addresses: newAddressBook(meta), metaPositions: positions, metrics: node.NewScopedRegisterer(config.Metrics),
 	}
 	s.logger = config.Logger.With("node_id", s.nodeID)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
@@ -195,7 +195,7 @@ func (s *store) closeComponents() {
 	if s.engine != nil {
 		err = errors.Join(err, s.engine.Close())
 	}
-	s.metrics.unregisterAll()
+	s.metrics.UnregisterAll()
 	if err != nil {
 		s.logger.Warn("closing the store failed", "error", err)
 	}

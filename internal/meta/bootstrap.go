@@ -92,11 +92,7 @@ func (s *Server) answerProbe(
 		response.Genesis, response.IsLeader = current.Genesis, m.leader.Load() != nil
 		response.Cluster = &pb.GetClusterResponse{}
 		m.describeCluster(response.Cluster)
-		response.Caller, response.CallerPositions = current.GetNode(
-			request.NodeId,
-		), m.listKnownPositions(
-			request.NodeId,
-		)
+		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -130,49 +129,4 @@ func (l *leader) runTicks(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// uptimeClock continues the replicated uptime. It must be read more often than every maxUptimeStep.
-type uptimeClock struct {
-	mutex    sync.Mutex
-	uptime   time.Duration
-	readTime time.Time
-}
-
-func (c *uptimeClock) readUptimeMs() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	c.uptime, c.readTime = c.uptime+min(now.Sub(c.readTime), maxUptimeStep), now
-	return uint64(c.uptime.Milliseconds())
-}
-
-// gcRound collects the spans whose locks are settled below one read safe point.
-type gcRound struct {
-	mutex         sync.Mutex
-	readSafePoint kv.Timestamp
-	settled       *directory.Coverage
-}
-
-func (r *gcRound) addSpans(readSafePoint kv.Timestamp, spans []*pb.KeySpan) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if readSafePoint > r.readSafePoint {
-		r.readSafePoint, r.settled = readSafePoint, &directory.Coverage{}
-	}
-	if readSafePoint == r.readSafePoint && r.settled != nil {
-		for _, span := range spans {
-			r.settled.AddSpan(span.StartKey, span.EndKey)
-		}
-	}
-}
-
-// findGap returns the first span that may still hold a lock below readSafePoint, or nil.
-func (r *gcRound) findGap(readSafePoint kv.Timestamp) *pb.KeySpan {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if readSafePoint != r.readSafePoint || r.settled == nil {
-		return &pb.KeySpan{}
-	}
-	return r.settled.FindGap()
 }

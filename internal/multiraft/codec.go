@@ -93,12 +93,12 @@ type decoder struct {
 	err  error
 }
 
-func (d *decoder) fail() { d.data, d.err = nil, errMalformedFrame }
+func (d *decoder) rejectInput() { d.data, d.err = nil, errMalformedFrame }
 
 func (d *decoder) readVarint() uint64 {
 	value, size := binary.Uvarint(d.data)
 	if size <= 0 {
-		d.fail()
+		d.rejectInput()
 		return 0
 	}
 	d.data = d.data[size:]
@@ -108,7 +108,7 @@ func (d *decoder) readVarint() uint64 {
 func (d *decoder) readBytes() []byte {
 	size := d.readVarint()
 	if size > uint64(len(d.data)) {
-		d.fail()
+		d.rejectInput()
 		return nil
 	}
 	value := d.data[:size:size]
@@ -197,7 +197,7 @@ func (d *decoder) readMessage(f *frame) message {
 		isValid = false
 	}
 	if !isValid {
-		d.fail()
+		d.rejectInput()
 	} else if entryCount > 0 {
 		d.readEntries(&m, int(entryCount))
 	}
@@ -214,7 +214,7 @@ func (d *decoder) readEntries(m *message, count int) {
 		}{term: d.readVarint(), index: m.index + 1 + uint64(i), kind: raftpb.EntryType(d.readVarint())}
 		e.entry = raftpb.Entry{Term: &e.term, Index: &e.index, Type: &e.kind, Data: d.readBytes()}
 		if e.term < previousTerm || e.term > m.term || !isValidEntry(&e.entry) {
-			d.fail()
+			d.rejectInput()
 		}
 		previousTerm, m.entries = e.term, append(m.entries, &e.entry)
 	}

@@ -187,7 +187,7 @@ func (c *confirmer) unlockAndRun(work *confirmWork) {
 	for round := work.rounds; round != nil; {
 		sent := round
 		round, sent.next = sent.next, nil
-		if !sent.peer.sendFrame(methodConfirmRequest, sent.encode()) {
+		if !sent.peer.sendFrame(methodConfirmRequest, sent.encodeBody()) {
 			c.handleReply(sent.peer, sent.sequence, nil)
 		}
 	}
@@ -205,7 +205,7 @@ func (c *confirmer) unlockAndRun(work *confirmWork) {
 	}
 }
 
-func (r *confirmRound) encode() []byte {
+func (r *confirmRound) encodeBody() []byte {
 	body := appendVarints(make([]byte, 0, 8*(1+len(r.questions))), r.sequence)
 	for _, question := range r.questions {
 		view := question.request.view
@@ -290,12 +290,12 @@ func (c *confirmer) finishRound(p *peer, roundIndex int, rejectedIndexes []uint6
 			c.askRemainingVoters(request)
 		}
 		if voters := request.view.voters; voters.hasQuorum(request.attested) || !voters.hasQuorum(^request.rejected) {
-			request.finish(work)
+			request.markFinished(work)
 		}
 	}
 }
 
-func (r *confirmRequest) finish(work *confirmWork) {
+func (r *confirmRequest) markFinished(work *confirmWork) {
 	if r.group.openRequest == r {
 		r.group.openRequest = nil
 	}
@@ -304,9 +304,9 @@ func (r *confirmRequest) finish(work *confirmWork) {
 	}
 }
 
-// run drives the timeouts while rounds are in flight, and fails all requests when ctx ends.
-func (c *confirmer) run(ctx context.Context) {
-	defer c.close()
+// runTimer drives the timeouts while rounds are in flight, and fails all requests when ctx ends.
+func (c *confirmer) runTimer(ctx context.Context) {
+	defer c.failRequests()
 	timer := time.NewTimer(confirmTimerInterval)
 	defer timer.Stop()
 	var idleCount int
@@ -364,7 +364,7 @@ func (c *confirmer) decayRoundTrips() {
 	}
 }
 
-func (c *confirmer) close() {
+func (c *confirmer) failRequests() {
 	var work confirmWork
 	c.mutex.Lock()
 	c.isClosed = true
@@ -372,7 +372,7 @@ func (c *confirmer) close() {
 		q := &p.confirmQueue
 		for _, round := range append(q.rounds, &confirmRound{questions: q.pending}) {
 			for _, question := range round.questions {
-				question.request.finish(&work)
+				question.request.markFinished(&work)
 			}
 		}
 		*q = confirmQueue{}

@@ -85,7 +85,7 @@ func (g *Group) forgetLeader() {
 	g.election.remainingTicks, g.election.isLeaderLost = g.getRankDelay(), true
 	_ = g.raft.ForgetLeader()
 	g.markDirty()
-	g.wake()
+	g.requestTicks()
 }
 
 // handleFollowerTick returns false if the replica has nothing to wait for.
@@ -107,13 +107,13 @@ func (g *Group) handleFollowerTick() bool {
 	}
 	if remainingTicks <= 0 {
 		g.host.metrics.electionTimeoutCount.Inc()
-		g.campaign()
+		g.startCampaign()
 	}
 	return true
 }
 
-// campaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
-func (g *Group) campaign() {
+// startCampaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
+func (g *Group) startCampaign() {
 	g.election.remainingTicks = electionTicks + g.getRankDelay()
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||

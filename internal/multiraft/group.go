@@ -113,7 +113,7 @@ func (g *Group) isLeader() bool { return g.leader != nil }
 // checkError stops the node and returns false if err is not nil.
 func (g *Group) checkError(err error) bool {
 	if err != nil {
-		g.host.fail(fmt.Errorf("group_id=%d: %w", g.id, err))
+		g.host.stopWithError(fmt.Errorf("group_id=%d: %w", g.id, err))
 	}
 	return err == nil
 }
@@ -124,8 +124,8 @@ func (g *Group) markDirty() {
 	}
 }
 
-// wake makes the group get ticks until it is stable again.
-func (g *Group) wake() {
+// requestTicks makes the group get ticks until it is stable again.
+func (g *Group) requestTicks() {
 	if !g.isAwake {
 		g.isAwake, g.loop.awakeGroups[g] = true, struct{}{}
 	}
@@ -253,7 +253,7 @@ func (g *Group) handleRoleChange() {
 			f.cancelSnapshot()
 		}
 	}
-	g.wake()
+	g.requestTicks()
 }
 
 func (g *Group) publishView() {
@@ -279,7 +279,7 @@ func (g *Group) handleTick() bool {
 func (g *Group) handleHealthChange(change healthChange) {
 	if !g.isLeader() {
 		if g.leaderID != 0 && slices.Contains(change.nodeIDs, kv.GetNodeID(g.leaderID)) {
-			g.wake()
+			g.requestTicks()
 		}
 		return
 	}
@@ -289,7 +289,7 @@ func (g *Group) handleHealthChange(change healthChange) {
 		}
 	}
 	if change.isLocal {
-		g.wake()
+		g.requestTicks()
 	}
 }
 
@@ -319,25 +319,4 @@ func (g *Group) RequestAudit() {
 			g.auditView()
 		})
 	}
-}
-
-// storage implements raft.Storage.
-type storage struct {
-	*wal.GroupLog
-	group *Group
-}
-
-func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	g, membership := s.group, s.group.membership
-	return &raftpb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commit)}, &raftpb.ConfState{
-		Voters: membership.GetVoters(), Learners: membership.GetLearners(),
-		VotersOutgoing: membership.GetOutgoingVoters(), LearnersNext: membership.GetNextLearners(), AutoLeave: new(false),
-	}, nil
-}
-
-// Snapshot returns a placeholder that pauses the follower. The transfer captures the state when it starts.
-func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{
-		Metadata: &raftpb.SnapshotMetadata{Index: new(s.group.appliedIndex), Term: new(s.group.appliedTerm)},
-	}, nil
 }

@@ -106,7 +106,7 @@ func OpenHost(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	log, err := wal.Open(wal.Config{
 		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,
-		SegmentSize: config.LogSegmentSize, CacheSize: config.LogCacheSize, OnFailure: h.fail,
+		SegmentSize: config.LogSegmentSize, CacheSize: config.LogCacheSize, OnFailure: h.stopWithError,
 	})
 	if err != nil {
 		h.cancel(err)
@@ -144,14 +144,14 @@ func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 		if h.openedPosition.Incarnation != 0 {
 			l.catchUpTicks.Store(catchUpHoldTicks)
 		}
-		if !h.startGoroutine(l.run) {
+		if !h.startGoroutine(l.runTurns) {
 			close(l.stopped)
 		}
 	}
 	h.startGoroutine(h.awaitRecovery)
 	h.startGoroutine(h.runMonitor)
 	h.startGoroutine(h.runTruncation)
-	h.startGoroutine(func() { h.confirmer.run(h.ctx) })
+	h.startGoroutine(func() { h.confirmer.runTimer(h.ctx) })
 	return context.Cause(h.ctx)
 }
 
@@ -175,8 +175,8 @@ func (h *Host) startGoroutine(run func()) bool {
 	return true
 }
 
-// fail stops the host. OnFailure gets its own goroutine, so that it may call Close.
-func (h *Host) fail(err error) {
+// stopWithError stops the host. OnFailure gets its own goroutine, so that it may call Close.
+func (h *Host) stopWithError(err error) {
 	h.failOnce.Do(func() {
 		if h.ctx.Err() != nil {
 			return

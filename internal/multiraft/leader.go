@@ -56,7 +56,7 @@ type follower struct {
 
 func (f *follower) requestHeartbeat() {
 	f.confirmedCommit = 0
-	f.group.wake()
+	f.group.requestTicks()
 }
 
 func (f *follower) isCaughtUp() bool {
@@ -98,7 +98,7 @@ func (g *Group) recordResponse(m *message) {
 	case m.kind == raftpb.MsgHeartbeatResp:
 		f.confirmedCommit, f.isUninitialized = m.commit, m.reject
 		if f.isUninitialized {
-			g.wake()
+			g.requestTicks()
 		}
 	case !m.reject:
 		if m.index >= f.match {

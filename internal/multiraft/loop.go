@@ -144,7 +144,7 @@ func (h *Host) receiveMessages(_ *peer, f frame) error {
 	return nil
 }
 
-func (l *loop) run() {
+func (l *loop) runTurns() {
 	defer close(l.stopped)
 	defer l.stopGroups()
 	defer l.recoverFailure()
@@ -184,7 +184,7 @@ func (l *loop) recoverFailure() {
 		if !isError {
 			err = fmt.Errorf("%v", value)
 		}
-		l.host.fail(fmt.Errorf("raft loop panicked: %w\n%s", err, debug.Stack()))
+		l.host.stopWithError(fmt.Errorf("raft loop panicked: %w\n%s", err, debug.Stack()))
 	}
 }
 

@@ -213,7 +213,7 @@ func TestRF5UnappliedChangePreventsCampaign(t *testing.T) {
 			if g.commit <= g.appliedIndex {
 				t.Errorf("commit=%d applied_index=%d: expected an unapplied change", g.commit, g.appliedIndex)
 			}
-			g.campaign()
+			g.startCampaign()
 			g.handleMessage(&message{kind: raftpb.MsgTimeoutNow, from: g.leaderID, to: g.replicaID, term: term})
 		})
 		c.waitForVoters(1, 1, 2)

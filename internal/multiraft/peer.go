@@ -148,7 +148,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 		return err
 	}
 	if err := h.CheckPosition(heartbeat.ReceiverPosition); err != nil {
-		h.fail(err)
+		h.stopWithError(err)
 	}
 	if heartbeat.NeedsHeartbeats {
 		p.subscriptionTicks.Store(subscriptionTicks)

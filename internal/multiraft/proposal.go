@@ -122,7 +122,7 @@ func (g *Group) proposeQueued() {
 	}
 	batch, hasMore := g.queue.takeBatch(minSize)
 	if hasMore {
-		g.wake()
+		g.requestTicks()
 	}
 	if len(batch) == 0 {
 		return
@@ -155,7 +155,7 @@ func (g *Group) proposeEntry(kind raftpb.EntryType, data []byte) bool {
 	}
 	g.lastIndex++
 	g.host.metrics.entryCount.Inc()
-	g.wake()
+	g.requestTicks()
 	return true
 }
 

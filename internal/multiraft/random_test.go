@@ -54,7 +54,7 @@ func TestRandomFaults(t *testing.T) {
 				c.bootstrapGroup(2, 3, 4, 5)
 				c.network.SetDefaultLink(simnet.Link{Latency: testLatency, Jitter: 2 * time.Millisecond})
 				var actors sync.WaitGroup
-				for i, act := range []func(*rand.Rand){r.writeValue, r.writeValue, r.readValues, r.reconfigure, r.injectFault} {
+				for i, act := range []func(*rand.Rand){r.writeValue, r.writeValue, r.readValues, r.changeMembership, r.injectFault} {
 					actors.Go(func() {
 						for random := rand.New(rand.NewPCG(seed, uint64(i))); ctx.Err() == nil; {
 							act(random)
@@ -132,7 +132,7 @@ func (r *randomRun) readValues(random *rand.Rand) {
 	})
 }
 
-func (r *randomRun) reconfigure(random *rand.Rand) {
+func (r *randomRun) changeMembership(random *rand.Rand) {
 	sleepUpTo(random, 500*time.Millisecond)
 	m := r.pickReplica(random)
 	if m == nil {

@@ -52,7 +52,7 @@ func (g *Group) handleReady() {
 		}
 	}
 	if needsSnapshot {
-		g.wake()
+		g.requestTicks()
 		g.loop.postTask(g.startSnapshots)
 	}
 }

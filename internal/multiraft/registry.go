@@ -68,7 +68,7 @@ func (h *Host) AddGroup(
 		}
 		g.attachStateMachine(checkpoint, stateMachine)
 		if campaign || len(g.voters.replicaIDs) == 1 {
-			g.campaign()
+			g.startCampaign()
 		}
 	})
 	return g, nil

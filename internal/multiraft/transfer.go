@@ -46,7 +46,7 @@ func (g *Group) startTransfer(target *follower) {
 	if g.leader.transferTarget == nil && target.isCaughtUp() {
 		g.leader.transferTarget, g.leader.transferEndTick = target, g.loop.tickCount+transferTicks
 		g.continueTransfer()
-		g.wake()
+		g.requestTicks()
 	}
 }
 

@@ -99,7 +99,7 @@ func (h *Host) flushApplication() error {
 			return false, nil
 		}
 		if err != nil {
-			h.fail(err)
+			h.stopWithError(err)
 		}
 		return true, err
 	})

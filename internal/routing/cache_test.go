@@ -73,7 +73,7 @@ func TestOP6OlderTermNeverReplacesNewer(t *testing.T) {
 		report := fakecluster.NewRoute(1, "", "", 1, 2, 3)
 		report.LeaderNodeId, report.Term, report.Range.Membership.Version = step.leader, step.term, step.membershipVersion
 		cache.updateRoutes([]*pb.RangeRoute{report, nil, {}}, false)
-		if leader := cache.findRoute([]byte("k"), false).GetLeaderNodeID(); leader != step.expectedLeader {
+		if leader := cache.findRoute([]byte("k"), false).target.Load().id; leader != step.expectedLeader {
 			t.Fatalf("leader=%d after %+v", leader, step)
 		}
 	}

@@ -40,9 +40,6 @@ type Route struct {
 	isQueued    bool      // A refresh is pending.
 }
 
-// GetLeaderNodeID returns the presumed leader.
-func (r *Route) GetLeaderNodeID() kv.NodeID { return r.target.Load().id }
-
 func (r *Route) isLocal() bool {
 	endpoint := r.target.Load().endpoint.Load()
 	return endpoint != nil && endpoint.peer.IsLocal()

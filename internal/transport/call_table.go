@@ -47,7 +47,7 @@ type pendingCall struct {
 	done     func(error)
 }
 
-func (c *pendingCall) complete(result callResult) {
+func (c *pendingCall) deliverResult(result callResult) {
 	if c.waiter != nil {
 		c.waiter <- result // The caller decodes, which keeps that work off the reader goroutine.
 		return

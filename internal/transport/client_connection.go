@@ -144,7 +144,7 @@ func (p *Peer) handleFrame(header FrameHeader, payload []byte) error {
 	switch header.Kind {
 	case FrameReply, FrameError:
 		if call, isFound := p.removeCall(header.ID); isFound {
-			call.complete(callResult{payload: payload, isError: header.Kind == FrameError})
+			call.deliverResult(callResult{payload: payload, isError: header.Kind == FrameError})
 		}
 	case FramePong:
 	default:

@@ -211,6 +211,6 @@ func (p *Peer) newError(code pb.Code, format string, arguments ...any) *pb.Error
 
 func failCalls(calls []pendingCall, err error) {
 	for index := range calls {
-		calls[index].complete(callResult{err: err})
+		calls[index].deliverResult(callResult{err: err})
 	}
 }

@@ -49,7 +49,7 @@ func (p *Peer) sweepCalls() bool {
 	p.mutex.Unlock()
 
 	for _, call := range expired {
-		call.complete(callResult{err: p.newError(pb.Code_CODE_OUTCOME_UNKNOWN,
+		call.deliverResult(callResult{err: p.newError(pb.Code_CODE_OUTCOME_UNKNOWN,
 			"no reply to method %d within the timeout of %v", call.method, call.timeout)})
 	}
 	return isSweeping

@@ -1,0 +1,54 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const maxReplicaCount = 64 // The width of a voter mask.
+
+// voterSet is an immutable index of a membership's voters. Bit i of a mask stands for replicaIDs[i].
+type voterSet struct {
+	replicaIDs []kv.ReplicaID
+	peers      []*peer // Nil for the local replica.
+	quorum     kv.Quorum
+	selfMask   uint64
+}
+
+func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
+	set := &voterSet{}
+	for _, replicaID := range kv.ListReplicas(membership) {
+		if slices.Contains(membership.Learners, replicaID) {
+			continue
+		}
+		bit := uint64(1) << len(set.replicaIDs)
+		if slices.Contains(membership.Voters, replicaID) {
+			set.quorum.IncomingMask |= bit
+		}
+		if slices.Contains(membership.OutgoingVoters, replicaID) {
+			set.quorum.OutgoingMask |= bit
+		}
+		var p *peer
+		if replicaID == g.replicaID {
+			set.selfMask = bit
+		} else {
+			p = g.host.getPeer(kv.GetNodeID(replicaID))
+		}
+		set.replicaIDs, set.peers = append(set.replicaIDs, replicaID), append(set.peers, p)
+	}
+	return set
+}
+
+func (s *voterSet) hasQuorum(mask uint64) bool { return s.quorum.IsReached(mask) }
+
+func (s *voterSet) hasReachableQuorum() bool {
+	var mask uint64
+	for i, p := range s.peers {
+		if p == nil || p.isReachable() {
+			mask |= 1 << i
+		}
+	}
+	return s.hasQuorum(mask)
+}

@@ -3,17 +3,16 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"strings"
 	"sync/atomic"
-
-	"connectrpc.com/connect"
+	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
+
+// This file holds the checks and limits that apply to a request on either server.
 
 const (
 	maxRequestSize = 8 << 20 // Holds the largest value in base64.
@@ -22,18 +21,24 @@ const (
 	requestOverhead = 64 << 10
 )
 
-// admissionHandler refuses requests from browsers, requests above the caller's role and requests beyond the budget.
-type admissionHandler struct {
-	next         http.Handler
-	errorWriter  *connect.ErrorWriter
-	inFlightSize atomic.Int64
+// requestCharge is one request's part of the bytes in flight. Its owner calls releaseBytes, also after a failure.
+type requestCharge struct {
+	inFlightSize *atomic.Int64
+	chargedSize  int64
 }
 
-// responseControllerKey is the context key of the *http.ResponseController of a streaming call.
-type responseControllerKey struct{}
+// requestChargeKey is the context key of the *requestCharge of a request.
+type requestChargeKey struct{}
 
-// meteredBodyKey is the context key of the *meteredBody of ExecuteCalls.
-type meteredBodyKey struct{}
+func (c *requestCharge) chargeBytes(size int) error {
+	c.chargedSize += int64(size)
+	if c.inFlightSize.Add(int64(size)) > maxInFlightSize {
+		return fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, maxInFlightSize)
+	}
+	return nil
+}
+
+func (c *requestCharge) releaseBytes() { c.inFlightSize.Add(-c.chargedSize) }
 
 func getRequiredRole(procedure string) security.Role {
 	switch procedure {
@@ -46,63 +51,26 @@ func getRequiredRole(procedure string) security.Role {
 	return security.RoleClient
 }
 
-func authorizeRequest(request *http.Request) error {
+// admitRequest refuses requests from browsers, requests above the caller's role and requests beyond the budget.
+func (s *service) admitRequest(procedure string, role security.Role, origins []string, charge *requestCharge) error {
 	// A browser adds Origin to every POST, even to a host name that was rebound to this address.
-	if len(request.Header["Origin"]) > 0 {
+	if len(origins) > 0 {
 		return fmt.Errorf("%w: the request has an Origin header: browser pages may not call the gateway",
 			client.ErrPermissionDenied)
 	}
-	if request.TLS != nil {
-		if role, requiredRole := security.GetRole(*request.TLS), getRequiredRole(request.URL.Path); role < requiredRole {
-			return fmt.Errorf("%w: %.100q requires the %s role: the certificate has the %s role",
-				client.ErrPermissionDenied, request.URL.Path, requiredRole, role)
-		}
+	if requiredRole := getRequiredRole(procedure); s.config.TLS != nil && role < requiredRole {
+		return fmt.Errorf("%w: %.100q requires the %s role: the certificate has the %s role",
+			client.ErrPermissionDenied, procedure, requiredRole, role)
 	}
-	return nil
+	return charge.chargeBytes(requestOverhead)
 }
 
-func (h *admissionHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	body := &meteredBody{ReadCloser: request.Body, inFlightSize: &h.inFlightSize}
-	defer func() { h.inFlightSize.Add(-body.chargedSize) }()
-	err := authorizeRequest(request)
-	if err == nil {
-		err = body.chargeBytes(requestOverhead)
+// limitTime ends a unary call shortly before the caller's own deadline, so that an unknown outcome reaches the caller
+// with its token.
+func (s *service) limitTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := s.config.RequestTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/10*9)
 	}
-	if err != nil {
-		_ = h.errorWriter.Write(writer, request, convertError(err)) // It fails only if the caller has gone.
-		return
-	}
-	ctx := request.Context()
-	switch request.URL.Path {
-	case pb.GatewayScanRangeProcedure:
-		ctx = context.WithValue(ctx, responseControllerKey{}, http.NewResponseController(writer))
-	case pb.GatewayExecuteCallsProcedure:
-		ctx = context.WithValue(ctx, meteredBodyKey{}, body)
-	}
-	request = request.WithContext(ctx)
-	request.Body = body
-	h.next.ServeHTTP(writer, request)
-}
-
-// meteredBody charges bytes as they are read, because gRPC requests declare no length.
-type meteredBody struct {
-	io.ReadCloser
-	inFlightSize *atomic.Int64
-	chargedSize  int64
-}
-
-func (b *meteredBody) chargeBytes(size int) error {
-	b.chargedSize += int64(size)
-	if b.inFlightSize.Add(int64(size)) > maxInFlightSize {
-		return fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, maxInFlightSize)
-	}
-	return nil
-}
-
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	size, err := b.ReadCloser.Read(buffer)
-	if chargeErr := b.chargeBytes(size); chargeErr != nil {
-		return 0, convertError(chargeErr)
-	}
-	return size, err
+	return context.WithTimeout(ctx, timeout)
 }

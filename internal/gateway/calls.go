@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync"
 
 	"github.com/perkv/perkv/client"
@@ -18,7 +17,7 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 	if callCount > maxCallCount {
 		return nil, fmt.Errorf("%w: the request has %d calls: the limit is %d", client.ErrTooLarge, callCount, maxCallCount)
 	}
-	if err := ctx.Value(meteredBodyKey{}).(*meteredBody).chargeBytes(callCount * requestOverhead); err != nil {
+	if err := ctx.Value(requestChargeKey{}).(*requestCharge).chargeBytes(callCount * requestOverhead); err != nil {
 		return nil, err
 	}
 	results := make([]*pb.CallResult, callCount)
@@ -28,8 +27,7 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 			result, err := s.executeCall(ctx, call)
 			if err != nil {
 				_, detail := describeError(err)
-				message := strings.ToValidUTF8(err.Error(), "?") // Otherwise the whole response could not be encoded.
-				result.Response = &pb.CallResult_Error{Error: &pb.CallError{Message: message, Detail: detail}}
+				result.Response = &pb.CallResult_Error{Error: &pb.CallError{Message: formatError(err), Detail: detail}}
 			}
 			results[index] = result
 		})

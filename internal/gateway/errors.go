@@ -3,8 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/client"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -71,6 +74,22 @@ func convertError(err error) error {
 	}
 	return converted
 }
+
+// convertToStatus is convertError for grpc-go, whose codes have the same numbers.
+func convertToStatus(err error) error {
+	if err == nil {
+		return nil
+	}
+	code, detail := describeError(err)
+	converted := status.New(codes.Code(code), formatError(err))
+	if detailed, err := converted.WithDetails(detail); err == nil {
+		converted = detailed
+	}
+	return converted.Err()
+}
+
+// formatError returns text that a protobuf string can hold.
+func formatError(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
 
 // maxErrorValueSize keeps an error small, because gRPC sends it in a trailer.
 const maxErrorValueSize = 1 << 10

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
@@ -140,11 +137,11 @@ func (s *service) ScanPage(ctx context.Context, request *pb.ScanRequest) (respon
 	return response, err
 }
 
-// ScanRange limits the time to read each message and the time to send it, but not the duration of the scan.
-func (s *service) ScanRange(
-	ctx context.Context, request *pb.ScanRequest, stream *connect.ServerStream[pb.ScanResponse],
+// streamPages limits the time to read each message, but not the duration of the scan. It returns the error of
+// sendPage, or what convertReadError makes of a failed read.
+func (s *service) streamPages(
+	ctx context.Context, request *pb.ScanRequest, convertReadError func(error) error, sendPage func(*pb.ScanResponse) error,
 ) error {
-	controller := ctx.Value(responseControllerKey{}).(*http.ResponseController)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
@@ -153,15 +150,8 @@ func (s *service) ScanRange(
 	err := s.scanPages(ctx, request, int(request.Limit), maxPageRowCount, func(page *pb.ScanResponse) bool {
 		readTimer.Stop()
 		defer readTimer.Reset(s.config.RequestTimeout)
-		// The deadline also covers the error that may follow the next read.
-		deadline := time.Now().Add(transferTimeout + s.config.RequestTimeout)
-		if sendErr = controller.SetWriteDeadline(deadline); sendErr == nil {
-			sendErr = stream.Send(page)
-		}
+		sendErr = sendPage(page)
 		return sendErr == nil
 	})
-	if sendErr != nil {
-		return sendErr
-	}
-	return convertError(err)
+	return cmp.Or(sendErr, convertReadError(err))
 }

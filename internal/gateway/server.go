@@ -11,25 +11,25 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-	"connectrpc.com/grpcreflect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/gateway/h2server"
-	pb "github.com/perkv/perkv/proto/gateway"
 )
 
 const (
 	// transferTimeout bounds the time in which a caller must send its request, or receive one message.
-	transferTimeout = time.Minute
-	shutdownTimeout = 2 * time.Second
+	transferTimeout       = time.Minute
+	connectionIdleTimeout = 2 * time.Minute
+	shutdownTimeout       = 2 * time.Second
+	maxHeaderSize         = 64 << 10
 )
 
 // Config configures a gateway. A zero duration or limit selects the default in parentheses.
@@ -50,6 +50,7 @@ type Config struct {
 type service struct {
 	config       Config
 	transactions *transactionTable
+	inFlightSize atomic.Int64 // The sum of every requestCharge.
 	client       atomic.Pointer[client.Client]
 	connectSlot  chan struct{} // Serializes config.Connect.
 }
@@ -64,60 +65,53 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &service{config: config, transactions: newTransactionTable(config), connectSlot: make(chan struct{}, 1)}
 	defer s.releaseResources()
 
-	server := h2server.NewServer(&http.Server{
-		Handler: s.newHandler(), MaxHeaderBytes: 64 << 10,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: 2 * time.Minute,
-		WriteTimeout: 2*transferTimeout + config.RequestTimeout,
-		ErrorLog:     slog.NewLogLogger(config.Logger.Handler(), slog.LevelInfo),
-	})
+	http1Server, http2Server, grpcServer := s.newHTTPServer(), s.newHTTPServer(), s.newGRPCServer()
+	d := dispatcher{newChannelListener(listener.Addr()), newChannelListener(listener.Addr())}
+	d.attachServer(http1Server)
+	http2Server.Protocols = &http.Protocols{}
+	http2Server.Protocols.SetUnencryptedHTTP2(true) // Its connections are already decrypted.
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	serveContext, fail := context.WithCancel(ctx)
+	servers, ctx := errgroup.WithContext(ctx)
+	servers.Go(func() error { return runHTTPServer(ctx, http1Server, listener) })
+	servers.Go(func() error { return runHTTPServer(ctx, http2Server, d.httpListener) })
+	servers.Go(func() error { return runGRPCServer(ctx, grpcServer, d.grpcListener) })
+	return servers.Wait()
+}
+
+// runServer calls serve, and returns its error if it fails before ctx ends. In either case it then calls shutDown, with
+// a context that ends after shutdownTimeout.
+func runServer(ctx context.Context, serve func() error, shutDown func(context.Context)) (err error) {
 	serveErrs := make(chan error, 1)
-	go func() {
-		defer fail()
-		serveErrs <- server.Serve(listener)
-	}()
-	<-serveContext.Done()
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() { serveErrs <- serve() })
+	select {
+	case err = <-serveErrs:
+	case <-ctx.Done():
+	}
 	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	server.Shutdown(shutdownContext)
-	if err := <-serveErrs; !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	shutDown(shutdownContext)
+	return err
 }
 
-func (s *service) newHandler() http.Handler {
-	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestSize),
-		connect.WithCompression("gzip", nil, nil), // The byte limits then apply to what a request really holds.
-		connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
-	)
-	reflector := grpcreflect.NewStaticReflector(pb.GatewayName)
-	mux := http.NewServeMux()
-	mux.Handle(pb.NewGatewayHandler(s, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.wrapUnaryCall))))
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
-	return &admissionHandler{next: mux, errorWriter: connect.NewErrorWriter(options)}
-}
-
-// wrapUnaryCall applies the timeout and converts the error. It ends a call shortly before the caller's own deadline, so
-// that an unknown outcome reaches the caller with its token.
-func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		timeout := s.config.RequestTimeout
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			timeout = min(timeout, time.Until(deadline)/10*9)
+func runHTTPServer(ctx context.Context, server *http.Server, listener net.Listener) error {
+	return runServer(ctx, func() error { return server.Serve(listener) }, func(ctx context.Context) {
+		if server.Shutdown(ctx) != nil {
+			_ = server.Close() // It only repeats the listener's error.
 		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		response, err := next(ctx, request)
-		return response, convertError(err)
-	}
+	})
+}
+
+func runGRPCServer(ctx context.Context, server *grpc.Server, listener net.Listener) error {
+	return runServer(ctx, func() error { return server.Serve(listener) }, func(ctx context.Context) {
+		defer context.AfterFunc(ctx, server.Stop)()
+		server.GracefulStop()
+	})
 }
 
 func (s *service) getClient(ctx context.Context) (*client.Client, error) {

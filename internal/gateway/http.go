@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/perkv/perkv/internal/security"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+// This file serves every protocol through net/http and Connect.
+
+// responseControllerKey is the context key of the *http.ResponseController of a streaming call.
+type responseControllerKey struct{}
+
+func (s *service) newHTTPServer() *http.Server {
+	return &http.Server{
+		Handler: s.newHTTPHandler(), MaxHeaderBytes: maxHeaderSize,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: connectionIdleTimeout,
+		WriteTimeout: 2*transferTimeout + s.config.RequestTimeout,
+		ErrorLog:     slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelInfo),
+	}
+}
+
+func (s *service) newHTTPHandler() http.HandlerFunc {
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCompression("gzip", nil, nil), // The byte limits then apply to what a request really holds.
+		connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
+	)
+	reflector, errorWriter := grpcreflect.NewStaticReflector(pb.GatewayName), connect.NewErrorWriter(options)
+	mux := http.NewServeMux()
+	mux.Handle(pb.NewGatewayHandler(s, options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.wrapUnaryCall))))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body := &meteredBody{request.Body, requestCharge{inFlightSize: &s.inFlightSize}}
+		defer body.releaseBytes()
+		err := s.admitRequest(request.URL.Path, getCallerRole(request), request.Header["Origin"], &body.requestCharge)
+		if err != nil {
+			_ = errorWriter.Write(writer, request, convertError(err)) // It fails only if the caller has gone.
+			return
+		}
+		ctx := context.WithValue(request.Context(), requestChargeKey{}, &body.requestCharge)
+		if request.URL.Path == pb.GatewayScanRangeProcedure {
+			ctx = context.WithValue(ctx, responseControllerKey{}, http.NewResponseController(writer))
+		}
+		request = request.WithContext(ctx)
+		request.Body = body
+		mux.ServeHTTP(writer, request)
+	}
+}
+
+func getCallerRole(request *http.Request) security.Role {
+	if request.TLS != nil {
+		return security.GetRole(*request.TLS)
+	}
+	address, _ := request.Context().Value(http.LocalAddrContextKey).(roleAddress) // Otherwise it has RoleNone.
+	return address.role
+}
+
+// meteredBody charges bytes as they are read, because gRPC requests declare no length.
+type meteredBody struct {
+	io.ReadCloser
+	requestCharge
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	size, err := b.ReadCloser.Read(buffer)
+	if chargeErr := b.chargeBytes(size); chargeErr != nil {
+		return 0, convertError(chargeErr)
+	}
+	return size, err
+}
+
+func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		ctx, cancel := s.limitTime(ctx)
+		defer cancel()
+		response, err := next(ctx, request)
+		return response, convertError(err)
+	}
+}
+
+// ScanRange limits the time to send each message.
+func (s *service) ScanRange(
+	ctx context.Context, request *pb.ScanRequest, stream *connect.ServerStream[pb.ScanResponse],
+) error {
+	controller := ctx.Value(responseControllerKey{}).(*http.ResponseController)
+	return s.streamPages(ctx, request, convertError, func(page *pb.ScanResponse) error {
+		// The deadline also covers the error that may follow the next read.
+		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout + s.config.RequestTimeout)); err != nil {
+			return err
+		}
+		return stream.Send(page)
+	})
+}

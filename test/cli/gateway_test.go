@@ -1,10 +1,43 @@
 package cli_test
 
 import (
+	"crypto/tls"
+	"net/http"
 	"testing"
 
+	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
 	"github.com/perkv/perkv/internal/localcluster"
+	pb "github.com/perkv/perkv/proto/gateway"
 )
+
+// checkRoleOnOtherGatewayServers calls through HTTP/1.1 and grpc-go, which have other servers than newGatewayClient's.
+func checkRoleOnOtherGatewayServers(t *testing.T, cluster *localcluster.Cluster, tlsConfig *tls.Config, canWrite bool) {
+	t.Helper()
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone(), DisableKeepAlives: true}}
+	jsonClient := pb.NewGatewayClient(httpClient, "https://"+cluster.GatewayAddress, connect.WithProtoJSON())
+	_, err := jsonClient.GetValues(t.Context(), &pb.GetValuesRequest{})
+	requireSuccess(t, err)
+	_, err = jsonClient.ExecuteCalls(t.Context(), &pb.ExecuteCallsRequest{})
+	if canWrite && err != nil || !canWrite && connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("HTTP/1.1: error is %v: expected can_write=%t", err, canWrite)
+	}
+
+	connection, err := grpc.NewClient(cluster.GatewayAddress, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
+	requireSuccess(t, err)
+	defer connection.Close()
+	requireSuccess(t,
+		connection.Invoke(t.Context(), pb.GatewayGetValuesProcedure, &pb.GetValuesRequest{}, &pb.GetValuesResponse{}))
+	err = connection.Invoke(
+		t.Context(), pb.GatewayExecuteCallsProcedure, &pb.ExecuteCallsRequest{}, &pb.ExecuteCallsResponse{})
+	if canWrite && err != nil || !canWrite && status.Code(err) != codes.PermissionDenied {
+		t.Errorf("grpc-go: error is %v: expected can_write=%t", err, canWrite)
+	}
+}
 
 func TestClusterStartRunsGatewayButDoesNotDependOnIt(t *testing.T) {
 	t.Parallel()

@@ -202,6 +202,8 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 			t.Errorf("gateway call %d of a read-only caller: error is %v: expected permission_denied", index, err)
 		}
 	}
+	checkRoleOnOtherGatewayServers(t, cluster, clientTLS, true)
+	checkRoleOnOtherGatewayServers(t, cluster, readOnlyTLS, false)
 	for _, tlsConfig := range []*tls.Config{nil, anonymousTLS, foreignTLS} {
 		if writeThroughGateway(t.Context(), newGatewayClient(t, cluster, tlsConfig), "k", "denied") == nil {
 			t.Error("the gateway accepted a write without a valid certificate")

@@ -96,8 +96,8 @@ func (c *Cluster) GetNodeID(ctx context.Context, n *Node) (nodeID kv.NodeID, err
 	err = retry.WaitUntil(ctx, func() error {
 		status, err := c.GetStatus(ctx)
 		for _, nodeStatus := range slices.Concat(status.MetaMembers, status.Stores) {
-			if nodeStatus.Address == n.Address {
-				nodeID = max(nodeID, nodeStatus.NodeId)
+			if nodeStatus.Address == n.Address && nodeStatus.State != "replaced" {
+				nodeID = nodeStatus.NodeId
 			}
 		}
 		if err == nil && nodeID == 0 {

@@ -125,6 +125,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.options = newPebbleOptions(config.MemoryLimit, e.tableFS, e.health)
 	e.memTableFilter.initialize(int64(e.options.MemTableSize))
 	e.options.AddEventListener(pebble.EventListener{FlushEnd: e.memTableFilter.handleFlushEnd})
+	blocks := newBlockCache(e.options.CacheSize, int64(e.options.MemTableSize))
+	defer blocks.Unref() // Pebble holds its own reference.
+	e.options.Cache = blocks.Cache
 	scheduler := newCompactionScheduler()
 	e.options.Experimental.CompactionScheduler = scheduler
 
@@ -140,7 +143,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	}
 	e.background.Go(func() { scheduler.run(e.lifetime) })
 	e.health.sampleMetrics(e.db)
-	e.background.Go(func() { e.health.runSampler(e.db) })
+	e.background.Go(func() { e.health.runSampler(e.db, blocks.limitEntryCount) })
 	ranges, err := e.recoverState()
 	if err = errors.Join(err, e.health.getFailure()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
@@ -241,9 +244,12 @@ func (e *Engine) Flush() error {
 	e.flushMutex.Lock()
 	previous := e.lastFlush
 	e.flushMutex.Unlock()
-	if previous != nil {
-		if err := e.health.waitForFlush(*previous); err != nil {
-			return err
+	// Pebble keeps one spare memtable, which a running flush occupies. Every write would wait for the allocation of another.
+	for _, flushed := range []*<-chan struct{}{previous, e.health.getRunningFlush()} {
+		if flushed != nil {
+			if err := e.health.waitForFlush(*flushed); err != nil {
+				return err
+			}
 		}
 	}
 	flushed, err := e.startFlushAfter(previous)

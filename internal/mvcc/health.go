@@ -39,6 +39,7 @@ type healthMonitor struct {
 	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
 	flushMutex     sync.Mutex
 	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
+	flushEnded     chan struct{} // Nil unless a flush is running. Guarded by flushMutex.
 	ingestionCount atomic.Int32  // In progress.
 	applyCount     atomic.Uint64 // Batches of applied writes.
 	stall          writeStall
@@ -93,6 +94,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 			_ = h.delayRetry() // The collector of table statistics rereads a corrupt table without a backoff.
 			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
+		FlushBegin:    h.handleFlushBegin,
 		FlushEnd:      h.handleFlushEnd,
 		CompactionEnd: func(pebble.CompactionInfo) { syncutil.SendSignal(h.metricsChanged) },
 		TableIngested: func(pebble.TableIngestInfo) { syncutil.SendSignal(h.metricsChanged) },
@@ -111,15 +113,37 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 	}
 }
 
+func (h *healthMonitor) handleFlushBegin(pebble.FlushInfo) {
+	h.flushMutex.Lock()
+	defer h.flushMutex.Unlock()
+	if h.flushEnded == nil {
+		h.flushEnded = make(chan struct{})
+	}
+}
+
 func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 	syncutil.SendSignal(h.metricsChanged)
+	h.flushMutex.Lock()
+	defer h.flushMutex.Unlock()
 	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
-		h.flushMutex.Lock()
-		defer h.flushMutex.Unlock()
 		close(h.flushDiskFull)
 		h.flushDiskFull = make(chan struct{})
 	}
+	if h.flushEnded != nil {
+		close(h.flushEnded)
+		h.flushEnded = nil
+	}
+}
+
+// getRunningFlush returns the end of the flush that Pebble is running, whether it succeeds or not, or nil.
+func (h *healthMonitor) getRunningFlush() *<-chan struct{} {
+	h.flushMutex.Lock()
+	defer h.flushMutex.Unlock()
+	if h.flushEnded == nil {
+		return nil
+	}
+	return new((<-chan struct{})(h.flushEnded))
 }
 
 func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
@@ -152,11 +176,13 @@ func (h *healthMonitor) sampleMetrics(db *pebble.DB) {
 	}
 }
 
-// runSampler keeps metrics current. Pebble holds its mutex during events, so they cannot read the metrics themselves.
-func (h *healthMonitor) runSampler(db *pebble.DB) {
+// runSampler keeps metrics current and passes them to onSample. Pebble holds its mutex during events, so they cannot
+// read the metrics themselves.
+func (h *healthMonitor) runSampler(db *pebble.DB, onSample func(*pebble.Metrics)) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
+		onSample(h.metrics.Load())
 		select {
 		case <-h.lifetime.Done():
 			return

@@ -48,7 +48,7 @@ func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebb
 	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize:      4 << 10,
+			BlockSize:      dataBlockSize,
 			IndexBlockSize: 256 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			// Pebble supports MinLZ only with columnar blocks.

@@ -1,0 +1,56 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// readThroughBlockCache reads 64 MiB of values through a cache of that size, and returns the cache's metrics.
+func readThroughBlockCache(t *testing.T, minSize int64, valueSize int) pebble.CacheMetrics {
+	const dataSize, memTableSize = 64 << 20, 1 << 20
+	cache := newBlockCache(dataSize, memTableSize)
+	cache.minSize = minSize
+	defer cache.Unref()
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Cache: cache.Cache, DisableWAL: true,
+		MemTableSize: memTableSize, DisableAutomaticCompactions: true, L0StopWritesThreshold: pebbleStallThreshold})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	keys, value := make([][]byte, dataSize/valueSize), make([]byte, valueSize)
+	for index := range keys {
+		keys[index] = binary.BigEndian.AppendUint64(nil, uint64(index))
+		if err := db.Set(keys[index], value, pebble.NoSync); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := db.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	for index, key := range keys {
+		if index%(len(keys)/64) == 0 {
+			cache.limitEntryCount(db.Metrics())
+		}
+		_, closer, err := db.Get(key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = closer.Close()
+	}
+	return cache.Metrics()
+}
+
+func TestBlockCacheHoldsFewSmallBlocksButFillsWithLargeOnes(t *testing.T) {
+	const minSize = 8 << 20
+	const maxEntryCount = 2 * minSize / dataBlockSize * 5 / 4
+	if metrics := readThroughBlockCache(t, minSize, dataBlockSize); metrics.Count > maxEntryCount || metrics.Size < minSize/2 {
+		t.Errorf("cache has %d entries and %d bytes of small blocks: expected at most %d entries and at least %d bytes",
+			metrics.Count, metrics.Size, maxEntryCount, minSize/2)
+	}
+	if metrics := readThroughBlockCache(t, minSize, 64<<10); metrics.Size < 5*minSize {
+		t.Errorf("cache has %d bytes of large blocks: expected at least %d", metrics.Size, 5*minSize)
+	}
+}

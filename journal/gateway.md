@@ -19,7 +19,7 @@ Problem: other languages need the client API without a port of the commit protoc
 
 ## Throughput
 
-The target is half the rate of the Go client. `BenchmarkTransfer` in `internal/gateway` has 100,000 uniform wallets, 2 reads
+The target is half the rate of the Go client. The first benchmark, which `test/frontends` has replaced, had 100,000 uniform wallets, 2 reads
 and 4 writes per transfer, and 3 stores. On 20 vCPUs, shared by callers, gateway and cluster, small transfers reached 28 to
 41% over gRPC and 41 to 51% over JSON. Everything below ran on 8 vCPUs of a busy machine, where the same gateway reached 28
 to 45% over gRPC. CPU is microseconds per transfer, and the callers use connect-go unless grpc-go is named.
@@ -39,7 +39,7 @@ without, served the same cluster at the same time, each with 512 callers and the
 | No flush before the trailers, and no `Date` header | 394 to 382 | 543 to 520 | Within the noise. |
 | Huge pages | 370 to 358; JSON 310 to 338 | 485 to 434 | No consistent gain. |
 | GOMAXPROCS 3 | 396 to 346 | 459 to 388 | The rate fell by 4 to 10%. |
-| The server of grpc-go | 374 to 184 | 437 to 251 | Not kept; see below. |
+| The server of grpc-go | 374 to 184 | 437 to 251 | Not kept at first; see below. |
 
 In alternating runs of 5 s the buffers raised the gRPC rate from 5,366, 5,203 and 4,830 to 5,837, 5,598 and 5,421 with 256
 callers, and from 6,151, 6,587 and 6,784 to 7,318, 6,682 and 7,818 with 1,024. Waiting 1 ms before each write added nothing.
@@ -53,9 +53,6 @@ the rate within the noise. At 50 ms, on the grpc-go server, the nodes fell from 
   HTTP client sends JSON on the same connection later.
 - It reads a whole message before the handler runs, so the limit on the bytes in flight would not cover partial requests.
 - Roles, errors, transfer timeouts and reflection would each exist twice.
-
-An HTTP/2 server of our own would avoid these. It was not built: the gateway is meant to be a thin layer, and at the cost
-of grpc-go's server two of the three libraries would still miss the target.
 
 ### The bound
 
@@ -110,7 +107,7 @@ Each option alone, with grpc-go callers and the shared context:
 goroutine that `net/http` runs for each connection: with 32 threads, its `select` and those of the handlers that send to it
 were over half of the mutex profile. One connection carries 5,000 to 5,900 transfers/s, and 29,000 to 30,000 on the server of
 grpc-go. That server would lift grpc-go callers to about 59% with 1,024 callers, and leave connect-go at 37% and JSON unchanged.
-It is still not kept, for the reasons above; it is the next step if callers cannot open several connections.
+It was added later; see [A second HTTP/2 server](#a-second-http2-server).
 
 ## Many calls in one request
 
@@ -141,3 +138,44 @@ with it. With the nodes on 3 vCPUs of their own they gave 38 to 95% and 39 to 97
 Wrong guess: that the nodes' cost does not depend on the front end. With 256 callers a store synced about 1,450 times a
 second on every path, so at half the rate each transfer paid for twice as many Raft entries and syncs. For the same reason
 the first coalescing caller gained little: it put begins and commits in one request, so every begin waited for a commit.
+
+## A second HTTP/2 server
+
+Wrong guess: that the gateway would meet the target once the callers had their own CPUs. With the servers on 12 vCPUs and the
+callers on 20, grpc-go reached 36% with 1,024 callers and 41% with 4,096. The Go client then costs the servers nothing, whereas
+the gateway, which contains one, took 215 us beside the nodes' 170. Half the rate needs a gateway that is cheaper than the nodes.
+
+Two designs were built. The table has 3 alternating runs of `test/frontends` with 1,024 callers, on 4 vCPUs for the servers and 4 for
+the callers of a busy machine. Cells are thousands of transfers/s, then the gateway's CPU in us. The Go client had 14.4 to 16.0.
+
+| Caller, connections | `net/http` | Own server | grpc-go for gRPC libraries, kept |
+|---|---|---|---|
+| grpc-go, 1 | 4.2, 4.2, 3.8; 248-282 | 9.0, 9.0, 9.8; 126-132 | 10.6, 9.3, 10.4; 110-128 |
+| grpc-go, 4 | 6.2, 7.4, 6.9; 215-234 | 9.8, 9.9, 11.0; 119-126 | 11.4, 10.4, 11.2; 108-119 |
+| connect-go, 4 | 7.0, 6.7, 6.9; 215-233 | 8.4, 8.7, 10.4; 119-145 | 6.7, 6.9, 6.7; 223-226 |
+| JSON over HTTP/2, 4 | 6.6, 6.6, 6.5; 229-250 | 8.4, 8.6, 8.8; 162-165 | 6.6, 7.6, 6.2; 221-259 |
+
+**An HTTP/2 server of our own** (commit `a1b0074`, removed in `fbf7dce`) had 700 lines on the `Framer` of `x/net`, below the
+unchanged Connect handlers. It helped every HTTP/2 caller and needed no guess about a connection. On 12 + 20 vCPUs, with 4,096 callers
+in one run, grpc-go reached 51% and JSON 39%; connect-go had 50% with 1,024. It was removed because flow control and the defences
+against stream resets belong in a library that others maintain. It passed 135 of the 145 cases of h2spec, against 140 for `net/http`.
+It also had a defect that every test missed: it sent declared trailers as headers, which connect-go accepts and grpc-go does not,
+so a refusal for overload lost its status. A load of 8,192 callers found it.
+
+The limit on a connection's streams, alone: with 256, one grpc-go connection and 1,024 callers reached 5.3, 6.3 and 5.9; with 2,048,
+9.3, 10.5 and 9.7.
+
+**grpc-go on the same port** (`dispatch.go`, `grpc.go`) answers the earlier objections as follows.
+- A connection goes to grpc-go only on three signs: its first request is protobuf gRPC from an official library, no proxy has
+  marked it, and the caller waited for the server's settings, as those libraries do and HTTP clients do not. A wrong guess in one
+  direction costs speed, and in the other yields the status 415. The content type alone would have covered connect-go too, but
+  would break a program that shares one HTTP client between gRPC and JSON. grpc-go, grpc-js and Python's grpcio were seen to
+  reach grpc-go; Java was not run.
+- Roles, the budget, timeouts and errors are functions that both servers call. Wrong guess: that a stream interceptor sees every
+  `StreamDesc`. grpc-go skips it unless a direction is marked as streaming, which skipped the role check in the first draft. A test now
+  requires a refusal from every method in the service's descriptor.
+- An incomplete message counts as the largest one after 1 s. Charging that from the start would refuse small requests whenever 64
+  of them wait for the CPU, and a semaphore would let a few stalled callers block the others.
+
+The profile of the own server was flat, so nothing smaller was tried: allocation 15%, protobuf 5%, HPACK 4%, timeout contexts 4%. JSON over
+HTTP/1.1 spends 22% in system calls and 14% in `protojson`.

@@ -31,7 +31,7 @@ caller its 30 s timeout.
 region error `RaftEntryTooLarge`, which the client reports with its message instead of retrying.
 
 ## Measurements
-The target is half the native rate. `TestMeasureRate` has 3 stores, 3 meta members, 6 ranges, 1,000,000 uniform wallets and a
+The target is half the native rate. The first benchmark, which `test/frontends` has replaced, had 3 stores, 3 meta members, 6 ranges, 1,000,000 uniform wallets and a
 closed loop of begin, batch get, set and commit. Everything shared 8 vCPUs of a busy machine. Each row is three alternating
 runs of 5 s; CPU is microseconds per transaction.
 
@@ -102,6 +102,19 @@ quarter. It was not kept. Sixteen instances reached 27,000 to 28,000 with 1,024 
 Four instances keep about 21 vCPUs busy, as the native client does. client-go takes 250 us for a transaction and the nodes at
 least 170, against 240 for a whole native one. So half the native rate leaves the front end 60 us, and only if the nodes were
 as cheap as at the native rate; they take 290.
+
+## With the callers on their own CPUs
+The share then depends on the front end's CPU time and not on client-go's. The options below ran alternately, with 1,024 callers on four
+instances, 4 vCPUs for the servers and 4 for the callers of a busy machine. The last column divides out the machine's noise.
+
+| Option | Thousands of transfers/s | Front end CPU / nodes' CPU | Decision |
+| --- | --- | --- | --- |
+| A pool of idle workers, as before | 7.5, 9.0, 10.7 | 0.48, 0.47, 0.46 | |
+| A new goroutine for each command | 8.0, 10.6, 9.9 | 0.41, 0.46, 0.42 | Kept, as it is also less code. The rate is within the noise. |
+| That with a yield before each send | 9.7, 9.6, 10.0 | 0.44, 0.42, 0.41 | No gain. |
+| That with 1 ms before each send | 10.1, 9.5, 10.1 | 0.39, 0.41, 0.40 | Not kept: it delays every command. |
+
+Wrong guess: that a worker's grown stack was worth its two selects. The runtime starts a goroutine with the average stack size.
 
 ## Checks
 The history test (splits, leader transfers, killed stores, a killed meta leader, a restarted front end and cancelled

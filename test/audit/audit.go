@@ -138,7 +138,7 @@ func (a *Audit) RunRound(injectFaults func()) error {
 		meanInterval = time.Duration(float64(a.config.WorkerCount) / a.config.Rate * float64(time.Second))
 	}
 	// The count of names is coprime to multiHotStride.
-	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2", "json", "tikv"}
+	names := []string{"native", "native2", "gateway", "tikv", "native", "merged", "native2", "json", "tikv", "grpc", "native"}
 	for index, w := range a.workers {
 		w.floorTS.Store(a.roundStartTS)
 		activeCount.Add(1)
@@ -242,7 +242,8 @@ func (a *Audit) checkCoverage() (err error) {
 		"native.batch.commits", "native.transaction.commits", "native.reads", "gateway.batch.commits",
 		"gateway.transaction.commits", "gateway.reads", "tikv.transaction.commits", "tikv.reads",
 		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits", "native.own.reads",
-		"json.batch.commits", "json.transaction.commits", "json.reads", "late_resolutions.answers",
+		"json.batch.commits", "json.transaction.commits", "json.reads",
+		"grpc.batch.commits", "grpc.transaction.commits", "grpc.reads", "late_resolutions.answers",
 	} {
 		if a.counts[name] == 0 {
 			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))

@@ -62,7 +62,7 @@ func (a *Audit) auditBackup(roundContext context.Context) error {
 // readRestoredCluster records the content of a restored cluster as the result of backup. That cluster has no earlier
 // history, so each interface must refuse a read at the backup's timestamp.
 func (a *Audit) readRestoredCluster(ctx context.Context, frontEnds map[string]frontEnd, backup readRecord) error {
-	for _, name := range []string{"tikv", "gateway", "merged", "native"} {
+	for _, name := range []string{"tikv", "gateway", "merged", "grpc", "native"} {
 		if read := backup; frontEnds[name].readRows(ctx, &read) == nil {
 			return fmt.Errorf("%s read %d rows at backup_ts=%d: expected an error", name, len(read.Rows), backup.Timestamp)
 		}

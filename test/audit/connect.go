@@ -16,12 +16,17 @@ import (
 func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress string) (
 	frontEnds map[string]frontEnd, closeAll func(), err error,
 ) {
+	grpcConnection, err := newGRPCConnection(gatewayAddress)
+	if err != nil {
+		return nil, func() {}, err
+	}
 	var databases [2]*client.Client
 	var tikv *txnkv.Client
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	jsonTransport := &http.Transport{MaxIdleConnsPerHost: a.config.WorkerCount} // HTTP/1.1.
 	closeAll = func() {
+		grpcConnection.Close()
 		jsonTransport.CloseIdleConnections()
 		transport.CloseIdleConnections()
 		if tikv != nil {
@@ -54,6 +59,7 @@ func (a *Audit) connectFrontEnds(endpoints []string, gatewayAddress, tikvAddress
 		"gateway": gatewayFrontEnd{a.keySpace, gateway, databases[0], a.heldTS.Load, false},
 		"merged":  gatewayFrontEnd{a.keySpace, merging, databases[0], a.heldTS.Load, true},
 		"json":    gatewayFrontEnd{a.keySpace, jsonGateway, databases[0], a.heldTS.Load, false},
+		"grpc":    gatewayFrontEnd{a.keySpace, grpcGateway{connection: grpcConnection}, databases[0], a.heldTS.Load, false},
 		"tikv":    tikvFrontEnd{a.keySpace, tikv},
 	}, closeAll, nil
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/client"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -52,6 +53,8 @@ func (g gatewayFrontEnd) readFrom(ctx context.Context, transactionID string, rea
 	}
 	if g.usesPages {
 		return g.scanPages(ctx, request, read)
+	} else if gateway, isGRPC := g.gateway.(grpcGateway); isGRPC {
+		return gateway.streamScan(ctx, request, func(response *pb.ScanResponse) { g.addScannedRows(read, response) })
 	}
 	stream, err := g.gateway.ScanRange(ctx, request)
 	if err != nil {
@@ -178,6 +181,12 @@ func findErrorDetail(err error) *pb.ErrorDetail {
 	if failure, isFailure := errors.AsType[*connect.Error](err); isFailure {
 		for _, encoded := range failure.Details() {
 			message, _ := encoded.Value()
+			if detail, isDetail := message.(*pb.ErrorDetail); isDetail {
+				return detail
+			}
+		}
+	} else if failure, isStatus := status.FromError(err); isStatus {
+		for _, message := range failure.Details() {
 			if detail, isDetail := message.(*pb.ErrorDetail); isDetail {
 				return detail
 			}

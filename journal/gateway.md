@@ -179,3 +179,12 @@ The limit on a connection's streams, alone: with 256, one grpc-go connection and
 
 The profile of the own server was flat, so nothing smaller was tried: allocation 15%, protobuf 5%, HPACK 4%, timeout contexts 4%. JSON over
 HTTP/1.1 spends 22% in system calls and 14% in `protojson`.
+
+Threads of a front end, in 3 alternating runs with 4,096 callers (thousands of transfers/s). No count won on every row, so `cluster start` keeps 8.
+The first run with 8 threads on the shared machine waited 84 s for the host.
+
+| Caller | 32 shared vCPUs: 8 threads | 13 threads | 12 + 20 vCPUs: 8 threads | 5 threads |
+|---|---|---|---|---|
+| grpc-go | 39.3, 48.7, 48.2 | 50.2, 47.0, 49.6 | 34.3, 34.0, 35.6 | 36.0, 32.8, 38.2 |
+| JSON | 19.5, 27.7, 26.4 | 28.2, 28.7, 30.3 | 21.7, 23.5, 23.0 | 19.7, 18.6, 19.1 |
+| client-go | 29.7, 37.1, 30.8 | 30.9, 33.6, 36.0 | 34.0, 36.6, 36.0 | 39.0, 36.2, 39.4 |

@@ -189,6 +189,8 @@ replicas to settle, and passed 800 of 800 runs. With a planted bug that accepts 
 - **Fix:** a replaced store that returns is active again, and replaces its successor. To Raft it was only down, and it compares its
   log position as on any start. This is a new meta command, because old logs must replay to the same state. Meta members need no
   such rule: a replacement commits only while the others have a quorum.
+- **A race in that fix,** found by reading: a removal that was proposed just before the return removed the running store. It now
+  spares an active node (`TestDelayedRemovalSparesAReinstatedStore`).
 - **Rejected without a run:** refusing the empty store while a range needs its predecessor depends on the directory, which is only a cache.
 - **The same kind:** a new store with a copied `--advertise` address retired the *running* store at that address, which then exited
   with code 3. A registration now waits until the address's holder is down, for at most 3 s, and fails if it sends a heartbeat.

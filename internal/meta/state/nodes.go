@@ -144,6 +144,13 @@ func (s State) CheckRemainingStores(nodeID kv.NodeID, remainingCount uint32) err
 	return nil
 }
 
+// finishRemoval spares an active node: a store that was reinstated after the command had been proposed.
+func (d Draft) finishRemoval(nodeID kv.NodeID) {
+	if d.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_ACTIVE {
+		d.setPhase(nodeID, pb.NodePhase_NODE_PHASE_REMOVED)
+	}
+}
+
 func (d Draft) setPhase(nodeID kv.NodeID, phase pb.NodePhase) {
 	if node := d.GetNode(nodeID); node != nil && node.Phase < phase {
 		node = node.CloneVT()

@@ -75,7 +75,7 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 	case *pb.MetaCommand_DrainNode:
 		return d.drainNode(command.DrainNode)
 	case *pb.MetaCommand_FinishNodeRemoval:
-		d.setPhase(command.FinishNodeRemoval, pb.NodePhase_NODE_PHASE_REMOVED)
+		d.finishRemoval(command.FinishNodeRemoval)
 	case *pb.MetaCommand_SetHold:
 		return d.setHold(command.SetHold)
 	case *pb.MetaCommand_DeleteHold:

@@ -61,6 +61,8 @@ type Config struct {
 	// IsBusy reports whether requests wait for the CPUs. Background work is paced then, and while writes are applied.
 	// If IsBusy is nil, flushes and compactions are never paced.
 	IsBusy func() bool
+	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
+	WasOverloaded func() bool
 }
 
 // Engine is the storage of one store. It is safe for concurrent use.

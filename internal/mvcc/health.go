@@ -28,10 +28,11 @@ const (
 
 // healthMonitor turns Pebble's events into a failure or a backlog. It implements pebble.Logger.
 type healthMonitor struct {
-	lifetime  context.Context
-	logger    *slog.Logger
-	onFailure func(error)
-	isBusy    func() bool
+	lifetime      context.Context
+	logger        *slog.Logger
+	onFailure     func(error)
+	isBusy        func() bool
+	wasOverloaded func() bool
 
 	failure atomic.Pointer[error]
 	failed  chan struct{} // Closed once failure is set.
@@ -50,7 +51,8 @@ type healthMonitor struct {
 func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 	return &healthMonitor{
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
-		failed: make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
+		wasOverloaded: config.WasOverloaded,
+		failed:        make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
 		stall: writeStall{maxMemTableSize: maxMemTableCount * getMemTableSize(config.MemoryLimit)},
 	}
 }

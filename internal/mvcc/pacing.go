@@ -19,6 +19,9 @@ const (
 	// The pauses of table writes shrink linearly to zero between these backlogs, so that their rate follows the writes.
 	minBacklogMemTableCount, maxBacklogMemTableCount = 2.5, 4
 	minBacklogSublevelCount, maxBacklogSublevelCount = 5, 10
+	// overloadUrgency is the least urgency of a compaction under overload. Pauses protect no latency then, and the
+	// sublevels that they leave would slow the reads for about 10 s afterwards.
+	overloadUrgency = 0.75
 )
 
 // pacer inserts pauses into a long task.
@@ -70,7 +73,11 @@ func (f *pacedFile) getUrgency() float64 {
 	case f.isFlush:
 		return normalizeBacklog(f.health.stall.estimateMemTableCount(), minBacklogMemTableCount, maxBacklogMemTableCount)
 	}
-	return normalizeBacklog(float64(metrics.Levels[0].Sublevels), minBacklogSublevelCount, maxBacklogSublevelCount)
+	urgency := normalizeBacklog(float64(metrics.Levels[0].Sublevels), minBacklogSublevelCount, maxBacklogSublevelCount)
+	if f.health.wasOverloaded != nil && f.health.wasOverloaded() {
+		return max(urgency, overloadUrgency)
+	}
+	return urgency
 }
 
 func normalizeBacklog(backlog, minBacklog, maxBacklog float64) float64 {

@@ -105,6 +105,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
 		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
+		WasOverloaded: s.listener.WasOverloaded,
 	})
 	if err != nil {
 		return err

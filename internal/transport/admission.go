@@ -43,6 +43,9 @@ const (
 	// priorityPeriod is how long a timestamp keeps its priority, so that no long snapshot or retry starves.
 	priorityPeriod = 500 * time.Millisecond
 
+	// maxOverloadHoldTime bounds the time after an overload for which WasOverloaded is true.
+	maxOverloadHoldTime = 3 * time.Second
+
 	goldenRatioMultiplier = 0x9e3779b97f4a7c15
 )
 
@@ -57,6 +60,7 @@ type admissionControl struct {
 	pendingLimit    atomic.Int64
 	refusedBelow    atomic.Uint32 // Requests of a lower priority are refused.
 	priorityEpoch   atomic.Uint64
+	overloadEndTime atomic.Int64 // In Unix nanoseconds.
 
 	_            [64]byte // The counters change with every request.
 	arrivalCount atomic.Int64
@@ -124,6 +128,22 @@ func (s *Server) IsBusy() bool {
 	return s.admission.getPendingCount() >= minBusyPendingCount && measureRunQueueDelay() >= saturatedRunQueueDelay
 }
 
+// WasOverloaded reports whether many requests wait for the server's CPUs, with or without refusals. It stays true
+// afterwards for as long as that lasted, up to maxOverloadHoldTime.
+func (s *Server) WasOverloaded() bool {
+	remainingTime := time.Until(time.Unix(0, s.admission.overloadEndTime.Load()))
+	return remainingTime > 0 && remainingTime <= maxOverloadHoldTime // More follows a backward step of the clock.
+}
+
+// recordOverload advances overloadEndTime if sample shows an overload. Only the controller calls it.
+func (a *admissionControl) recordOverload(sample loadSample) {
+	if sample.runQueueDelay >= saturatedRunQueueDelay && sample.pendingCount > minOverloadPendingCount {
+		now := time.Now().UnixNano()
+		endTime := max(a.overloadEndTime.Load()+int64(sample.duration), now) + int64(sample.duration)
+		a.overloadEndTime.Store(min(endTime, now+int64(maxOverloadHoldTime)))
+	}
+}
+
 func measureRunQueueDelay() time.Duration {
 	yieldTime := time.Now()
 	runtime.Gosched() // Returns after the goroutines that were already runnable.
@@ -139,6 +159,7 @@ func (s *Server) controlAdmission() {
 		(limits.admittedShare < 1 || limits.pendingLimit > 0 || a.getPendingCount() > controlledPendingCount/2) {
 		sample, refusalCount := a.sampleLoad()
 		limits.updateLimits(sample)
+		a.recordOverload(sample)
 		a.refusedBelow.Store(uint32((1 - limits.admittedShare) * math.MaxUint32))
 		a.pendingLimit.Store(min(cmp.Or(int64(limits.pendingLimit), a.maxPendingCount), a.maxPendingCount))
 		a.priorityEpoch.Store(uint64(time.Now().UnixNano()/int64(priorityPeriod)) * goldenRatioMultiplier)

@@ -60,5 +60,5 @@ const (
 	// replies prove liveness without another packet.
 	idleDuration = 250 * time.Millisecond
 
-	workerIdleTimeout = 5 * time.Second
+	workerIdleTimeout = time.Second
 )

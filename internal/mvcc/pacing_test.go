@@ -17,6 +17,7 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 	for _, test := range []struct {
 		name                                string
 		isIdle, isBusy, isIngesting, isSlow bool
+		wasOverloaded                       bool
 		processorCount                      int
 		memTableCount, sublevelCount        int
 		flushPauseUS, compactionPauseUS     int // After 1 ms of work.
@@ -31,11 +32,14 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 		{name: "small backlog", memTableCount: 3, sublevelCount: 8, flushPauseUS: 4667, compactionPauseUS: 2800},
 		{name: "flush backlog", memTableCount: 4, compactionPauseUS: 7000},
 		{name: "compaction backlog", sublevelCount: 10, flushPauseUS: 7000},
+		{name: "overload", wasOverloaded: true, sublevelCount: 8, flushPauseUS: 7000, compactionPauseUS: 1750},
+		{name: "overload and backlog", wasOverloaded: true, sublevelCount: 10, flushPauseUS: 7000},
 	} {
 		runtime.GOMAXPROCS(cmp.Or(test.processorCount, 2))
 		synctest.Test(t, func(t *testing.T) {
 			config := newConfig(vfs.NewMem())
 			config.IsBusy = func() bool { return test.isBusy }
+			config.WasOverloaded = func() bool { return test.wasOverloaded }
 			health, metrics := newHealthMonitor(t.Context(), config), new(pebble.Metrics)
 			metrics.Levels[0].Sublevels = int32(test.sublevelCount)
 			health.metrics.Store(metrics)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -58,6 +59,38 @@ func TestAdmissionResumesSoonAfterTheClientsBackOff(t *testing.T) {
 	m.offerLoad(30*capacity, 50)
 	if finishedCount, _ := m.offerLoad(capacity, intervalCount); finishedCount < 0.9*capacity {
 		t.Errorf("finished_count=%g after %d intervals: expected 90%% of %d", finishedCount, intervalCount, capacity)
+	}
+}
+
+func TestOverloadIsReportedAfterwardsForItsDurationUpToABound(t *testing.T) {
+	for _, test := range []struct {
+		name                       string
+		pendingCount               float64
+		runQueueDelay              time.Duration
+		duration, expectedHoldTime time.Duration
+	}{
+		{"few requests", minOverloadPendingCount, time.Second, time.Second, 0},
+		{"idle CPUs", 10_000, 0, time.Second, 0},
+		{"one interval", 10_000, saturatedRunQueueDelay, controlInterval, controlInterval},
+		{"one second", 10_000, saturatedRunQueueDelay, time.Second, time.Second},
+		{"one minute", 10_000, saturatedRunQueueDelay, time.Minute, maxOverloadHoldTime},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var server Server
+			for range test.duration / controlInterval {
+				time.Sleep(controlInterval)
+				server.admission.recordOverload(loadSample{
+					duration: controlInterval, pendingCount: test.pendingCount, runQueueDelay: test.runQueueDelay,
+				})
+			}
+			endTime := time.Now()
+			for server.WasOverloaded() {
+				time.Sleep(time.Millisecond)
+			}
+			if holdTime := time.Since(endTime); holdTime != test.expectedHoldTime {
+				t.Errorf("%s: WasOverloaded stayed true for %v: expected %v", test.name, holdTime, test.expectedHoldTime)
+			}
+		})
 	}
 }
 

@@ -60,5 +60,6 @@ const (
 	// replies prove liveness without another packet.
 	idleDuration = 250 * time.Millisecond
 
+	// workerIdleTimeout is short, because every garbage collection scans the stacks that an overload has left.
 	workerIdleTimeout = time.Second
 )

@@ -188,7 +188,7 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 		return 0, err
 	}
 	process.AdviseHugePages(memoryLimit)
-	debug.SetMemoryLimit(memoryLimit)
+	debug.SetMemoryLimit(process.GetRuntimeMemoryLimit(memoryLimit))
 	process.SetHeapHeadroom(min(memoryLimit/8, maxHeapHeadroom))
 	return memoryLimit, nil
 }

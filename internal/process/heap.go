@@ -11,8 +11,7 @@ import (
 const (
 	// scanFactor is the preferred ratio of the bytes allocated between collections to the bytes that one collection scans.
 	scanFactor = 4
-	// maxHeadroomFactor bounds what scanFactor adds. Under overload the scan size is overestimated, and in a build with
-	// cgo the runtime's memory limit does not count Pebble's caches.
+	// maxHeadroomFactor bounds what scanFactor adds. Under overload the scan size is overestimated.
 	maxHeadroomFactor = 2
 
 	// A collection starts at this share of the distance to the heap goal. The runtime would start it at up to 95%. One

@@ -20,3 +20,7 @@ func LimitMallocArenas() {
 		_ = syscall.Exec(executable, os.Args, append(os.Environ(), "MALLOC_ARENA_MAX=2"))
 	}
 }
+
+// GetRuntimeMemoryLimit returns the part of a process's memoryLimit that the Go runtime may use. The rest is for Pebble's
+// block cache and memtables, which the runtime does not count.
+func GetRuntimeMemoryLimit(memoryLimit int64) int64 { return memoryLimit / 3 * 2 }

@@ -55,6 +55,14 @@ The same code evicts in the background and leaves room for one memtable, and a c
 saturation no commit to Pebble then took more than 25 ms. These two were not measured by themselves. The first rotations after a start
 still take up to 120 ms, while the memtables grow.
 
+All changes together (`508ea7f`) against the code before them (`ce88f8c`), alternately: 40 million wallets, 30,000 transfers/s, a
+retention of 30 s, 60 s. The second and third runs of the old code waited 500 and 670 vCPU-seconds for their host, so only the first compares.
+
+| Code | Transfer p99, ms | Read p99, ms | Read p99.9, ms |
+| --- | --- | --- | --- |
+| Before | 111, 172, 594 | 68, 71, 332 | 334, 129, 468 |
+| After | 25, 26, 25 | 6.4, 7.4, 7.0 | 15, 15, 16 |
+
 ## Wrong guesses
 - An early start had been tried alone and removed ([single-machine.md](single-machine.md#what-the-tail-is-made-of)). It cannot help while every
   goroutine pays the minimum.

@@ -260,3 +260,61 @@ compactions are paced in both rows.
 | --- | --- | --- | --- | --- |
 | At full speed | 179, 196, 191 | 319, 371, 299 | 44, 42, 40 | 402, 402, 399 |
 | Paced | 80, 74, 78 | 108, 98, 109 | 25, 25, 26 | 407, 406, 404 |
+
+## The late second after a surge
+### Method
+A temporary copy of the overload test logged each operation, collection, flush and compaction, and sampled the stores' metrics, the
+stolen CPU time and the speed of a fixed loop. Its control left out the surge. All runs have merchant skew and 5 + 3 vCPUs unless
+stated. A *ratio* is the test's: the worst transfer p99 of seconds 6 to 8 after the surge over the worst of the 4 s before it.
+
+### Causes
+**Half of the peak leaves no idle capacity.** The three stores use 3.5 CPUs there and 4.4 at the peak, because larger groups need fewer
+Raft commands: 3.2 for each transfer, against 0.7. Any extra work is therefore paid for with larger groups, which means latency. A least-squares
+fit of the logarithm of each second's p99, over 359 seconds of 12 runs on a busy machine:
+
+| In that second | Change of the p99, with its standard error |
+| --- | --- |
+| One more sorted run in the stores | +8 ± 2% |
+| One store flushes; compacts | +8 ± 2%; +6 ± 2% |
+| A collection in one store; in the load generator | +4 ± 1%; +11 ± 6% |
+| The host steals 1.25% of the CPU time; the fixed loop is 10% slower | +10 ± 1%; +9 ± 1% |
+| Otherwise unexplained: after a surge; within 9 s of it, in addition | +14 ± 5%; +10 ± 4% |
+
+In the four runs that were checked, no store's number of leaders changed after the surge.
+
+**A late second also occurs without a surge.** The p99 follows level 0, from about 60 ms with 3 sorted runs to about 120 ms with 6 or 7, in
+a cycle of 20 to 25 s. The test's first 4 s lie near the bottom of it, because compactions finish unpaced after the peak is measured.
+Three controls on a quiet host had a worst second of 1.9, 2.2 and 2.0 times that baseline within 48 s.
+
+**But the surge made it likely.** In the test's own three seconds, seven controls had ratios of 0.6 to 1.6, while 6 of 13 surges exceeded 2.
+The test was therefore left as it is. A surge left two things behind:
+
+1. Compactions kept their sixteenth of the processors during it, so it ended with 6 to 9 sorted runs and a compaction due on every store.
+2. Each store kept 3,000 to 7,000 idle workers for 5 to 10 s. A collection then took 25 to 35 ms of marking instead of 12 to 18.
+
+### Changes
+- **Compactions omit three quarters of their pauses under overload, and for up to 3 s afterwards** (`4a81f87`). The sign is over 512
+  pending requests with a run queue. Refusals would not do: once clients limit themselves, a store refuses nothing for seconds.
+- **Idle workers end after 1 s** (`100b182`). By itself this showed no gain: four runs on the busy machine had ratios of 1.1, 1.5, 1.6 and,
+  with a disk stall, 11.8. Two runs of the first change by itself had 1.5 and, with stolen CPU time, 2.9.
+
+Both together, alternating, with three clusters at a time on 32 vCPUs; every third figure has uniform skew. The host stole CPU time in the
+first three of each row.
+
+| Code | Worst p99 of seconds 6 to 8, ms | Ratio | Sorted runs then | Share of the peak |
+| --- | --- | --- | --- | --- |
+| Before | 250, 163, 124, 133, 114, 131, 111, 146, 126 | **4.4**, **2.2**, 1.8, 1.7, 1.5, 1.6, 1.2, 1.3, **2.1** | 4 to 7 | 0.89 to 1.10, mean 0.98 |
+| After | 83, 91, 103, 82, 110, 105, 100, 131, 141 | 1.2, 1.0, 1.3, 1.2, 1.2, 1.4, 1.0, 1.6, 1.4 | 3 to 6 | 0.81 to 1.09, mean 0.98 |
+
+**Memory.** Those runs peaked at 747 to 967 MiB of 1,024, against at most 811 before `9fd290c` raised the heap goal. In a build with
+cgo nothing bounded the sum of the Go heap and Pebble's 120 to 190 MiB, so the runtime now gets two thirds of the limit there (`0fb6364`).
+
+### Not kept
+| Option | Result |
+| --- | --- |
+| Compact from 2 sublevels instead of 4, with pauses that fade out from 2 to 7 | It passed 6 of 6 runs against 3 of 6, but only by being slower before the surge. The worst late second was 82 to 152 ms against 96 to 164, and the median p99 of the controls 94, 85 and 103 ms against 83, 69 and 82. |
+| Share homes from 3, 4 or 8 batches instead of 16, or use one home for each range | Up to 45% fewer Raft commands, the same CPU time, and a p99 of 55 to 117 ms against 64 and 92. No variant won under both skews. |
+| Pause table writes for longer while more requests than usual are pending | The p99 fell by 4 and 13%, but those seconds also did a quarter less background work. |
+| Write tables only while no goroutine is runnable | The p99 of a store without background work, a third lower or more, but only a third of the work got done. |
+
+The first option was compared in separate runs, and the others by switching every 2 s within a run.

@@ -318,3 +318,32 @@ cgo nothing bounded the sum of the Go heap and Pebble's 120 to 190 MiB, so the r
 | Write tables only while no goroutine is runnable | The p99 of a store without background work, a third lower or more, but only a third of the work got done. |
 
 The first option was compared in separate runs, and the others by switching every 2 s within a run.
+
+### Fifteen consecutive runs of `0fb6364`
+One cluster on an otherwise idle machine. The host took CPU time in runs 10 to 14.
+
+| Load | Peak, transfers/s | Share | MiB | Transfer p99 before, ms | In seconds 2 to 5 after the surge | In seconds 6 to 8 |
+| --- | --: | --: | --: | --- | --- | --- |
+| Uniform | 18,104 | 1.13 | 691 | 69, 48, 56, 45 | 88, 93, 70, 51 | 45, 45, 34 |
+| Merchant | 27,942 | **0.77 (miss)** | 781 | 44, 65, 76, 92 | 213, 162, 148, 153 | 151, 132, 167 |
+| Interactive | 23,030 | 0.83 | 661 | 36, 43, 49, 50 | 66, 47, 38, 31 | 84, 42, 43 |
+| Uniform | 22,710 | 0.99 | 861 | 69, 56, 70, 76 | 134, 89, 93, 77 | 70, 73, 89 |
+| Merchant | 27,190 | 0.89 | 815 | 44, 54, 45, 48 | 422, 92, 79, 92 | 68, 93, 85 |
+| Interactive | 23,855 | 0.97 | 755 | 55, 40, 45, 41 | 49, 40, 45, 52 | 33, 46, 41 |
+| Uniform | 25,976 | 1.06 | 817 | 39, 56, 48, 44 | 88, 62, 105, 89 | 70, 67, 71 |
+| Merchant | 23,858 | 0.86 | 870 | 67, 82, 73, 77 | 582, 90, 80, 86 | 57, 62, 89 |
+| Interactive | 24,972 | 0.86 | 533 | 33, 25, 47, 41 | 57, 34, 45, 38 | **105 (miss)**, 35, 46 |
+| Uniform | 18,600 | 0.91 | 848 | 41, 87, 96, 89 | 373, 164, 96, 145 | 80, 79, 121 |
+| Merchant | 17,939 | 1.06 | 712 | 58, 72, 84, 61 | 885, 504, 91, 103 | 89, 96, 61 |
+| Interactive | 20,880 | 0.86 | 595 | 32, 54, 53, 42 | 40, 81, 45, 75 | 32, 52, 40 |
+| Uniform | 20,545 | 1.09 | 782 | 52, 58, 57, 73 | 103, 86, 116, 95 | 115, 78, 109 |
+| Merchant | 18,219 | 1.05 | 824 | 68, 63, 63, 54 | 403, 132, 95, 79 | 75, 71, 58 |
+| Interactive | 22,051 | 0.88 | 657 | 39, 80, 48, 54 | 61, 57, 34, 51 | 76, 94, 49 |
+
+Thirteen passed, and all ten with batches recovered. Neither miss was traced. The first had the highest peak of the series, which the first
+4 s of overload still matched. The second is one second between seconds of 38 and 35 ms.
+
+**Not solved: the load generator's CPUs bound the share.** Five interactive runs on the busy machine kept 0.73, 0.74, 0.78, 0.89 and 1.02 of the
+peak. The generator used 2.8 of its 3 CPUs, and in most seconds the stores refused nothing. For the first 4 s the clients' queues hold 40,000 to
+70,000 goroutines, and a collection of their stacks takes 150 to 680 ms. A shorter queue while the client's own CPUs are saturated might help.
+It was not tried: a failover's backlog saturates them too, and needs the long queue.

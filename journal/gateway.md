@@ -188,3 +188,27 @@ The first run with 8 threads on the shared machine waited 84 s for the host.
 | grpc-go | 39.3, 48.7, 48.2 | 50.2, 47.0, 49.6 | 34.3, 34.0, 35.6 | 36.0, 32.8, 38.2 |
 | JSON | 19.5, 27.7, 26.4 | 28.2, 28.7, 30.3 | 21.7, 23.5, 23.0 | 19.7, 18.6, 19.1 |
 | client-go | 29.7, 37.1, 30.8 | 30.9, 33.6, 36.0 | 34.0, 36.6, 36.0 | 39.0, 36.2, 39.4 |
+
+## Runs behind docs/performance.md
+
+Transfers/s at commit `0fb6364`, in the order in which they ran on one fresh cluster: Go client (2 instances), grpc-go, client-go (4),
+connect-go, JSON, JSON with `ExecuteCalls`, client-go (1), Go client (1). With 16 KiB entries each had its own cluster, because
+compactions had made the order decide the result. The two methods alternated.
+
+| vCPUs | Load | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| 12 + 20 | 256 callers | 30635 19558 17796 15485 15964 16354 15268 31094 | 27512 17020 14139 12575 13752 13905 15549 27069 | 31838 20066 17886 14974 15109 16255 18081 30479 |
+| 12 + 20 | 1,024 callers | 63815 37530 32466 24992 24010 35561 19132 70168 | 46952 28085 26215 17893 18857 24760 9532 48183 | 62595 36598 31845 23464 23389 32610 17647 65761 |
+| 12 + 20 | 4,096 callers | 71236 49726 46694 28912 26525 38965 12553 88042 | 66778 37841 33086 23172 23359 31894 10798 66023 | 77498 46347 48127 28738 26498 37732 11251 76627 |
+| 12 + 20 | 100 keys | 1243 1094 876 998 899 888 843 1192 | 1102 962 785 912 859 844 783 1173 | 1141 984 850 933 869 858 803 428 |
+| 12 + 20 | 16 KiB | 10681 8021 8187 7760 7838 6531 6939 11481 | 9740 8103 8104 7263 7728 6554 7895 9684 | 9442 7755 7654 6830 6846 5770 8038 9053 |
+| 32 shared | 256 callers | 22810 18706 13652 14861 14607 13266 12069 29270 | 34914 26809 18478 19392 19464 20563 12880 36307 | 34040 26122 16870 17762 17779 18933 18465 32762 |
+| 32 shared | 1,024 callers | 64404 39601 27821 25223 23887 34397 15614 61752 | 73455 45443 31786 25939 25874 40915 15646 71373 | 70547 45809 29300 26791 26113 41189 10050 73415 |
+| 32 shared | 4,096 callers | 96567 54168 33267 28896 28156 47213 11885 87824 | 96175 55202 33761 30131 28672 51333 12750 93137 | 92158 54214 32214 32426 27815 51100 10358 101022 |
+| 32 shared | 100 keys | 1215 1031 873 1082 953 966 881 1280 | 1152 1056 812 1046 947 931 829 1239 | 1266 1112 902 1107 1009 987 907 1295 |
+| 32 shared | 16 KiB | 9652 9306 9353 9304 9556 7470 7203 10771 | 11042 8766 9106 8927 8685 6794 7065 9936 | 11115 8915 8949 8751 8943 7074 7133 10785 |
+
+The cause of the one run at 428 is unknown. The vCPUs waited for the host for 1, 31 and 4 s in all on 12 + 20, and for 55, 14 and 16 s when shared.
+
+A load of 12,000 callers, above the limit of 8,192 requests, left the gateway refusing most transactions for a minute. A commit that
+the admission refuses leaves its transaction open, and callers that do not roll back fill the table of 10,000 until the idle timeout.

@@ -5,7 +5,8 @@ from the documentation: a new list of promises, a new recorder and checker (`tes
 
 ## Promises
 
-A is checked by the audit on every run; A* was added for the [final check](#final-check). R has no check in the audit: it was
+A is checked by the audit on every run; A* was added for the [final check](#final-check), and A** for the
+[check of `0fb6364`](#check-of-0fb6364). R has no check in the audit: it was
 checked by reading the code in the reviews below, and has directed tests elsewhere. N has neither here. For the final check, a model
 that had written none of the code made the list again from the design and the documentation, before it read the earlier one.
 
@@ -13,12 +14,15 @@ that had written none of the code made the list again from the design and the do
 | --- | --- | --- |
 | Durability | A commit survives kills, pauses, partitions, the kill of all nodes, and one empty or old disk | A |
 | | It survives power loss on one, two or all nodes, a slow disk and a destroyed node | A, on separate machines |
-| | It survives a failed sync and a corrupt disk | R |
+| | A version that nothing overwrites survives flushes, GC and moves; only a committed batch leaves its inserted key | A** |
+| | A store that ran on an empty directory may return with its own | A**, on one machine |
+| | A commit survives a failed sync and a corrupt disk | R |
 | | A follower with deferred effects serves all of them once it leads, and has the same checksum | A |
 | | No lock or record is lost in a split, move or leader change; replicas hold the same data | A |
 | | A node with an old disk does not vote away a commit | A, findings 1 and 2 |
 | Reads | A get, multi-get or scan at T shows exactly the commits up to T; scans keep order, bounds and limit | A |
 | | The same for absent keys and long values, which miss the version cache; for empty values and those over 1 MiB | A; A* |
+| | The same for a multi-get of over 256 keys; for one that needs a second page | A**; R |
 | | A read below the safe point fails, and is never partial; an open snapshot keeps T readable | A |
 | | A named hold keeps T readable | A* |
 | | A reader that passes a leader-timed lock misses no commit at or before T | A |
@@ -36,7 +40,7 @@ that had written none of the code made the list again from the design and the do
 | Batches | All or none, in order, at most once, with the reported values, ordered by `CommitTS` and `Sequence` | A |
 | | A failed condition held during the call, with the reported value; no batch fails with a conflict | A, for each key by itself |
 | | A batch over 1 MiB or 1,024 operations has the same result | A* |
-| | An overflow, or a value of another length, fails an addition | N |
+| | An overflow, or a value of another length, fails an addition | A**; N |
 | | The idempotent transfer of `docs/payments.md` pays once | R, finding 4 |
 | Bulk load | A part is atomic, commits during the call and in key order, and changes no snapshot | A |
 | | It never overwrites a value or a later write or delete, skips no other row, and may be repeated | A |
@@ -48,6 +52,7 @@ that had written none of the code made the list again from the design and the do
 | Gateway | An error detail means no commit; a token or a cancellation record settles a lost reply | A |
 | | Each call of `ExecuteCalls` has its own result or error, with the same promises | A |
 | | The pages of `ScanPage` add up to the scan; a read after `BufferMutations` shows them | A* |
+| | The same through grpc-go's server, and with JSON over HTTP/1.1 | A** |
 | TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A |
 | | A single get is right; the timestamp 2^64-1 reads the newest data; an empty value is never reported as absent | A*, finding 3 |
 | | `DeleteRange` keeps older snapshots; unsupported calls fail | R; N |
@@ -55,7 +60,7 @@ that had written none of the code made the list again from the design and the do
 | | A restored cluster refuses the backup's timestamp, and issues later ones | A*, which found a violation |
 | | A damaged backup changes nothing; an interrupted restore continues; the old cluster's tokens are refused | R; R; N |
 | Full disk | Reads, deletes, commits and GC continue | R, finding 5 |
-| Other | Failover within 2 s, queue limits and order, memory limit, TLS roles, size limits, format upgrade, CLI output | N |
+| Other | Failover within 2 s, refusal of a duplicate address or a second backup to one directory, queue limits and order, memory limit, TLS roles, size limits, format upgrade, CLI output | N |
 
 ## Findings
 
@@ -374,3 +379,87 @@ The limits above on the achieved rate, the capacity and the recorded outages app
 - A power loss on two stores or on all nodes was applied in two steps, which began at most 0.7 s apart.
 - The capacities are 9% and 2% below those of `feaea3f`. Single runs cannot separate that from noise: the one machine had varied by
   16% between earlier runs, and the separate machines were newly allocated, with processors that can differ in speed.
+
+## Check of 0fb6364
+
+A model that had written none of the product compared the design and the documentation with the audit's code. It had read the list
+above, so this was not a blind comparison.
+
+### Gaps in the audit
+
+- **No checked value grew old.** At thousands of writes a second on 8,192 keys, each was overwritten within seconds, about the GC
+  retention or less. A later write could thus hide a version that GC, a flush or a move had lost. A quarter of the keys now get
+  a thirty-second of the others' write rate.
+- **The unique key of a batch was never read**, although it is the audit's ledger entry. A scan at the end of a run now compares
+  these keys with the committed batches.
+- **Only Connect's gRPC client called the gateway.** It does not reach the new grpc-go server or the JSON codec.
+- No multi-get was a bulk read, no addition overflowed, and no store started without its disk and then with it.
+- A late resolution that disagreed after the last round was recorded and never reported.
+
+Each planted bug ran alone, with faults, at 500 calls/s and in rounds of 30 s.
+
+| Planted bug | Violations |
+| --- | --: |
+| GC deletes a newest long value that is 40 s below the safe point | 2 |
+| GC deletes some of the unique keys | 17 |
+| An addition ignores an overflow | 59 |
+| The JSON codec drops a minimum of 0 | 117 |
+| The grpc-go server truncates a page of a scan | 2 |
+| A bulk get does not fetch its second page | Missed in 90 s, and in 5 minutes with 128 bulk gets |
+
+- The first bug showed on a frequently written key, because at this rate those grow old too. It does not prove the value of the new ones.
+- The second passed a first run, in which it applied only to commit timestamps that 64 divides. It then selected by millisecond.
+- The miss needs a reply of 1 MiB from one range, and the audit's ranges split at that size. `TestValuesBeyondOnePageAreRead` fails
+  if a multi-get omits its second page, but it is not a bulk read.
+
+The three bugs that the final check missed were planted again, against the unit tests only.
+`TestMemTableFilterKeepsAGenerationThatAFlushDoesNotCover` and `TestPointReadSeesAnUnflushedRangeDeletion` each failed on theirs. With a
+filter that ignores the deletions of GC, all tests of `internal/mvcc` pass, as expected of a change that alters no answer.
+
+### One finding, by reading
+
+Meta could propose the removal of a replaced store, and apply it after that store had returned and been reinstated. The running store
+then exited and stayed out. It had no replicas, so no data was at risk. Commit `b5da078` fixed it before the runs.
+
+### Runs
+
+5 stores, 3 meta members, 1 MiB ranges and a GC retention of 6 s. **Neither run found a violation**, and no node exited by itself. Each
+was run once.
+
+| | One machine | Separate machines |
+| --- | --- | --- |
+| CPUs | 14 vCPUs for all processes, beside the simulation on 18 others | 2 for each store, 1 for each meta member, 8 for the clients |
+| Capacity, closed loop for 20 s | **8,518**, 7,970 and 8,412 calls/s with 400, 800 and 1,600 callers | 3,720, 4,981 and **5,835** with 512, 1,536 and 3,072 |
+| Offered, 70% | 5,962 calls/s from 1,024 callers | 4,084 calls/s from 3,072 callers |
+| Achieved | 3,062 calls/s | 3,000 calls/s |
+| Time under load; seed | 10 min; 1367762530 | 10 min; 1735241150 |
+| Calls, without bursts and loads | 1,836,998 | 1,800,291 |
+| Go client: committed transactions; batches; reads | 130,424; 208,191; 524,919 | 84,967; 150,062; 498,210 |
+| Gateway: the same | 81,843; 147,929; 365,269 | 52,307; 110,941; 362,173 |
+| TiKV: committed transactions; reads | 137,993; 371,983 | 96,226; 393,143 |
+| Failed conditions; refused writes | 255,903; 5,740 | 207,767; 1,880 |
+| Unknown outcomes, each resolved twice; those of bursts | 131,517; 88,011 | 300,604; 145,692 |
+| Further resolutions: answered; failed | 30,829; 15,351 | 59,582; 26,132 |
+| Unique keys verified; bulk gets sent | 259,116; 5,024 | 192,398; 4,888 |
+| Loaded parts; restored backups | 671; 10 | 450; 10 |
+| Skipped comparisons | 9,498 | 13,047 |
+| Node faults | 36 SIGKILL, 37 SIGSTOP, 13 SIGTERM; SIGKILL: 13 during recovery, 14 of a majority, 13 of all | Power loss: 5 on one node, 3 on two stores, 1 on all meta members, 3 on all nodes |
+| Disks | 6 empty, 6 old, 5 absent for one start | 3 limited to 20 operations/s; 1 store destroyed and replaced |
+| Network | 54 partitions, of which 14 one-way | 7 partitions, of which 3 one-way; 10 s of 5% packet loss and duplication on one store |
+| Clock jumps | None | 6: meta an hour back, meta a day forward, two stores a day forward, and the reverse of each |
+| Kills of the gateway or TiKV front end | 90 | 86 |
+| Splits; moves; leader transfers | 105; 315; 535 | 92; 285; 433 |
+| Replica checksums | Equal after each round | Equal in all 265 ranges at the end |
+
+The simulation passed seeds 1 to 5,000, with 65,165 faults, in 3.4 CPU hours.
+
+Limits and observations:
+
+- **The achieved load was 36% and 51% of the capacity**, because a caller waits through an outage.
+- **The capacity counts calls that conflict or time out.** On separate machines it still rose with the last step in callers, while
+  commits fell from 1,392/s to 1,099/s. In the run with faults there, a quarter of the Go client's batches had an unknown outcome,
+  against 5% on one machine. The shares of outages and of 3,072 callers on a few hot keys were not separated.
+- The workload has changed, so the capacities are not comparable with earlier ones.
+- Only the run on one machine checks that nothing succeeds without a majority. It does not record whether a store that returned with
+  its disk kept its id.
+- TLS is not audited.

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -259,6 +261,18 @@ func (e *Engine) Flush() error {
 		return err
 	}
 	return e.health.waitForFlush(flushed)
+}
+
+// WaitForSpareMemTable precedes a Flush that is not urgent. If a large memtable has filled up by itself, it waits until
+// Pebble can probably reuse that one. Every write would otherwise wait while a new one is zeroed, which takes up to a
+// second in a virtual machine. See journal/garbage-collector.md.
+func (e *Engine) WaitForSpareMemTable() {
+	if flushed := e.health.getRunningFlush(); flushed != nil {
+		_ = e.health.waitForFlush(*flushed) // Flush reports a failure.
+	}
+	if delay := time.Until(e.health.getSpareTime()); delay > 0 {
+		_ = retry.Sleep(e.lifetime, delay)
+	}
 }
 
 // startFlushAfter returns the end of a flush that began after previous. Concurrent callers share one.

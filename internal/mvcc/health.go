@@ -24,6 +24,10 @@ const (
 	retryDelay = 500 * time.Millisecond
 	// diskFullDuration is how long the disk counts as full after a write found no space.
 	diskFullDuration = 3 * retryDelay
+	// iteratorLifetime is the usual duration of a garbage collection pass, whose iterator keeps a flushed memtable in use.
+	iteratorLifetime = 3 * time.Second
+	// fullMemTableSize is above the size that a checkpoint flushes, and of a memtable that is slow to allocate.
+	fullMemTableSize = maxMemTableSize / 32 * 31
 )
 
 // healthMonitor turns Pebble's events into a failure or a backlog. It implements pebble.Logger.
@@ -41,6 +45,7 @@ type healthMonitor struct {
 	flushMutex     sync.Mutex
 	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
 	flushEnded     chan struct{} // Nil unless a flush is running. Guarded by flushMutex.
+	spareTime      time.Time     // When the last full memtable is likely to be reusable. Guarded by flushMutex.
 	ingestionCount atomic.Int32  // In progress.
 	applyCount     atomic.Uint64 // Batches of applied writes.
 	stall          writeStall
@@ -132,6 +137,9 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 		close(h.flushDiskFull)
 		h.flushDiskFull = make(chan struct{})
 	}
+	if info.Err == nil && info.InputBytes >= fullMemTableSize {
+		h.spareTime = time.Now().Add(iteratorLifetime)
+	}
 	if h.flushEnded != nil {
 		close(h.flushEnded)
 		h.flushEnded = nil
@@ -146,6 +154,12 @@ func (h *healthMonitor) getRunningFlush() *<-chan struct{} {
 		return nil
 	}
 	return new((<-chan struct{})(h.flushEnded))
+}
+
+func (h *healthMonitor) getSpareTime() time.Time {
+	h.flushMutex.Lock()
+	defer h.flushMutex.Unlock()
+	return h.spareTime
 }
 
 func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {

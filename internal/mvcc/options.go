@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	maxMemTableSize  = 256 << 20
 	maxMemTableCount = 6 // Writes stall at this many memtables.
 
 	// New transactions are refused long before level 0 stalls the writes of the running ones.
@@ -22,7 +23,9 @@ const (
 )
 
 // getMemTableSize exceeds the writes between two checkpoints, so that each causes one flush and one sublevel, not two.
-func getMemTableSize(memoryLimit int64) int64 { return min(max(memoryLimit/16, 512<<10), 256<<20) }
+func getMemTableSize(memoryLimit int64) int64 {
+	return min(max(memoryLimit/16, 512<<10), maxMemTableSize)
+}
 
 // newPebbleOptions trades read time for fewer compactions: every replica writes, and only the leader reads.
 // journal/wide-workloads.md has the measurements.

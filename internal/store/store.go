@@ -203,7 +203,10 @@ func (s *store) closeComponents() {
 }
 
 // Flush implements multiraft.Application.
-func (s *store) Flush() error { return s.engine.Flush() }
+func (s *store) Flush() error {
+	s.engine.WaitForSpareMemTable()
+	return s.engine.Flush()
+}
 
 // runPeriodically calls task with pauses of interval until the store stops.
 func (s *store) runPeriodically(interval time.Duration, task func()) {

@@ -463,3 +463,31 @@ Limits and observations:
 - Only the run on one machine checks that nothing succeeds without a majority. It does not record whether a store that returned with
   its disk kept its id.
 - TLS is not audited.
+
+### Repeat on d0aa8ed
+
+This commit delays a checkpoint for up to 3 s after a flush of at least 248 MiB. Both runs were repeated once, at the same time, with the
+same CPU and caller counts. **Neither found a violation**, and no node exited by itself. The simulation was not repeated.
+
+| | One machine | Separate machines |
+| --- | --- | --- |
+| Capacity, closed loop for 20 s | Not measured again | 3,611, 5,219 and **5,603** calls/s |
+| Offered; achieved | 5,962; 3,427 calls/s | 3,922; 2,950 calls/s |
+| Time under load; seed | 10 min; 3128129436 | 10 min; 294735302 |
+| Calls; commits, with bursts and loads | 2,056,003; 811,957 | 1,770,029; 527,774 |
+| Unknown outcomes; those of bursts | 127,544; 85,002 | 285,269; 149,755 |
+| Unique keys verified; restored backups; skipped comparisons | 293,340; 10; 11,406 | 199,192; 10; 11,896 |
+| Node faults | 33 SIGKILL, 44 SIGSTOP; 15 each of SIGTERM, SIGKILL during recovery, of a majority and of all | The same 12 power losses and 6 clock jumps |
+| Disks | 8 empty, 8 old, 2 absent for one start | 3 slow; 1 store destroyed and replaced |
+| Network | 63 partitions, of which 16 one-way | 7 partitions, of which 3 one-way; 10 s of packet loss and duplication |
+| Kills of the gateway or TiKV front end | 87 | 86 |
+| Splits; moves; leader transfers | 131; 405; 619 | 85; 243; 447 |
+| Replica checksums | Equal after each round | Equal in all 243 ranges at the end |
+
+- The fault schedule of the separate machines had not been saved, and was reconstructed from the earlier run's logs. The types and
+  counts are the same. The times are approximate, and the logs did not show the target or direction of every network fault.
+- **These runs do not cover the 3 s delay**, because their memtables have 8 and 16 MiB. A test build with `fullMemTableSize = 1`, in which
+  every flush starts the delay, therefore ran for 2 minutes on one machine. It had no violation in 344,088 calls, with 25 node faults,
+  3 disk faults and 10 partitions.
+- By reading, the change cannot lose data: log truncation and a replica's tombstone still follow a successful `Flush`. The wait is not
+  on a Raft loop, and lasts for one running flush plus at most 3 s. `Host.Close` does not cancel it, so it can add 3 s to a stop.

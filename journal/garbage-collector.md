@@ -63,6 +63,25 @@ retention of 30 s, 60 s. The second and third runs of the old code waited 500 an
 | Before | 111, 172, 594 | 68, 71, 332 | 334, 129, 468 |
 | After | 25, 26, 25 | 6.4, 7.4, 7.0 | 15, 15, 16 |
 
+At saturation with a million wallets, `ce88f8c` and `d0aa8ed` do not differ. Alternately on a contended host, batches reached 59,824, 63,776 and 64,550
+transfers/s before and 60,433, 61,729 and 69,185 after; interactive transfers 47,603, 44,349 and 47,598 against 47,214, 45,065 and 51,857.
+
+## Stalls of a second
+The repeated run of 20 minutes still had several seconds in which transfers stopped while reads went on, all after version garbage collection had
+begun. With a retention of 15 s they appeared within two minutes. A goroutine dump, taken when a proposal had waited 150 ms, showed a checkpoint
+zeroing a new memtable: 256 MiB of pages that the virtual machine had to fault in, for 0.4 to 1.2 s.
+
+Deletions fill the memtable before the checkpoint is due. Waiting for that flush had not been enough, since iterators keep the flushed memtable in
+use. A checkpoint now waits 3 s longer after the flush of a full memtable (`d0aa8ed`). Alternately, with 3 million wallets at 45,000 transfers/s for 85 s:
+
+| Code | Transfer p99, ms | p99.9, ms | Longest time without a commit, ms |
+| --- | --- | --- | --- |
+| Before | 695, 45, 49 | 1,107, 117, 95 | 944, 34, 28 |
+| After | 42, 42, 38 | 83, 78, 69 | 23, 28, 16 |
+
+Only the first run had such stalls. It was the first on a fresh machine, whose memory is slowest to touch, so the large difference is not proof. The
+delay is an estimate, as Pebble does not report its spare. It can make a store's exit up to 3 s later.
+
 ## Wrong guesses
 - An early start had been tried alone and removed ([single-machine.md](single-machine.md#what-the-tail-is-made-of)). It cannot help while every
   goroutine pays the minimum.

@@ -127,16 +127,13 @@ A closed loop on 40 million wallets had averaged 50,883 transfers/s for 9 minute
 20 minutes held 30,000 transfers/s, but from the tenth minute most seconds had a read p99 of 40 to 300 ms (`docs/performance.md`). Version garbage
 collection starts then, yet its passes were 2% of the profile, and each store had idle processors.
 
-Without cgo, every block in Pebble's cache is three objects on the Go heap, and its entries are a linked list. A store had 7 million objects. Marking
-was 4.9% of a profile of 60 s, two thirds of it in assists. At about one collection in 5 s that is 1.4 CPU-seconds each, or 200 ms on 8 threads, and
-a request depends on all three stores. This matches the delays, but no experiment has confirmed it. Short runs never filled the cache, which is why
-"Pebble's memory in that heap too" looked like a gain.
+The cause was Go's collector, which had to mark Pebble's block cache: [garbage-collector.md](garbage-collector.md). With that fixed, the same run had no
+error and p99s of 152 and 20 ms, against 375 and 141. Latency still doubles around the ninth minute, when the ranges split for the second time, and
+rises again from the seventeenth. Compactions were then 20% of the profile and the machine 80% busy. We did not isolate the first step.
 
-Not yet tried:
-- The same run with cgo, which would confirm the cause.
-- A smaller block cache without cgo, with the kernel's page cache behind it. Filters and indexes of a large store must still fit.
-- Blocks of 16 KiB, for a quarter of the objects.
-- Starting the collection early. That failed for marks of 30 ms, and may work for long ones.
+Half as many level 0 sublevels (compaction from 2, full speed at 6) were tried at this size, in one closed loop each on 14 busy vCPUs. After 11 million
+transfers, compactions, scans and point reads were 20.3, 9.3 and 7.4% of the profile against 20.5, 10.0 and 7.9%, and 11.8 million transfers took 411 s
+against 425. That is within the noise, and it was not kept.
 
 ## Against the roofline
 80,000 transfers/s at 32 vCPUs allows 400 µs for servers and client together. On 16 vCPUs they take 250; on 32 they take
@@ -147,14 +144,17 @@ that, and has no hardware counters. With a million wallets the machine saturates
 
 The costs above 5% of a store, and what was measured against each:
 
-| Cost | Share | Designs measured | Why it stays |
+| Cost | Share, 40 million wallets | Designs measured | Why it stays |
 | --- | --- | --- | --- |
-| Version inserts and compaction | 24%, and up to 31% more | Apply at once against sorted windows; the shapes of [wide-workloads.md](wide-workloads.md) | Below the roofline's 72 µs without compaction |
-| Sockets | 13% | Event-driven against paced writes, on loopback and between machines | Pacing saved nothing on loopback |
-| Reservations and the absence check | 11% | Cache against Pebble; [a filter of the memtables' keys](memtable-filter.md), added after this profile | A new key still probes every table's filter |
-| Two-phase commit | 6% | One transaction for each batch against shared homes | Already grouped |
-| Allocation | 7% | | No site has more than 11% of the bytes |
-| Scans; scheduling | 5% each | | Scans are at the roofline |
+| Flushes and compactions | 21% | The shapes, block formats and compression of [wide-workloads.md](wide-workloads.md); fewer sublevels | With the inserts, 92 µs against the roofline's 72 for a smaller tree |
+| Applying | 13% | At once against sorted windows | No part has more than 5% |
+| Scans | 10% | The same shapes | One seek in each sorted run, and fewer runs cost compaction |
+| The absence check | 8% | Cache against Pebble; [a filter of the memtables' keys](memtable-filter.md) | Probably removable: see below |
+| Sockets | 7% | Event-driven against paced writes, on loopback and between machines | Pacing saved nothing on loopback |
+
+A new key probes the filter of one table in each sorted run, at about 3 µs each. One in-memory filter of all of a store's keys would replace that by a
+cache miss, and add one to each insert, for an estimated gain of 7%. It needs a scan after each start, snapshot and ingestion, and a missed key would
+pay a transfer twice. It is not built.
 
 ## Wrong guesses
 - Pacing the sockets should have halved the 15% spent in system calls. At saturation each stream already wrote only

@@ -62,3 +62,9 @@ Making only `Engine.Flush` wait would have left the same wait in any stalled wri
 ([bugs.md](bugs.md#a-write-stall-held-pebbles-commit-mutex)). Seeds 3400 to 3559 then passed.
 
 At `a0c74a0`, all 5,000 seeds passed.
+
+At `0fb6364`, all 5,000 seeds passed. At `d0aa8ed`, 4,999 passed, and seed 4023 stopped virtual time, so it has no verdict. A store had
+started with a damaged table and its engine had reported the corruption. The only runnable goroutine was Pebble's collector of table
+statistics, about a million goroutines later: it restarts after each error. Nothing was in `delayRetry`, so this error probably arrives
+through `BackgroundError`, which has no delay, and not through `DataCorruption`. In real time the loop should end when the failed store
+closes its engine. That is not confirmed, and it is not fixed.

@@ -248,12 +248,16 @@ func (e *Engine) Flush() error {
 	e.flushMutex.Lock()
 	previous := e.lastFlush
 	e.flushMutex.Unlock()
+	running := e.health.getRunningFlush()
+	if previous != nil {
+		if err := e.health.waitForFlush(*previous); err != nil {
+			return err
+		}
+	}
 	// Pebble keeps one spare memtable, which a running flush occupies. Every write would wait for the allocation of another.
-	for _, flushed := range []*<-chan struct{}{previous, e.health.getRunningFlush()} {
-		if flushed != nil {
-			if err := e.health.waitForFlush(*flushed); err != nil {
-				return err
-			}
+	if running != nil {
+		if err := e.health.waitForFlush(running); err != nil {
+			return err
 		}
 	}
 	flushed, err := e.startFlushAfter(previous)
@@ -267,8 +271,8 @@ func (e *Engine) Flush() error {
 // Pebble can probably reuse that one. Every write would otherwise wait while a new one is zeroed, which takes up to a
 // second in a virtual machine. See journal/garbage-collector.md.
 func (e *Engine) WaitForSpareMemTable() {
-	if flushed := e.health.getRunningFlush(); flushed != nil {
-		_ = e.health.waitForFlush(*flushed) // Flush reports a failure.
+	if running := e.health.getRunningFlush(); running != nil {
+		_ = e.health.waitForFlush(running) // Flush reports a failure.
 	}
 	if delay := time.Until(e.health.getSpareTime()); delay > 0 {
 		_ = retry.Sleep(e.lifetime, delay)

@@ -147,13 +147,10 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 }
 
 // getRunningFlush returns the end of the flush that Pebble is running, whether it succeeds or not, or nil.
-func (h *healthMonitor) getRunningFlush() *<-chan struct{} {
+func (h *healthMonitor) getRunningFlush() <-chan struct{} {
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
-	if h.flushEnded == nil {
-		return nil
-	}
-	return new((<-chan struct{})(h.flushEnded))
+	return h.flushEnded
 }
 
 func (h *healthMonitor) getSpareTime() time.Time {

@@ -136,6 +136,22 @@ func TestST5bFullDisksRefuseNewWritesAndRecoverUnaided(t *testing.T) {
 	})
 }
 
+// findReplicaStores returns the stores of the three replicas of key "a".
+func findReplicaStores(s *scenario.Scenario) (leader, firstFollower, secondFollower *testcluster.Node) {
+	leader = s.FindLeader("a")
+	followers := scenario.ExcludeNodes(s.ListStores(), leader)
+	return leader, followers[0], followers[1]
+}
+
+// commitOnTwoStores kills lagging, writes key "a", and kills holder. The third store is then the only running one with
+// that commit.
+func commitOnTwoStores(s *scenario.Scenario, holder, lagging *testcluster.Node) {
+	lagging.Kill()
+	s.SetValues("new", "a")
+	time.Sleep(time.Second) // Meta records the log positions.
+	holder.Kill()
+}
+
 // TestStoreWithALostDiskNeitherVotesNorLosesACommit makes the damaged store and one other the only holders of a commit,
 // and stops that other. A vote of the damaged store would elect the third, which lacks the commit.
 func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
@@ -143,14 +159,9 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 		t.Run(damage, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 				s.SetValues(strings.Repeat("old", 20_000), "a")
-				holder := s.FindLeader("a")
-				followers := scenario.ExcludeNodes(s.ListStores(), holder)
-				damaged, lagging := followers[0], followers[1]
+				holder, damaged, lagging := findReplicaStores(s)
 				oldID, oldDisk := s.FindNodeID(damaged), damaged.CopyDisk()
-				lagging.Kill()
-				s.SetValues("new", "a")
-				time.Sleep(time.Second) // Meta records the log positions.
-				holder.Kill()
+				commitOnTwoStores(s, holder, lagging)
 				switch damage {
 				case "empty":
 					damaged.WipeDisk()

@@ -53,14 +53,9 @@ func TestStoresReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 func TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
-		holder := s.FindLeader("a")
-		followers := scenario.ExcludeNodes(s.ListStores(), holder)
-		replaced, lagging := followers[0], followers[1]
+		holder, replaced, lagging := findReplicaStores(s)
 		oldID, oldDisk := s.FindNodeID(replaced), replaced.CopyDisk()
-		lagging.Kill()
-		s.SetValues("new", "a")
-		time.Sleep(time.Second) // Meta records the log positions.
-		holder.Kill()
+		commitOnTwoStores(s, holder, lagging)
 		replaced.WipeDisk()
 		s.Require(replaced.Start())
 		time.Sleep(10 * time.Second)

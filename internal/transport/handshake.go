@@ -21,7 +21,7 @@ const (
 	Magic     = "PRKV"
 	HelloSize = 16
 
-	WireVersion     = 2
+	WireVersion     = 3
 	flagRequiresTLS = 1 // Sent in plaintext by a TLS server to a plaintext caller.
 	tlsRecordPrefix = "\x16\x03"
 )

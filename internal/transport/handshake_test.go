@@ -19,7 +19,7 @@ import (
 func TestHandshakeNamesTheMismatch(t *testing.T) {
 	for expected, hello := range map[string]string{
 		"peer is not a perkv node": "HTTP/1.1 400 Bad Request\r\n",
-		"wire format version 1":    strings.Replace(validHello, "\x02", "\x01", 1),
+		"wire format version 2":    strings.Replace(validHello, "\x03", "\x02", 1),
 		"timeout":                  "",
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {

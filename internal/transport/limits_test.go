@@ -14,7 +14,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const validHello = transport.Magic + "\x02\x00\x00\x00\x07\x00\x00\x00\x00\x00\x00\x00"
+const validHello = transport.Magic + "\x03\x00\x00\x00\x07\x00\x00\x00\x00\x00\x00\x00"
 
 // dialRaw connects to the server and writes data.
 func (f *fixture) dialRaw(t *testing.T, data string) net.Conn {

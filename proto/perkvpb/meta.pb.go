@@ -1045,7 +1045,10 @@ type StoreStatistics struct {
 	IsDiskSlow           bool                   `protobuf:"varint,12,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"` // The store must not receive leaders.
 	IsStopping           bool                   `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`   // The store must not receive leaders.
 	CpuCount             uint32                 `protobuf:"varint,14,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	ReplicationLatencyUs uint32                 `protobuf:"varint,20,opt,name=replication_latency_us,json=replicationLatencyUs,proto3" json:"replication_latency_us,omitempty"` // Mean from a proposal to its application, or 0 without enough samples.
+	ReplicationLatencyUs uint32                 `protobuf:"varint,20,opt,name=replication_latency_us,json=replicationLatencyUs,proto3" json:"replication_latency_us,omitempty"`  // Mean from a proposal to its application, or 0 without enough samples.
+	IsCatchingUp         bool                   `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                          // The store has restarted, and one of its voters has not caught up with a leader since.
+	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Stores that share a range with this one, but exchange no frames with it.
+	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other stores that share a range with this one.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1185,6 +1188,27 @@ func (x *StoreStatistics) GetReplicationLatencyUs() uint32 {
 	return 0
 }
 
+func (x *StoreStatistics) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *StoreStatistics) GetUnreachablePeerIds() []uint32 {
+	if x != nil {
+		return x.UnreachablePeerIds
+	}
+	return nil
+}
+
+func (x *StoreStatistics) GetReachablePeerCount() uint32 {
+	if x != nil {
+		return x.ReachablePeerCount
+	}
+	return 0
+}
+
 // StoreHeartbeatRequest is sent several times a second, and at once after an election, split or membership change.
 type StoreHeartbeatRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1199,7 +1223,9 @@ type StoreHeartbeatRequest struct {
 	FormerNodeIds    []uint32               `protobuf:"varint,9,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"` // Former ids of this store whose data is still on disk.
 	MetaPositions    []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
 	Address          string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
-	PeerPositions    []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"` // Of the store's peers, which may acknowledge writes without reaching meta.
+	PeerPositions    []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`       // Of the store's peers, which may acknowledge writes without reaching meta.
+	RemovalCheckId   uint64                 `protobuf:"varint,13,opt,name=removal_check_id,json=removalCheckId,proto3" json:"removal_check_id,omitempty"` // The RemovalCheck that vacated_spans answer.
+	VacatedSpans     []*KeySpan             `protobuf:"bytes,14,rep,name=vacated_spans,json=vacatedSpans,proto3" json:"vacated_spans,omitempty"`          // Of ranges without a replica on its nodes, whose leadership was confirmed after it.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1318,6 +1344,20 @@ func (x *StoreHeartbeatRequest) GetPeerPositions() []*LogPosition {
 	return nil
 }
 
+func (x *StoreHeartbeatRequest) GetRemovalCheckId() uint64 {
+	if x != nil {
+		return x.RemovalCheckId
+	}
+	return 0
+}
+
+func (x *StoreHeartbeatRequest) GetVacatedSpans() []*KeySpan {
+	if x != nil {
+		return x.VacatedSpans
+	}
+	return nil
+}
+
 type StoreHeartbeatResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryTerm   uint64                 `protobuf:"varint,1,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`                // When it changes, the store reports every range that it leads.
@@ -1327,6 +1367,7 @@ type StoreHeartbeatResponse struct {
 	NewerRanges     []*RangeDescriptor     `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                       // Current descriptors of leaderless_ranges.
 	ReleasedNodeIds []uint32               `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"` // former_node_ids that no range includes any more.
 	MetaPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
+	RemovalCheck    *RemovalCheck          `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1410,6 +1451,66 @@ func (x *StoreHeartbeatResponse) GetMetaPositions() []*LogPosition {
 	return nil
 }
 
+func (x *StoreHeartbeatResponse) GetRemovalCheck() *RemovalCheck {
+	if x != nil {
+		return x.RemovalCheck
+	}
+	return nil
+}
+
+// RemovalCheck asks the range leaders for proof that no range has a replica on the leaving stores node_ids.
+type RemovalCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	NodeIds       []uint32               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovalCheck) Reset() {
+	*x = RemovalCheck{}
+	mi := &file_perkvpb_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalCheck) ProtoMessage() {}
+
+func (x *RemovalCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalCheck.ProtoReflect.Descriptor instead.
+func (*RemovalCheck) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RemovalCheck) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RemovalCheck) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 type AllocateRangeIdsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -1419,7 +1520,7 @@ type AllocateRangeIdsRequest struct {
 
 func (x *AllocateRangeIdsRequest) Reset() {
 	*x = AllocateRangeIdsRequest{}
-	mi := &file_perkvpb_meta_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1532,7 @@ func (x *AllocateRangeIdsRequest) String() string {
 func (*AllocateRangeIdsRequest) ProtoMessage() {}
 
 func (x *AllocateRangeIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[19]
+	mi := &file_perkvpb_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1545,7 @@ func (x *AllocateRangeIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRangeIdsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRangeIdsRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AllocateRangeIdsRequest) GetCount() uint32 {
@@ -1463,7 +1564,7 @@ type AllocateRangeIdsResponse struct {
 
 func (x *AllocateRangeIdsResponse) Reset() {
 	*x = AllocateRangeIdsResponse{}
-	mi := &file_perkvpb_meta_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1576,7 @@ func (x *AllocateRangeIdsResponse) String() string {
 func (*AllocateRangeIdsResponse) ProtoMessage() {}
 
 func (x *AllocateRangeIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[20]
+	mi := &file_perkvpb_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1589,7 @@ func (x *AllocateRangeIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRangeIdsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRangeIdsResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{20}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AllocateRangeIdsResponse) GetFirstRangeId() uint64 {
@@ -1510,7 +1611,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_perkvpb_meta_proto_msgTypes[21]
+	mi := &file_perkvpb_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1623,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[21]
+	mi := &file_perkvpb_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1636,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{21}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetName() string {
@@ -1568,7 +1669,7 @@ type DeleteHoldRequest struct {
 
 func (x *DeleteHoldRequest) Reset() {
 	*x = DeleteHoldRequest{}
-	mi := &file_perkvpb_meta_proto_msgTypes[22]
+	mi := &file_perkvpb_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1681,7 @@ func (x *DeleteHoldRequest) String() string {
 func (*DeleteHoldRequest) ProtoMessage() {}
 
 func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[22]
+	mi := &file_perkvpb_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1694,7 @@ func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{22}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteHoldRequest) GetName() string {
@@ -1614,7 +1715,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_perkvpb_meta_proto_msgTypes[23]
+	mi := &file_perkvpb_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1727,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[23]
+	mi := &file_perkvpb_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1740,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{23}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint32 {
@@ -1659,7 +1760,7 @@ type ScatterRangesRequest struct {
 
 func (x *ScatterRangesRequest) Reset() {
 	*x = ScatterRangesRequest{}
-	mi := &file_perkvpb_meta_proto_msgTypes[24]
+	mi := &file_perkvpb_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1772,7 @@ func (x *ScatterRangesRequest) String() string {
 func (*ScatterRangesRequest) ProtoMessage() {}
 
 func (x *ScatterRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[24]
+	mi := &file_perkvpb_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1785,7 @@ func (x *ScatterRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterRangesRequest.ProtoReflect.Descriptor instead.
 func (*ScatterRangesRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{24}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScatterRangesRequest) GetSpan() *KeySpan {
@@ -1703,7 +1804,7 @@ type ScatterRangesResponse struct {
 
 func (x *ScatterRangesResponse) Reset() {
 	*x = ScatterRangesResponse{}
-	mi := &file_perkvpb_meta_proto_msgTypes[25]
+	mi := &file_perkvpb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1816,7 @@ func (x *ScatterRangesResponse) String() string {
 func (*ScatterRangesResponse) ProtoMessage() {}
 
 func (x *ScatterRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[25]
+	mi := &file_perkvpb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1829,7 @@ func (x *ScatterRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterRangesResponse.ProtoReflect.Descriptor instead.
 func (*ScatterRangesResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{25}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScatterRangesResponse) GetPendingCount() uint32 {
@@ -1752,7 +1853,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_perkvpb_meta_proto_msgTypes[26]
+	mi := &file_perkvpb_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1865,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[26]
+	mi := &file_perkvpb_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1878,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{26}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1833,7 +1934,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_perkvpb_meta_proto_msgTypes[27]
+	mi := &file_perkvpb_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1946,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[27]
+	mi := &file_perkvpb_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1959,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{27}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RangeStatus) GetRoute() *RangeRoute {
@@ -1906,7 +2007,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_perkvpb_meta_proto_msgTypes[28]
+	mi := &file_perkvpb_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2019,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[28]
+	mi := &file_perkvpb_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2032,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{28}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetClusterId() uint64 {
@@ -2056,7 +2157,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_perkvpb_meta_proto_msgTypes[29]
+	mi := &file_perkvpb_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2169,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[29]
+	mi := &file_perkvpb_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2182,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{29}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRangesRequest) GetStartKey() []byte {
@@ -2107,7 +2208,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_perkvpb_meta_proto_msgTypes[30]
+	mi := &file_perkvpb_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2220,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_proto_msgTypes[30]
+	mi := &file_perkvpb_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2233,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_proto_rawDescGZIP(), []int{30}
+	return file_perkvpb_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeStatus {
@@ -2222,7 +2323,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xc6\x04\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xd0\x05\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -2244,7 +2345,10 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\vis_stopping\x18\r \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
 	"\tcpu_count\x18\x0e \x01(\rR\bcpuCount\x124\n" +
-	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\"\xf4\x04\n" +
+	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\x12$\n" +
+	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x120\n" +
+	"\x14unreachable_peer_ids\x18\x16 \x03(\rR\x12unreachablePeerIds\x120\n" +
+	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\"\xdb\x05\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -2261,7 +2365,9 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x0emeta_positions\x18\n" +
 	" \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12\x18\n" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
-	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\"\xfe\x02\n" +
+	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
+	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
+	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\"\xc0\x03\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -2270,7 +2376,11 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"firstRange\x12A\n" +
 	"\fnewer_ranges\x18\x05 \x03(\v2\x1e.perkv.cluster.RangeDescriptorR\vnewerRanges\x12*\n" +
 	"\x11released_node_ids\x18\x06 \x03(\rR\x0freleasedNodeIds\x12A\n" +
-	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"/\n" +
+	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12@\n" +
+	"\rremoval_check\x18\b \x01(\v2\x1b.perkv.cluster.RemovalCheckR\fremovalCheck\"9\n" +
+	"\fRemovalCheck\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"/\n" +
 	"\x17AllocateRangeIdsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"@\n" +
 	"\x18AllocateRangeIdsResponse\x12$\n" +
@@ -2341,7 +2451,7 @@ func file_perkvpb_meta_proto_rawDescGZIP() []byte {
 	return file_perkvpb_meta_proto_rawDescData
 }
 
-var file_perkvpb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_perkvpb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_perkvpb_meta_proto_goTypes = []any{
 	(*GetClusterResponse)(nil),       // 0: perkv.cluster.GetClusterResponse
 	(*InitRequest)(nil),              // 1: perkv.cluster.InitRequest
@@ -2362,63 +2472,66 @@ var file_perkvpb_meta_proto_goTypes = []any{
 	(*StoreStatistics)(nil),          // 16: perkv.cluster.StoreStatistics
 	(*StoreHeartbeatRequest)(nil),    // 17: perkv.cluster.StoreHeartbeatRequest
 	(*StoreHeartbeatResponse)(nil),   // 18: perkv.cluster.StoreHeartbeatResponse
-	(*AllocateRangeIdsRequest)(nil),  // 19: perkv.cluster.AllocateRangeIdsRequest
-	(*AllocateRangeIdsResponse)(nil), // 20: perkv.cluster.AllocateRangeIdsResponse
-	(*Hold)(nil),                     // 21: perkv.cluster.Hold
-	(*DeleteHoldRequest)(nil),        // 22: perkv.cluster.DeleteHoldRequest
-	(*RemoveNodeRequest)(nil),        // 23: perkv.cluster.RemoveNodeRequest
-	(*ScatterRangesRequest)(nil),     // 24: perkv.cluster.ScatterRangesRequest
-	(*ScatterRangesResponse)(nil),    // 25: perkv.cluster.ScatterRangesResponse
-	(*NodeStatus)(nil),               // 26: perkv.cluster.NodeStatus
-	(*RangeStatus)(nil),              // 27: perkv.cluster.RangeStatus
-	(*GetStatusResponse)(nil),        // 28: perkv.cluster.GetStatusResponse
-	(*ListRangesRequest)(nil),        // 29: perkv.cluster.ListRangesRequest
-	(*ListRangesResponse)(nil),       // 30: perkv.cluster.ListRangesResponse
-	(*NodeAddress)(nil),              // 31: perkv.cluster.NodeAddress
-	(*ClusterSettings)(nil),          // 32: perkv.cluster.ClusterSettings
-	(*RangeRoute)(nil),               // 33: perkv.cluster.RangeRoute
-	(*LogPosition)(nil),              // 34: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),          // 35: perkv.cluster.RangeDescriptor
-	(*KeySpan)(nil),                  // 36: perkv.cluster.KeySpan
+	(*RemovalCheck)(nil),             // 19: perkv.cluster.RemovalCheck
+	(*AllocateRangeIdsRequest)(nil),  // 20: perkv.cluster.AllocateRangeIdsRequest
+	(*AllocateRangeIdsResponse)(nil), // 21: perkv.cluster.AllocateRangeIdsResponse
+	(*Hold)(nil),                     // 22: perkv.cluster.Hold
+	(*DeleteHoldRequest)(nil),        // 23: perkv.cluster.DeleteHoldRequest
+	(*RemoveNodeRequest)(nil),        // 24: perkv.cluster.RemoveNodeRequest
+	(*ScatterRangesRequest)(nil),     // 25: perkv.cluster.ScatterRangesRequest
+	(*ScatterRangesResponse)(nil),    // 26: perkv.cluster.ScatterRangesResponse
+	(*NodeStatus)(nil),               // 27: perkv.cluster.NodeStatus
+	(*RangeStatus)(nil),              // 28: perkv.cluster.RangeStatus
+	(*GetStatusResponse)(nil),        // 29: perkv.cluster.GetStatusResponse
+	(*ListRangesRequest)(nil),        // 30: perkv.cluster.ListRangesRequest
+	(*ListRangesResponse)(nil),       // 31: perkv.cluster.ListRangesResponse
+	(*NodeAddress)(nil),              // 32: perkv.cluster.NodeAddress
+	(*ClusterSettings)(nil),          // 33: perkv.cluster.ClusterSettings
+	(*RangeRoute)(nil),               // 34: perkv.cluster.RangeRoute
+	(*LogPosition)(nil),              // 35: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),          // 36: perkv.cluster.RangeDescriptor
+	(*KeySpan)(nil),                  // 37: perkv.cluster.KeySpan
 }
 var file_perkvpb_meta_proto_depIdxs = []int32{
-	31, // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
-	32, // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	32, // 2: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
+	32, // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
+	33, // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	33, // 2: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
 	4,  // 3: perkv.cluster.GetTimestampsResponse.directive:type_name -> perkv.cluster.OracleDirective
 	5,  // 4: perkv.cluster.OracleDirective.voters:type_name -> perkv.cluster.OracleVoter
-	33, // 5: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
-	31, // 6: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
-	34, // 7: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	34, // 8: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	32, // 9: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	35, // 10: perkv.cluster.RangeReport.range:type_name -> perkv.cluster.RangeDescriptor
+	34, // 5: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
+	32, // 6: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
+	35, // 7: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	35, // 8: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	33, // 9: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	36, // 10: perkv.cluster.RangeReport.range:type_name -> perkv.cluster.RangeDescriptor
 	14, // 11: perkv.cluster.StoreStatistics.hot_keys:type_name -> perkv.cluster.HotKey
-	34, // 12: perkv.cluster.StoreHeartbeatRequest.position:type_name -> perkv.cluster.LogPosition
+	35, // 12: perkv.cluster.StoreHeartbeatRequest.position:type_name -> perkv.cluster.LogPosition
 	16, // 13: perkv.cluster.StoreHeartbeatRequest.statistics:type_name -> perkv.cluster.StoreStatistics
 	15, // 14: perkv.cluster.StoreHeartbeatRequest.ranges:type_name -> perkv.cluster.RangeReport
-	35, // 15: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
-	36, // 16: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
-	34, // 17: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	34, // 18: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
-	35, // 19: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
-	35, // 20: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
-	34, // 21: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	36, // 22: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	16, // 23: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
-	33, // 24: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	26, // 25: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	26, // 26: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	21, // 27: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	27, // 28: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	14, // 29: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	32, // 30: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	27, // 31: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	36, // 15: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
+	37, // 16: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
+	35, // 17: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	35, // 18: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
+	37, // 19: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
+	36, // 20: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
+	36, // 21: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
+	35, // 22: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
+	19, // 23: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
+	37, // 24: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	16, // 25: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
+	34, // 26: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
+	27, // 27: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	27, // 28: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	22, // 29: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	28, // 30: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	14, // 31: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	33, // 32: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	28, // 33: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_proto_init() }
@@ -2433,7 +2546,7 @@ func file_perkvpb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_proto_rawDesc), len(file_perkvpb_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ func getRequiredRole(method Method) security.Role {
 		MethodScatterRanges, MethodLoadRows:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
-		MethodCheckRange, MethodRaiseSafePoint:
+		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost:
 		return security.RoleAdmin
 	default:
 		return security.RoleNode
@@ -34,7 +34,7 @@ func getRequiredRole(method Method) security.Role {
 func isPriorityMethod(method Method) bool {
 	switch method {
 	case MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive, MethodResolveBatch,
-		MethodReleaseKeys, MethodStoreHeartbeat, MethodGetTimestamps:
+		MethodReleaseKeys, MethodStoreHeartbeat, MethodGetTimestamps, MethodUpdateFences, MethodGetMetaPositions:
 		return true
 	default:
 		return method >= FirstMetaPeerMethod

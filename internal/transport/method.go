@@ -23,7 +23,7 @@ const (
 	MethodLoadRows       Method = 20 // LoadRowsRequest, Empty.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
-	MethodGetMetaPositions Method = 31 // Empty, LogPositions: what the store remembers of the meta members' logs.
+	MethodGetMetaPositions Method = 31 // MetaPositionsRequest, LogPositions.
 )
 
 // Methods of batches and reservations, which stores serve.
@@ -51,6 +51,8 @@ const (
 	MethodGetStatus        Method = 77 // Empty, GetStatusResponse.
 	MethodListRanges       Method = 78 // ListRangesRequest, ListRangesResponse.
 	MethodAttestTerm       Method = 90 // AttestTermRequest, Empty.
+	MethodUpdateFences     Method = 91 // UpdateFencesRequest, UpdateFencesResponse.
+	MethodDeclareNodeLost  Method = 92 // DeclareNodeLostRequest, Empty.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

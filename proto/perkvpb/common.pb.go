@@ -771,6 +771,59 @@ func (x *LogPositions) GetPositions() []*LogPosition {
 	return nil
 }
 
+// MetaPositionsRequest asks the store node_id for its record of the meta members' logs, after it has saved positions.
+type MetaPositionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Positions     []*LogPosition         `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaPositionsRequest) Reset() {
+	*x = MetaPositionsRequest{}
+	mi := &file_perkvpb_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaPositionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaPositionsRequest) ProtoMessage() {}
+
+func (x *MetaPositionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaPositionsRequest.ProtoReflect.Descriptor instead.
+func (*MetaPositionsRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MetaPositionsRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *MetaPositionsRequest) GetPositions() []*LogPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 var File_perkvpb_common_proto protoreflect.FileDescriptor
 
 const file_perkvpb_common_proto_rawDesc = "" +
@@ -823,7 +876,10 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x06routes\x18\x05 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\x12%\n" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\"H\n" +
 	"\fLogPositions\x128\n" +
-	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions*\xa1\x04\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\"i\n" +
+	"\x14MetaPositionsRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x128\n" +
+	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -863,19 +919,20 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_perkvpb_common_proto_goTypes = []any{
-	(Code)(0),               // 0: perkv.cluster.Code
-	(*Empty)(nil),           // 1: perkv.cluster.Empty
-	(*Membership)(nil),      // 2: perkv.cluster.Membership
-	(*RangeDescriptor)(nil), // 3: perkv.cluster.RangeDescriptor
-	(*RangeRoute)(nil),      // 4: perkv.cluster.RangeRoute
-	(*NodeAddress)(nil),     // 5: perkv.cluster.NodeAddress
-	(*KeySpan)(nil),         // 6: perkv.cluster.KeySpan
-	(*LogPosition)(nil),     // 7: perkv.cluster.LogPosition
-	(*ClusterSettings)(nil), // 8: perkv.cluster.ClusterSettings
-	(*Error)(nil),           // 9: perkv.cluster.Error
-	(*LogPositions)(nil),    // 10: perkv.cluster.LogPositions
+	(Code)(0),                    // 0: perkv.cluster.Code
+	(*Empty)(nil),                // 1: perkv.cluster.Empty
+	(*Membership)(nil),           // 2: perkv.cluster.Membership
+	(*RangeDescriptor)(nil),      // 3: perkv.cluster.RangeDescriptor
+	(*RangeRoute)(nil),           // 4: perkv.cluster.RangeRoute
+	(*NodeAddress)(nil),          // 5: perkv.cluster.NodeAddress
+	(*KeySpan)(nil),              // 6: perkv.cluster.KeySpan
+	(*LogPosition)(nil),          // 7: perkv.cluster.LogPosition
+	(*ClusterSettings)(nil),      // 8: perkv.cluster.ClusterSettings
+	(*Error)(nil),                // 9: perkv.cluster.Error
+	(*LogPositions)(nil),         // 10: perkv.cluster.LogPositions
+	(*MetaPositionsRequest)(nil), // 11: perkv.cluster.MetaPositionsRequest
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	2, // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
@@ -884,11 +941,12 @@ var file_perkvpb_common_proto_depIdxs = []int32{
 	0, // 3: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
 	4, // 4: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
 	7, // 5: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -902,7 +960,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

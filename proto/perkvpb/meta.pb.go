@@ -1368,6 +1368,7 @@ type StoreHeartbeatResponse struct {
 	ReleasedNodeIds []uint32               `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"` // former_node_ids that no range includes any more.
 	MetaPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
 	RemovalCheck    *RemovalCheck          `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
+	DownNodeIds     []uint32               `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"` // Stores that send no heartbeats.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1454,6 +1455,13 @@ func (x *StoreHeartbeatResponse) GetMetaPositions() []*LogPosition {
 func (x *StoreHeartbeatResponse) GetRemovalCheck() *RemovalCheck {
 	if x != nil {
 		return x.RemovalCheck
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatResponse) GetDownNodeIds() []uint32 {
+	if x != nil {
+		return x.DownNodeIds
 	}
 	return nil
 }
@@ -2367,7 +2375,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
 	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
-	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\"\xc0\x03\n" +
+	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\"\xe4\x03\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -2377,7 +2385,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\fnewer_ranges\x18\x05 \x03(\v2\x1e.perkv.cluster.RangeDescriptorR\vnewerRanges\x12*\n" +
 	"\x11released_node_ids\x18\x06 \x03(\rR\x0freleasedNodeIds\x12A\n" +
 	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12@\n" +
-	"\rremoval_check\x18\b \x01(\v2\x1b.perkv.cluster.RemovalCheckR\fremovalCheck\"9\n" +
+	"\rremoval_check\x18\b \x01(\v2\x1b.perkv.cluster.RemovalCheckR\fremovalCheck\x12\"\n" +
+	"\rdown_node_ids\x18\x14 \x03(\rR\vdownNodeIds\"9\n" +
 	"\fRemovalCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"/\n" +

@@ -551,6 +551,8 @@ type MetaState struct {
 	FirstRange           *RangeDescriptor       `protobuf:"bytes,16,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
 	IsFirstRangeReported bool                   `protobuf:"varint,17,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
 	Layout               *PlacementLayout       `protobuf:"bytes,18,opt,name=layout,proto3" json:"layout,omitempty"`
+	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`        // Ascending by node_id.
+	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"` // Stores for which no restarted store waits.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -711,6 +713,20 @@ func (x *MetaState) GetLayout() *PlacementLayout {
 	return nil
 }
 
+func (x *MetaState) GetFenceRecords() []*FenceRecord {
+	if x != nil {
+		return x.FenceRecords
+	}
+	return nil
+}
+
+func (x *MetaState) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
 // MetaTick is proposed several times a second.
 type MetaTick struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -857,6 +873,8 @@ type MetaCommand struct {
 	//	*MetaCommand_SetLayout
 	//	*MetaCommand_RaiseReadSafePoint
 	//	*MetaCommand_ReinstateStore
+	//	*MetaCommand_UpdateFences
+	//	*MetaCommand_DeclareNodeLost
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1007,6 +1025,24 @@ func (x *MetaCommand) GetReinstateStore() *NodeRecord {
 	return nil
 }
 
+func (x *MetaCommand) GetUpdateFences() *UpdateFencesRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_UpdateFences); ok {
+			return x.UpdateFences
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetDeclareNodeLost() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_DeclareNodeLost); ok {
+			return x.DeclareNodeLost
+		}
+	}
+	return 0
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1059,6 +1095,14 @@ type MetaCommand_ReinstateStore struct {
 	ReinstateStore *NodeRecord `protobuf:"bytes,12,opt,name=reinstate_store,json=reinstateStore,proto3,oneof"` // A replaced store has returned with its data directory.
 }
 
+type MetaCommand_UpdateFences struct {
+	UpdateFences *UpdateFencesRequest `protobuf:"bytes,30,opt,name=update_fences,json=updateFences,proto3,oneof"`
+}
+
+type MetaCommand_DeclareNodeLost struct {
+	DeclareNodeLost uint32 `protobuf:"varint,31,opt,name=declare_node_lost,json=declareNodeLost,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1083,11 +1127,16 @@ func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReinstateStore) isMetaCommand_Command() {}
 
+func (*MetaCommand_UpdateFences) isMetaCommand_Command() {}
+
+func (*MetaCommand_DeclareNodeLost) isMetaCommand_Command() {}
+
 type ProbeMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"` // The caller, or 0.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"` // The caller, or 0.
+	NeedsLoggedState bool                   `protobuf:"varint,20,opt,name=needs_logged_state,json=needsLoggedState,proto3" json:"needs_logged_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeMemberRequest) Reset() {
@@ -1127,6 +1176,13 @@ func (x *ProbeMemberRequest) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *ProbeMemberRequest) GetNeedsLoggedState() bool {
+	if x != nil {
+		return x.NeedsLoggedState
+	}
+	return false
+}
+
 type ProbeMemberResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Member          *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
@@ -1136,6 +1192,7 @@ type ProbeMemberResponse struct {
 	IsLeader        bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	Caller          *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                          // The receiver's record of the caller.
 	CallerPositions []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"` // What the receiver remembers of the caller's log.
+	LoggedState     *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`            // The membership, nodes and positions at the end of the receiver's log.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1219,6 +1276,13 @@ func (x *ProbeMemberResponse) GetCallerPositions() []*LogPosition {
 	return nil
 }
 
+func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
+	if x != nil {
+		return x.LoggedState
+	}
+	return nil
+}
+
 type JoinClusterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1275,7 +1339,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x12perkvpb/meta.proto\"\xee\x01\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x12perkvpb/meta.proto\"\xee\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1306,7 +1370,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xde\x06\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xc3\a\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1330,7 +1394,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vfirst_range\x18\x10 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\n" +
 	"firstRange\x125\n" +
 	"\x17is_first_range_reported\x18\x11 \x01(\bR\x14isFirstRangeReported\x126\n" +
-	"\x06layout\x18\x12 \x01(\v2\x1e.perkv.cluster.PlacementLayoutR\x06layout\"\x8d\x02\n" +
+	"\x06layout\x18\x12 \x01(\v2\x1e.perkv.cluster.PlacementLayoutR\x06layout\x12?\n" +
+	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
+	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\x8d\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1341,7 +1407,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xa4\x05\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\x9d\x06\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1358,10 +1424,13 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"set_layout\x18\n" +
 	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
 	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12D\n" +
-	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStoreB\t\n" +
-	"\acommand\"-\n" +
+	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12I\n" +
+	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
+	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLostB\t\n" +
+	"\acommand\"[\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xed\x02\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
+	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xaa\x03\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1370,7 +1439,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\v2!.perkv.cluster.GetClusterResponseR\acluster\x12\x1b\n" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x121\n" +
 	"\x06caller\x18\x06 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06caller\x12E\n" +
-	"\x10caller_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\x0fcallerPositions\"`\n" +
+	"\x10caller_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\x0fcallerPositions\x12;\n" +
+	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\"`\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis*l\n" +
@@ -1415,7 +1485,9 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*Membership)(nil),          // 17: perkv.cluster.Membership
 	(*LogPosition)(nil),         // 18: perkv.cluster.LogPosition
 	(*RangeDescriptor)(nil),     // 19: perkv.cluster.RangeDescriptor
-	(*GetClusterResponse)(nil),  // 20: perkv.cluster.GetClusterResponse
+	(*FenceRecord)(nil),         // 20: perkv.cluster.FenceRecord
+	(*UpdateFencesRequest)(nil), // 21: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),  // 22: perkv.cluster.GetClusterResponse
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -1432,27 +1504,30 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	3,  // 11: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
 	19, // 12: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
 	8,  // 13: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	4,  // 14: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	18, // 15: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	5,  // 16: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 17: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	10, // 18: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	11, // 19: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 20: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	19, // 21: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	8,  // 22: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	1,  // 23: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	1,  // 24: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 25: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	20, // 26: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 27: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	18, // 28: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	2,  // 29: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 14: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	4,  // 15: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	18, // 16: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	5,  // 17: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 18: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	10, // 19: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	11, // 20: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 21: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	19, // 22: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	8,  // 23: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	1,  // 24: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	21, // 25: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	1,  // 26: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 27: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	22, // 28: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 29: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	18, // 30: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	9,  // 31: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	2,  // 32: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -1461,6 +1536,7 @@ func file_perkvpb_meta_state_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_fence_proto_init()
 	file_perkvpb_meta_proto_init()
 	file_perkvpb_meta_state_proto_msgTypes[11].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
@@ -1475,6 +1551,8 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetLayout)(nil),
 		(*MetaCommand_RaiseReadSafePoint)(nil),
 		(*MetaCommand_ReinstateStore)(nil),
+		(*MetaCommand_UpdateFences)(nil),
+		(*MetaCommand_DeclareNodeLost)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

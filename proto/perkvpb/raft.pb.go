@@ -186,11 +186,13 @@ func (x *RaftPositionRequest) GetFromAddress() string {
 }
 
 type RaftPositionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`              // Absent if the receiver has seen none.
-	LogEnds       []*RaftLogEnd          `protobuf:"bytes,2,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"` // Of each of the receiver's replicas.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Position         *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`              // Absent if the receiver has seen none.
+	LogEnds          []*RaftLogEnd          `protobuf:"bytes,2,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"` // Of the groups in which both nodes vote, or of all while is_recovering.
+	ReceiverPosition *LogPosition           `protobuf:"bytes,3,opt,name=receiver_position,json=receiverPosition,proto3" json:"receiver_position,omitempty"`
+	IsRecovering     bool                   `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"` // The receiver has not yet applied the membership changes in its log.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftPositionResponse) Reset() {
@@ -237,6 +239,20 @@ func (x *RaftPositionResponse) GetLogEnds() []*RaftLogEnd {
 	return nil
 }
 
+func (x *RaftPositionResponse) GetReceiverPosition() *LogPosition {
+	if x != nil {
+		return x.ReceiverPosition
+	}
+	return nil
+}
+
+func (x *RaftPositionResponse) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
+}
+
 // RaftLogEnd is the last entry in the log of a replica.
 type RaftLogEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -244,6 +260,7 @@ type RaftLogEnd struct {
 	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	CampaignTerm  uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +319,13 @@ func (x *RaftLogEnd) GetTerm() uint64 {
 func (x *RaftLogEnd) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftLogEnd) GetCampaignTerm() uint64 {
+	if x != nil {
+		return x.CampaignTerm
 	}
 	return 0
 }
@@ -556,17 +580,20 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\rR\btoNodeId\x12!\n" +
-	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\"\x84\x01\n" +
+	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\"\xf2\x01\n" +
 	"\x14RaftPositionResponse\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
-	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\"p\n" +
+	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
+	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\x95\x01\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xd3\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12#\n" +
+	"\rcampaign_term\x18\x05 \x01(\x04R\fcampaignTerm\"\xd3\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -619,13 +646,14 @@ var file_perkvpb_raft_proto_depIdxs = []int32{
 	7, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
 	7, // 1: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
 	3, // 2: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
-	5, // 3: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	8, // 4: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
+	5, // 4: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	8, // 5: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }

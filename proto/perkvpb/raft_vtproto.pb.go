@@ -70,6 +70,8 @@ func (m *RaftPositionResponse) CloneVT() *RaftPositionResponse {
 	}
 	r := new(RaftPositionResponse)
 	r.Position = m.Position.CloneVT()
+	r.ReceiverPosition = m.ReceiverPosition.CloneVT()
+	r.IsRecovering = m.IsRecovering
 	if rhs := m.LogEnds; rhs != nil {
 		tmpContainer := make([]*RaftLogEnd, len(rhs))
 		for k, v := range rhs {
@@ -97,6 +99,7 @@ func (m *RaftLogEnd) CloneVT() *RaftLogEnd {
 	r.ReplicaId = m.ReplicaId
 	r.Term = m.Term
 	r.Index = m.Index
+	r.CampaignTerm = m.CampaignTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -266,6 +269,12 @@ func (this *RaftPositionResponse) EqualVT(that *RaftPositionResponse) bool {
 			}
 		}
 	}
+	if !this.ReceiverPosition.EqualVT(that.ReceiverPosition) {
+		return false
+	}
+	if this.IsRecovering != that.IsRecovering {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -292,6 +301,9 @@ func (this *RaftLogEnd) EqualVT(that *RaftLogEnd) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.CampaignTerm != that.CampaignTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -590,6 +602,26 @@ func (m *RaftPositionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecovering {
+		i--
+		if m.IsRecovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ReceiverPosition != nil {
+		size, err := m.ReceiverPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.LogEnds) > 0 {
 		for iNdEx := len(m.LogEnds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LogEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -644,6 +676,11 @@ func (m *RaftLogEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CampaignTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CampaignTerm))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -942,6 +979,13 @@ func (m *RaftPositionResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReceiverPosition != nil {
+		l = m.ReceiverPosition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRecovering {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -963,6 +1007,9 @@ func (m *RaftLogEnd) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.CampaignTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CampaignTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1493,6 +1540,62 @@ func (m *RaftPositionResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReceiverPosition == nil {
+				m.ReceiverPosition = &LogPosition{}
+			}
+			if err := m.ReceiverPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1616,6 +1719,25 @@ func (m *RaftLogEnd) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CampaignTerm", wireType)
+			}
+			m.CampaignTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CampaignTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2565,6 +2687,62 @@ func (m *RaftPositionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReceiverPosition == nil {
+				m.ReceiverPosition = &LogPosition{}
+			}
+			if err := m.ReceiverPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2688,6 +2866,25 @@ func (m *RaftLogEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CampaignTerm", wireType)
+			}
+			m.CampaignTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CampaignTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

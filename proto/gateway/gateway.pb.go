@@ -514,7 +514,8 @@ type ScanResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	ReadTs uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	Rows   []*KeyValue            `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// Empty in the last message. Otherwise the scan continues with this start_key (end_key, if reverse) at read_ts.
+	// Empty in the last message. Otherwise the scan continues with this start_key (end_key, if reverse), and with
+	// the same transaction_id or, outside a transaction, at read_ts.
 	ResumeKey     []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2087,7 +2088,7 @@ type FailedOperation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"` // What the operation found. Omitted if it exceeds 1 KiB.
+	Value         *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"` // What the operation found. Omitted if it exceeds 5 KiB together with key: use GetValues.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

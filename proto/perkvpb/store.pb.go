@@ -130,10 +130,12 @@ func (TransactionState) EnumDescriptor() ([]byte, []int) {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	IsBackground  bool                   `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // Bulk read: yields to other requests and does not fill the version cache.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs       uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	Keys         [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	IsBackground bool                   `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // Bulk read: yields to other requests and does not fill the version cache.
+	// The caller of a single key needs a current value, not a repeatable one, so an undecided transaction is not pushed.
+	SkipsPush     bool `protobuf:"varint,4,opt,name=skips_push,json=skipsPush,proto3" json:"skips_push,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *GetRequest) GetKeys() [][]byte {
 func (x *GetRequest) GetIsBackground() bool {
 	if x != nil {
 		return x.IsBackground
+	}
+	return false
+}
+
+func (x *GetRequest) GetSkipsPush() bool {
+	if x != nil {
+		return x.SkipsPush
 	}
 	return false
 }
@@ -1032,7 +1041,8 @@ type CheckStatusResponse struct {
 	RemainingTtlMs uint32                 `protobuf:"varint,4,opt,name=remaining_ttl_ms,json=remainingTtlMs,proto3" json:"remaining_ttl_ms,omitempty"` // If LOCKED.
 	// With ROLLED_BACK: start_ts is below the safe point, so a commit record may have been collected.
 	// Remaining locks may be rolled back, but the outcome must not be reported to a user.
-	IsBelowSafePoint bool `protobuf:"varint,5,opt,name=is_below_safe_point,json=isBelowSafePoint,proto3" json:"is_below_safe_point,omitempty"`
+	IsBelowSafePoint bool              `protobuf:"varint,5,opt,name=is_below_safe_point,json=isBelowSafePoint,proto3" json:"is_below_safe_point,omitempty"`
+	ReplacedState    *TransactionState `protobuf:"varint,6,opt,name=replaced_state,json=replacedState,proto3,enum=perkv.cluster.TransactionState,oneof" json:"replaced_state,omitempty"` // ABSENT or LOCKED, if this request has rolled the transaction back.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1100,6 +1110,13 @@ func (x *CheckStatusResponse) GetIsBelowSafePoint() bool {
 		return x.IsBelowSafePoint
 	}
 	return false
+}
+
+func (x *CheckStatusResponse) GetReplacedState() TransactionState {
+	if x != nil && x.ReplacedState != nil {
+		return *x.ReplacedState
+	}
+	return TransactionState_TRANSACTION_STATE_ABSENT
 }
 
 // KeepAliveRequest restarts the TTL of the primary lock. It fails with CODE_NOT_FOUND if there is no such lock.
@@ -1807,12 +1824,14 @@ var File_perkvpb_store_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13perkvpb/store.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"^\n" +
+	"\x13perkvpb/store.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"}\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
-	"\ris_background\x18\x03 \x01(\bR\fisBackground\";\n" +
+	"\ris_background\x18\x03 \x01(\bR\fisBackground\x12\x1d\n" +
+	"\n" +
+	"skips_push\x18\x04 \x01(\bR\tskipsPush\";\n" +
 	"\vGetResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x14\n" +
 	"\x05found\x18\x02 \x03(\bR\x05found\"\xd6\x01\n" +
@@ -1879,13 +1898,15 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x17\n" +
 	"\aread_ts\x18\x03 \x01(\x04R\x06readTs\x12,\n" +
 	"\x12rollback_if_absent\x18\x04 \x01(\bR\x10rollbackIfAbsent\x12%\n" +
-	"\x0eforce_rollback\x18\x05 \x01(\bR\rforceRollback\"\xe6\x01\n" +
+	"\x0eforce_rollback\x18\x05 \x01(\bR\rforceRollback\"\xc6\x02\n" +
 	"\x13CheckStatusResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.perkv.cluster.TransactionStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\rmin_commit_ts\x18\x03 \x01(\x04R\vminCommitTs\x12(\n" +
 	"\x10remaining_ttl_ms\x18\x04 \x01(\rR\x0eremainingTtlMs\x12-\n" +
-	"\x13is_below_safe_point\x18\x05 \x01(\bR\x10isBelowSafePoint\"n\n" +
+	"\x13is_below_safe_point\x18\x05 \x01(\bR\x10isBelowSafePoint\x12K\n" +
+	"\x0ereplaced_state\x18\x06 \x01(\x0e2\x1f.perkv.cluster.TransactionStateH\x00R\rreplacedState\x88\x01\x01B\x11\n" +
+	"\x0f_replaced_state\"n\n" +
 	"\x10KeepAliveRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12\x19\n" +
@@ -1993,13 +2014,14 @@ var file_perkvpb_store_proto_depIdxs = []int32{
 	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
 	12, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
 	1,  // 3: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
-	29, // 4: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
-	26, // 5: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 4: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
+	29, // 5: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
+	26, // 6: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_store_proto_init() }
@@ -2008,6 +2030,7 @@ func file_perkvpb_store_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_store_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

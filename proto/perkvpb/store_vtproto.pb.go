@@ -28,6 +28,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r := new(GetRequest)
 	r.ReadTs = m.ReadTs
 	r.IsBackground = m.IsBackground
+	r.SkipsPush = m.SkipsPush
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -398,6 +399,10 @@ func (m *CheckStatusResponse) CloneVT() *CheckStatusResponse {
 	r.MinCommitTs = m.MinCommitTs
 	r.RemainingTtlMs = m.RemainingTtlMs
 	r.IsBelowSafePoint = m.IsBelowSafePoint
+	if rhs := m.ReplacedState; rhs != nil {
+		tmpVal := *rhs
+		r.ReplacedState = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -710,6 +715,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		}
 	}
 	if this.IsBackground != that.IsBackground {
+		return false
+	}
+	if this.SkipsPush != that.SkipsPush {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1155,6 +1163,9 @@ func (this *CheckStatusResponse) EqualVT(that *CheckStatusResponse) bool {
 	if this.IsBelowSafePoint != that.IsBelowSafePoint {
 		return false
 	}
+	if p, q := this.ReplacedState, that.ReplacedState; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1506,6 +1517,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkipsPush {
+		i--
+		if m.SkipsPush {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsBackground {
 		i--
@@ -2326,6 +2347,11 @@ func (m *CheckStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedState != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplacedState))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsBelowSafePoint {
 		i--
 		if m.IsBelowSafePoint {
@@ -2991,6 +3017,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.IsBackground {
 		n += 2
 	}
+	if m.SkipsPush {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3311,6 +3340,9 @@ func (m *CheckStatusResponse) SizeVT() (n int) {
 	}
 	if m.IsBelowSafePoint {
 		n += 2
+	}
+	if m.ReplacedState != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReplacedState))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3646,6 +3678,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsPush", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsPush = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5641,6 +5693,26 @@ func (m *CheckStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBelowSafePoint = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedState", wireType)
+			}
+			var v TransactionState
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= TransactionState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacedState = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7128,6 +7200,26 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsPush", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsPush = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9093,6 +9185,26 @@ func (m *CheckStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBelowSafePoint = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedState", wireType)
+			}
+			var v TransactionState
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= TransactionState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacedState = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

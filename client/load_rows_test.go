@@ -391,3 +391,74 @@ func TestReplayedLoadDoesNotReviveDeletedRows(t *testing.T) {
 		})
 	}
 }
+
+// TestLoadRowsResolvesLocksBeforeItSkipsOrWritesAKey loads one key for each combination of its newest version, the
+// mutation of its unresolved lock, and the outcome of that lock's transaction.
+func TestLoadRowsResolvesLocksBeforeItSkipsOrWritesAKey(t *testing.T) {
+	const (
+		putKind    = pb.MutationKind_MUTATION_KIND_PUT
+		deleteKind = pb.MutationKind_MUTATION_KIND_DELETE
+		lockKind   = pb.MutationKind_MUTATION_KIND_LOCK
+		// The time of the commit, relative to the snapshot of the load.
+		before, after, never = "before", "after", "never"
+	)
+	testCases := []struct {
+		kind                              pb.MutationKind
+		commitTime                        string
+		expectedIfAbsent, expectedIfValue string // "" is no value.
+	}{
+		{putKind, before, "locked", "locked"}, {putKind, after, "locked", "locked"}, {putKind, never, "loaded", "old"},
+		{deleteKind, before, "loaded", "loaded"}, {deleteKind, after, "", ""}, {deleteKind, never, "loaded", "old"},
+		{lockKind, before, "loaded", "old"}, {lockKind, after, "loaded", "old"}, {lockKind, never, "loaded", "old"},
+	}
+	runWithDefaults(t, func(f *fixture) {
+		router := f.cluster.Admin.Router
+		for _, testCase := range testCases {
+			for hasValue, expected := range map[bool]string{false: testCase.expectedIfAbsent, true: testCase.expectedIfValue} {
+				key := fmt.Appendf(nil, "q/kind=%v/commit_time=%s/has_value=%t", testCase.kind, testCase.commitTime, hasValue)
+				if hasValue {
+					f.commitWrites("old", string(key))
+				}
+				primaryKey, startTS := append([]byte("a/"), key...), uint64(f.openSnapshot().GetTimestamp())
+				secondary := &pb.Mutation{Key: key, Kind: testCase.kind}
+				if testCase.kind == putKind {
+					secondary.Value = []byte("locked")
+				}
+				for _, mutation := range []*pb.Mutation{{Key: primaryKey}, secondary} {
+					f.requireSuccess(router.CallKey(f.ctx, mutation.Key, transport.MethodPrewrite, &pb.PrewriteRequest{
+						StartTs: startTS, PrimaryKey: primaryKey, LockTtlMs: 1000, Mutations: []*pb.Mutation{mutation},
+					}, &pb.PrewriteResponse{}))
+				}
+				snapshot := f.openSnapshot()
+				if testCase.commitTime != never {
+					f.requireSuccess(router.CallKey(f.ctx, primaryKey, transport.MethodCommit,
+						&pb.CommitRequest{StartTs: startTS, Keys: [][]byte{primaryKey}}, &pb.CommitResponse{}))
+				}
+				if testCase.commitTime == before {
+					snapshot = f.openSnapshot()
+				}
+				rows := []client.KeyValue{{Key: key, Value: []byte("loaded")}}
+				f.requireSuccess(f.client.LoadRows(f.ctx, rows, client.LoadOptions{Snapshot: snapshot}))
+				f.requireValues(expected, string(key))
+			}
+		}
+	})
+}
+
+// The commit of the delete returns while its secondary keys are still locked.
+func TestLoadRowsReloadsRowsRightAfterTheirDeletion(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		rows := slices.Concat(newRows("a", 10), newRows("q", tableRowCount))
+		f.requireSuccess(f.client.LoadRows(f.ctx, rows, client.LoadOptions{}))
+		f.filterFrames(transport.MethodResolveLocks, func(simnet.FrameInfo) simnet.Action { return simnet.Action{Hold: true} })
+		_, err := f.client.RunTransaction(f.ctx, func(transaction *client.Transaction) (err error) {
+			for _, row := range rows {
+				err = errors.Join(err, transaction.DeleteKey(row.Key))
+			}
+			return err
+		})
+		f.requireSuccess(err)
+		f.requireSuccess(f.client.LoadRows(f.ctx, rows, client.LoadOptions{}))
+		f.requireRows(f.openSnapshot(), rows)
+	})
+}

@@ -25,9 +25,9 @@ type IngestionOptions struct {
 }
 
 // EvaluateIngestion appends to effects the argument of ApplyIngestion for a non-empty prefix of rows, which is a valid
-// row block, and returns the other rows. It appends nothing if it skips every row, or if it returns the lock of a key
-// that it would write. The caller keeps every other request away from the range from before it fetches the timestamps
-// until the ingestion is applied.
+// row block, and returns the other rows. It appends nothing if it skips every row, or if it returns a lock: one on a key
+// that it would write, or one that may commit at or before options.ReadTS. The caller keeps every other request away
+// from the range from before it fetches the timestamps until the ingestion is applied.
 func (r *Range) EvaluateIngestion(effects *Effects, rows []byte, options IngestionOptions) (
 	remainder []byte, lock *Lock, err error,
 ) {
@@ -47,15 +47,19 @@ func (r *Range) EvaluateIngestion(effects *Effects, rows []byte, options Ingesti
 		var key, value []byte
 		key, value, rows = kv.CutRow(rows)
 		prefix = appendPrefix(prefix[:0], columnWrite, key)
-		if isSkipped, err := hasValueOrLaterVersion(iterator, prefix, options.ReadTS); err != nil {
-			return nil, nil, err
-		} else if isSkipped {
-			continue
-		}
 		if hasLocks {
-			if lock := r.GetLock(key); lock != nil {
-				return nil, lock, nil
-			}
+			lock = r.GetLock(key)
+		}
+		isSkipped, err := hasValueOrLaterVersion(iterator, prefix, options.ReadTS)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case lock != nil && lock.CanChangeSnapshot(options.ReadTS): // The versions may lack a committed write.
+			return nil, lock, nil
+		case isSkipped:
+			continue
+		case lock != nil:
+			return nil, lock, nil
 		}
 		if err := builder.addRow(prefix, value); err != nil {
 			return nil, nil, err

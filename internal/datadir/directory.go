@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	FormatVersion       = 1
+	// FormatVersion covers meta's commands and state too. Open upgrades a directory of version 1, which is a subset.
+	FormatVersion       = 2
 	lockName            = "LOCK"
 	identityName        = "identity.json"
 	ballastName         = "ballast"
@@ -34,7 +35,7 @@ const (
 	temporarySuffix     = ".tmp"
 )
 
-// ErrCorrupt reports a file whose checksum does not match.
+// ErrCorrupt reports a file whose checksum does not match, or a missing subdirectory.
 var ErrCorrupt = errors.New("file is corrupt")
 
 // Directory is an open data directory. It is safe for concurrent use.
@@ -84,10 +85,10 @@ func (d *Directory) lockAndLoad() error {
 		return fmt.Errorf("in use by another node (%w): stop that node or choose another directory", err)
 	}
 	d.lock = lock
+	d.CheckSpace() // On a full disk it releases the ballast, which an upgrade of the identity file needs.
 	if err := d.loadIdentity(); err != nil {
 		return err
 	}
-	d.CheckSpace()
 	return d.createNodeDirectory()
 }
 

@@ -2,7 +2,10 @@ package datadir
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -121,7 +124,7 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 		}
 	}
 	for expected, modify := range map[string]func(path string) error{
-		"format version 2":               editIdentity(`"format_version": 1`, `"format_version": 2`),
+		"format version 3":               editIdentity(`"format_version": 2`, `"format_version": 3`),
 		"identity.json: file is corrupt": editIdentity(`"node_id": 4`, `"node_id": 5`),
 		"file is corrupt: restore":       editIdentity(`{`, `[`),
 		`foreign file "photo.jpg"`: func(path string) error {
@@ -216,5 +219,25 @@ func TestST5OpenOnFullDiskReleasesBallastAndWritesNothing(t *testing.T) {
 	requireNoError(t, d.SetNodeID(9, 4))
 	if hasBallast := hasFile(fs, d.getPath(ballastName)); !hadBallast || hasBallast {
 		t.Fatalf("ballast existed before=%t after=%t, expected true and false", hadBallast, hasBallast)
+	}
+}
+
+func TestOpenUpgradesFormatVersion1(t *testing.T) {
+	fs := vfs.NewMem()
+	d := openStore(t, fs, testPath)
+	requireNoError(t, d.SetNodeID(7, 3))
+	file := identityFile{FormatVersion: 1, Role: "store", Identity: d.GetIdentity()}
+	file.Checksum = file.computeChecksum()
+	content, err := json.Marshal(file)
+	state := append(binary.LittleEndian.AppendUint64([]byte{1, 0, 0, 0}, 7), "content"...)
+	state = append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(state)), state...)
+	requireNoError(t, errors.Join(err, d.replaceFile(d.getPath(identityName), content),
+		d.replaceFile(d.GetNodePath("state"), state), d.Close()))
+
+	d = openStore(t, fs, testPath)
+	content, err = d.readWholeFile(d.getPath(identityName))
+	requireNoError(t, errors.Join(err, json.Unmarshal(content, &file)))
+	if state, err = d.ReadFile("state"); file.FormatVersion != FormatVersion || file.NodeID != 3 || string(state) != "content" {
+		t.Fatalf("identity=%+v state=%q error=%v, expected version %d and unchanged content", file, state, err, FormatVersion)
 	}
 }

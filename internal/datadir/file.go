@@ -42,7 +42,7 @@ func (d *Directory) ReadFile(name string) ([]byte, error) {
 		return nil, fmt.Errorf("read %q: %w", path, ErrCorrupt)
 	}
 	version, clusterID := binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint64(data[8:])
-	if expectedID := d.GetIdentity().ClusterID; version != FormatVersion || clusterID != expectedID {
+	if expectedID := d.GetIdentity().ClusterID; version > FormatVersion || clusterID != expectedID {
 		return nil, fmt.Errorf("read %q: has format version %d and cluster_id=%d, expected %d and %d",
 			path, version, clusterID, FormatVersion, expectedID)
 	}

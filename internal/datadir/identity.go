@@ -19,6 +19,7 @@ type Identity struct {
 	NodeID            kv.NodeID   `json:"node_id"`                   // 0 until an id is allocated.
 	RegistrationToken uint64      `json:"registration_token,string"` // Random; durable before the node asks for an id.
 	FormerNodeIDs     []kv.NodeID `json:"former_node_ids,omitempty"` // Retired ids with data on disk, oldest first.
+	IsInitialized     bool        `json:"is_initialized,omitempty"`  // Set by MarkInitialized.
 }
 
 type identityFile struct {
@@ -29,8 +30,12 @@ type identityFile struct {
 }
 
 func (f identityFile) computeChecksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %s %d %d %d %d",
-		f.FormatVersion, f.Role, f.ClusterID, f.NodeID, f.RegistrationToken, f.FormerNodeIDs))
+	fields := fmt.Appendf(nil, "%d %s %d %d %d %d",
+		f.FormatVersion, f.Role, f.ClusterID, f.NodeID, f.RegistrationToken, f.FormerNodeIDs)
+	if f.IsInitialized {
+		fields = append(fields, " initialized"...)
+	}
+	return crc32.ChecksumIEEE(fields)
 }
 
 func newRegistrationToken() uint64 { return rand.Uint64() | 1 }
@@ -46,7 +51,7 @@ func (d *Directory) loadIdentity() error {
 	var file identityFile
 	err = json.Unmarshal(content, &file)
 	switch {
-	case file.FormatVersion != FormatVersion && file.FormatVersion != 0:
+	case file.FormatVersion > FormatVersion:
 		return fmt.Errorf("has format version %d, expected %d: run the release that wrote it",
 			file.FormatVersion, FormatVersion)
 	case err != nil || file.Checksum != file.computeChecksum():
@@ -54,6 +59,8 @@ func (d *Directory) loadIdentity() error {
 	case file.Role != d.role:
 		return fmt.Errorf("belongs to a %s node, not a %s node: run `perkv %s` or choose another directory",
 			file.Role, d.role, file.Role)
+	case file.FormatVersion < FormatVersion: // An older binary must refuse the directory before it has a new record.
+		return d.storeIdentity(file.Identity)
 	}
 	d.identity = file.Identity
 	return nil
@@ -115,7 +122,7 @@ func (d *Directory) RetireNodeID() error {
 	if identity.NodeID != 0 {
 		identity.FormerNodeIDs = append(identity.FormerNodeIDs, identity.NodeID)
 	}
-	identity.NodeID, identity.RegistrationToken = 0, newRegistrationToken()
+	identity.NodeID, identity.RegistrationToken, identity.IsInitialized = 0, newRegistrationToken(), false
 	return d.storeIdentity(identity)
 }
 

@@ -92,7 +92,11 @@ func (s *Server) loadState() (state.State, error) {
 	if s.directory.GetIdentity().NodeID == 0 {
 		return state.State{}, nil
 	}
-	stored, err := readStateFile(s.directory)
+	var stored state.State
+	err := s.directory.CheckSubdirectories(logDirectoryName)
+	if err == nil {
+		stored, err = readStateFile(s.directory)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := s.config.FS.Stat(s.directory.GetNodePath(logDirectoryName)); errors.Is(err, fs.ErrNotExist) {
 			return state.State{}, nil
@@ -137,6 +141,9 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 // serveRequests checks the disk, starts Raft, and then watches the member's record at its peers until ctx ends.
 func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	if err := m.verifyDisk(ctx, isNew); err != nil {
+		return err
+	}
+	if err := m.server.directory.MarkInitialized(); err != nil {
 		return err
 	}
 	if err := m.host.Start(ctx); err != nil {

@@ -110,6 +110,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		return nil, nil, fmt.Errorf("storage memory limit is %d bytes: expected at least %d",
 			config.MemoryLimit, minMemoryLimit)
 	}
+	if err := checkManifest(config.FS, config.Directory); err != nil {
+		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}

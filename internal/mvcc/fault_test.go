@@ -404,3 +404,66 @@ func TestWaitForAFlushEndsAfterTheEngineHasFailed(t *testing.T) {
 		}
 	})
 }
+
+// Pebble alone opens a damaged manifest at its last valid record, and deletes the newer tables.
+func TestDamagedManifestIsReportedAndNoFileIsDeleted(t *testing.T) {
+	var disk *vfs.MemFS
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.write(10, newPut("a", "1"))
+		f.flushCheckpoint()
+		synctest.Wait() // No compaction is between the syncs of the manifest and of its extent.
+		disk = f.memory.CrashClone(vfs.CrashCloneCfg{})
+	})
+	database, err := pebble.Peek("engine", disk)
+	requireNoError(t, err)
+	manifest, err := disk.UnsafeGetFileDataBuffer(database.ManifestFilename)
+	requireNoError(t, err)
+	for offset := range slices.Backward(manifest) {
+		flipped := slices.Clone(manifest)
+		flipped[offset] ^= 1
+		for damage, content := range map[string][]byte{"truncation": manifest[:offset], "flipped bit": flipped} {
+			image := disk.CrashClone(vfs.CrashCloneCfg{})
+			requireNoError(t, writeTableFile(image, database.ManifestFilename, content))
+			filesBefore := image.String()
+			_, _, err := OpenEngine(newConfig(image))
+			if filesAfter := image.String(); !errors.Is(err, ErrCorrupt) || filesAfter != filesBefore {
+				t.Fatalf("%s at offset=%d: error=%v files=%s: expected ErrCorrupt and files=%s",
+					damage, offset, err, filesAfter, filesBefore)
+			}
+		}
+	}
+}
+
+// Pebble's collector of table statistics starts again at once after each error.
+func TestFailedEngineDoesNotRereadADamagedTable(t *testing.T) {
+	const maxOperationCount = 100
+	for _, failedKind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileReadAt} {
+		synctest.Test(t, func(t *testing.T) {
+			var operationCount atomic.Int32
+			f, isOpen := newFixture(t), make(chan struct{})
+			f.write(10, newPut("a", "1"))
+			requireNoError(t, f.engine.Flush())
+			levels, err := f.engine.db.SSTables(pebble.WithKeyRangeFilter(getColumnBounds(columnWrite, nil, nil)))
+			requireNoError(t, err)
+			tableName := slices.Concat(levels...)[0].BackingSSTNum.String() + ".sst" // OpenEngine does not read it.
+			disk := errorfs.Wrap(f.memory.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				// The limit ends a loop that would stop virtual time.
+				if operation.Kind != failedKind || !strings.HasSuffix(operation.Path, tableName) ||
+					operationCount.Add(1) >= maxOperationCount {
+					return nil
+				}
+				<-isOpen
+				return syscall.EIO
+			}))
+			engine, _, err := OpenEngine(newConfig(disk))
+			requireNoError(t, err)
+			close(isOpen)
+			time.Sleep(10 * time.Second)
+			requireNoError(t, engine.Close())
+			if err := engine.health.getFailure(); !errors.Is(err, syscall.EIO) || operationCount.Load() >= maxOperationCount {
+				t.Fatalf("failure=%v operation_count=%d: expected EIO and fewer than %d", err, operationCount.Load(), maxOperationCount)
+			}
+		})
+	}
+}

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// retryDelay spaces Pebble's retries of a failed flush or compaction, which have no backoff of their own.
+	// retryDelay spaces Pebble's retries of a failed flush, compaction or read of table statistics, which have no backoff.
 	retryDelay = 500 * time.Millisecond
 	// diskFullDuration is how long the disk counts as full after a write found no space.
 	diskFullDuration = 3 * retryDelay
@@ -98,7 +98,6 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		BackgroundError: h.handleBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			_ = h.delayRetry() // The collector of table statistics rereads a corrupt table without a backoff.
 			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 		FlushBegin:    h.handleFlushBegin,
@@ -214,6 +213,15 @@ func (h *healthMonitor) delayRetry() error {
 	return h.getFailure()
 }
 
+// admitTableRead returns the engine's failure, after a delay. Pebble's collector of table statistics starts again at
+// once after any error. It cannot be delayed in BackgroundError, which flushes and compactions call under Pebble's mutex.
+func (h *healthMonitor) admitTableRead() error {
+	if h.getFailure() == nil {
+		return nil
+	}
+	return h.delayRetry()
+}
+
 // guardedFS delays Pebble's retries, and freezes its files after a failure. A manifest record whose sync failed may
 // be on disk or not, so neither a further record nor the deletion of a table that it names is safe.
 //
@@ -264,8 +272,29 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 	})
 	if file == nil {
 		file = vfs.NewMemFile(nil)
+	} else if strings.HasPrefix(g.PathBase(name), "MANIFEST-") {
+		file = newManifestFile(file, g.FS, name)
 	}
 	return &guardedFile{file, g.health}, nil
+}
+
+// Open presents Pebble's options file as empty, so that damage to it cannot prevent a start. Pebble replaces it on each
+// start, and the manifest names the comparer too.
+func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(g.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
+	if !isTableFile(name) {
+		return g.FS.Open(name, options...)
+	}
+	if err := g.health.admitTableRead(); err != nil {
+		return nil, err
+	}
+	file, err := g.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedTable{file, g.health}, nil
 }
 
 func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
@@ -308,6 +337,19 @@ func (g *guardedFile) Write(data []byte) (int, error) {
 func (g *guardedFile) Sync() error {
 	g.health.runUnlessFailed(g.File.Sync)
 	return nil
+}
+
+// guardedTable is a table that is open for reading.
+type guardedTable struct {
+	vfs.File
+	health *healthMonitor
+}
+
+func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := g.health.admitTableRead(); err != nil {
+		return 0, err
+	}
+	return g.File.ReadAt(buffer, offset)
 }
 
 // classifyOpenError also counts a missing or truncated file as corruption, which Pebble does not mark as such.

@@ -100,8 +100,11 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.runPeriodically(callTimeout, s.renewCallContext)
 	s.checkDiskSpace()
 
+	err := s.directory.CheckSubdirectories("engine", "log")
+	if err != nil {
+		return fmt.Errorf("%w: %w", multiraft.ErrStaleDisk, err)
+	}
 	var ranges []*mvcc.Range
-	var err error
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
 		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
@@ -124,6 +127,9 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		return err
 	}
 	if err := s.replicas.update(func() error { return s.addReplicas(ranges, false) }); err != nil {
+		return err
+	}
+	if err := s.directory.MarkInitialized(); err != nil {
 		return err
 	}
 	if err := s.host.Start(ctx, recorded); err != nil {

@@ -23,6 +23,7 @@ const (
 	MethodLoadRows       Method = 20 // LoadRowsRequest, Empty.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
+	MethodProbeStore       Method = 29 // Empty, NodeRecord: the address and registration token of the store.
 	MethodGetMetaPositions Method = 31 // MetaPositionsRequest, LogPositions.
 )
 

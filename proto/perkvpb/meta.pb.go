@@ -854,6 +854,7 @@ type RegisterStoreResponse struct {
 	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	RecordedPosition *LogPosition           `protobuf:"bytes,2,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"` // The highest position on record for node_id.
 	Settings         *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	WasDrained       bool                   `protobuf:"varint,50,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // RemoveNode has removed the store. Nothing was registered, and the store must exit.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -907,6 +908,13 @@ func (x *RegisterStoreResponse) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *RegisterStoreResponse) GetWasDrained() bool {
+	if x != nil {
+		return x.WasDrained
+	}
+	return false
 }
 
 type HotKey struct {
@@ -1367,6 +1375,7 @@ type StoreHeartbeatResponse struct {
 	NewerRanges     []*RangeDescriptor     `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                       // Current descriptors of leaderless_ranges.
 	ReleasedNodeIds []uint32               `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"` // former_node_ids that no range includes any more.
 	MetaPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
+	Cluster         *GetClusterResponse    `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	RemovalCheck    *RemovalCheck          `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
 	DownNodeIds     []uint32               `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"` // Stores that send no heartbeats.
 	unknownFields   protoimpl.UnknownFields
@@ -1448,6 +1457,13 @@ func (x *StoreHeartbeatResponse) GetReleasedNodeIds() []uint32 {
 func (x *StoreHeartbeatResponse) GetMetaPositions() []*LogPosition {
 	if x != nil {
 		return x.MetaPositions
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatResponse) GetCluster() *GetClusterResponse {
+	if x != nil {
+		return x.Cluster
 	}
 	return nil
 }
@@ -2318,11 +2334,13 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12-\n" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
-	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"\xb5\x01\n" +
+	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"\xd6\x01\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
-	"\bsettings\x18\x03 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\"F\n" +
+	"\bsettings\x18\x03 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
+	"\vwas_drained\x182 \x01(\bR\n" +
+	"wasDrained\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\x8a\x01\n" +
@@ -2375,7 +2393,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
 	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
-	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\"\xe4\x03\n" +
+	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\"\xa1\x04\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -2384,7 +2402,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"firstRange\x12A\n" +
 	"\fnewer_ranges\x18\x05 \x03(\v2\x1e.perkv.cluster.RangeDescriptorR\vnewerRanges\x12*\n" +
 	"\x11released_node_ids\x18\x06 \x03(\rR\x0freleasedNodeIds\x12A\n" +
-	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12@\n" +
+	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12;\n" +
+	"\acluster\x182 \x01(\v2!.perkv.cluster.GetClusterResponseR\acluster\x12@\n" +
 	"\rremoval_check\x18\b \x01(\v2\x1b.perkv.cluster.RemovalCheckR\fremovalCheck\x12\"\n" +
 	"\rdown_node_ids\x18\x14 \x03(\rR\vdownNodeIds\"9\n" +
 	"\fRemovalCheck\x12\x0e\n" +
@@ -2525,22 +2544,23 @@ var file_perkvpb_meta_proto_depIdxs = []int32{
 	36, // 20: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
 	36, // 21: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
 	35, // 22: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	19, // 23: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
-	37, // 24: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	16, // 25: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
-	34, // 26: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	27, // 27: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	27, // 28: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	22, // 29: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	28, // 30: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	14, // 31: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	33, // 32: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	28, // 33: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	0,  // 23: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	19, // 24: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
+	37, // 25: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	16, // 26: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
+	34, // 27: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
+	27, // 28: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	27, // 29: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	22, // 30: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	28, // 31: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	14, // 32: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	33, // 33: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	28, // 34: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_proto_init() }

@@ -87,6 +87,7 @@ type NodeRecord struct {
 	RegistrationToken uint64                 `protobuf:"fixed64,5,opt,name=registration_token,json=registrationToken,proto3" json:"registration_token,omitempty"`
 	IsMeta            bool                   `protobuf:"varint,6,opt,name=is_meta,json=isMeta,proto3" json:"is_meta,omitempty"`
 	Phase             NodePhase              `protobuf:"varint,7,opt,name=phase,proto3,enum=perkv.cluster.NodePhase" json:"phase,omitempty"`
+	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // RemoveNode removed the node, so its data directory must not join again.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -168,6 +169,13 @@ func (x *NodeRecord) GetPhase() NodePhase {
 		return x.Phase
 	}
 	return NodePhase_NODE_PHASE_ACTIVE
+}
+
+func (x *NodeRecord) GetWasDrained() bool {
+	if x != nil {
+		return x.WasDrained
+	}
+	return false
 }
 
 // Genesis describes a new cluster. Every founder derives the same initial state from it.
@@ -873,6 +881,8 @@ type MetaCommand struct {
 	//	*MetaCommand_SetLayout
 	//	*MetaCommand_RaiseReadSafePoint
 	//	*MetaCommand_ReinstateStore
+	//	*MetaCommand_ReinstateMember
+	//	*MetaCommand_FinishDrain
 	//	*MetaCommand_UpdateFences
 	//	*MetaCommand_DeclareNodeLost
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
@@ -1025,6 +1035,24 @@ func (x *MetaCommand) GetReinstateStore() *NodeRecord {
 	return nil
 }
 
+func (x *MetaCommand) GetReinstateMember() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_ReinstateMember); ok {
+			return x.ReinstateMember
+		}
+	}
+	return 0
+}
+
+func (x *MetaCommand) GetFinishDrain() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_FinishDrain); ok {
+			return x.FinishDrain
+		}
+	}
+	return 0
+}
+
 func (x *MetaCommand) GetUpdateFences() *UpdateFencesRequest {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_UpdateFences); ok {
@@ -1095,6 +1123,14 @@ type MetaCommand_ReinstateStore struct {
 	ReinstateStore *NodeRecord `protobuf:"bytes,12,opt,name=reinstate_store,json=reinstateStore,proto3,oneof"` // A replaced store has returned with its data directory.
 }
 
+type MetaCommand_ReinstateMember struct {
+	ReinstateMember uint32 `protobuf:"varint,50,opt,name=reinstate_member,json=reinstateMember,proto3,oneof"` // A replaced meta member runs, and the membership still includes it.
+}
+
+type MetaCommand_FinishDrain struct {
+	FinishDrain uint32 `protobuf:"varint,51,opt,name=finish_drain,json=finishDrain,proto3,oneof"` // finish_node_removal for a draining node. It also sets was_drained.
+}
+
 type MetaCommand_UpdateFences struct {
 	UpdateFences *UpdateFencesRequest `protobuf:"bytes,30,opt,name=update_fences,json=updateFences,proto3,oneof"`
 }
@@ -1126,6 +1162,10 @@ func (*MetaCommand_SetLayout) isMetaCommand_Command() {}
 func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReinstateStore) isMetaCommand_Command() {}
+
+func (*MetaCommand_ReinstateMember) isMetaCommand_Command() {}
+
+func (*MetaCommand_FinishDrain) isMetaCommand_Command() {}
 
 func (*MetaCommand_UpdateFences) isMetaCommand_Command() {}
 
@@ -1184,17 +1224,21 @@ func (x *ProbeMemberRequest) GetNeedsLoggedState() bool {
 }
 
 type ProbeMemberResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Member          *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
-	ClusterId       uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the receiver has never belonged to a cluster.
-	Genesis         *Genesis               `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`                        // Absent while the receiver has no state.
-	Cluster         *GetClusterResponse    `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	IsLeader        bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	Caller          *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                          // The receiver's record of the caller.
-	CallerPositions []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"` // What the receiver remembers of the caller's log.
-	LoggedState     *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`            // The membership, nodes and positions at the end of the receiver's log.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Member            *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
+	ClusterId         uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the receiver has never belonged to a cluster.
+	Genesis           *Genesis               `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`                        // Absent while the receiver has no state.
+	Cluster           *GetClusterResponse    `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	IsLeader          bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Caller            *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                                    // The receiver's record of the caller.
+	CallerPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"`           // What the receiver remembers of the caller's log.
+	IsCallerExcluded  bool                   `protobuf:"varint,8,opt,name=is_caller_excluded,json=isCallerExcluded,proto3" json:"is_caller_excluded,omitempty"`     // The caller was replaced, and a committed membership excludes it.
+	IsStarted         bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                            // The receiver has verified its disk and takes part in Raft.
+	DiskFault         string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
+	HasJoinedRecently bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
+	LoggedState       *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                      // The membership, nodes and positions at the end of the receiver's log.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeMemberResponse) Reset() {
@@ -1276,6 +1320,34 @@ func (x *ProbeMemberResponse) GetCallerPositions() []*LogPosition {
 	return nil
 }
 
+func (x *ProbeMemberResponse) GetIsCallerExcluded() bool {
+	if x != nil {
+		return x.IsCallerExcluded
+	}
+	return false
+}
+
+func (x *ProbeMemberResponse) GetIsStarted() bool {
+	if x != nil {
+		return x.IsStarted
+	}
+	return false
+}
+
+func (x *ProbeMemberResponse) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
+}
+
+func (x *ProbeMemberResponse) GetHasJoinedRecently() bool {
+	if x != nil {
+		return x.HasJoinedRecently
+	}
+	return false
+}
+
 func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
 	if x != nil {
 		return x.LoggedState
@@ -1339,7 +1411,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x12perkvpb/meta.proto\"\xee\x01\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x12perkvpb/meta.proto\"\x8f\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1348,7 +1420,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12-\n" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12\x17\n" +
 	"\ais_meta\x18\x06 \x01(\bR\x06isMeta\x12.\n" +
-	"\x05phase\x18\a \x01(\x0e2\x18.perkv.cluster.NodePhaseR\x05phase\"\x9b\x01\n" +
+	"\x05phase\x18\a \x01(\x0e2\x18.perkv.cluster.NodePhaseR\x05phase\x12\x1f\n" +
+	"\vwas_drained\x18\b \x01(\bR\n" +
+	"wasDrained\"\x9b\x01\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
@@ -1407,7 +1481,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\x9d\x06\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xef\x06\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1424,13 +1498,15 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"set_layout\x18\n" +
 	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
 	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12D\n" +
-	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12I\n" +
+	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12+\n" +
+	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12#\n" +
+	"\ffinish_drain\x183 \x01(\rH\x00R\vfinishDrain\x12I\n" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
 	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLostB\t\n" +
 	"\acommand\"[\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xaa\x03\n" +
+	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xc6\x04\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1439,7 +1515,14 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\v2!.perkv.cluster.GetClusterResponseR\acluster\x12\x1b\n" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x121\n" +
 	"\x06caller\x18\x06 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06caller\x12E\n" +
-	"\x10caller_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\x0fcallerPositions\x12;\n" +
+	"\x10caller_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\x0fcallerPositions\x12,\n" +
+	"\x12is_caller_excluded\x18\b \x01(\bR\x10isCallerExcluded\x12\x1d\n" +
+	"\n" +
+	"is_started\x18\t \x01(\bR\tisStarted\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x18\n" +
+	" \x01(\tR\tdiskFault\x12.\n" +
+	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12;\n" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\"`\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
@@ -1551,6 +1634,8 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetLayout)(nil),
 		(*MetaCommand_RaiseReadSafePoint)(nil),
 		(*MetaCommand_ReinstateStore)(nil),
+		(*MetaCommand_ReinstateMember)(nil),
+		(*MetaCommand_FinishDrain)(nil),
 		(*MetaCommand_UpdateFences)(nil),
 		(*MetaCommand_DeclareNodeLost)(nil),
 	}

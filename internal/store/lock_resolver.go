@@ -53,6 +53,16 @@ func isDecided(status *pb.CheckStatusResponse) bool {
 		status.GetState() == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK
 }
 
+// isInvisibleAt reports whether status, the answer to a query with readTS, proves that the transaction does not commit
+// at or before readTS. Below the primary's safe point a missing commit record proves nothing: it may have been collected
+// after a later leader resolved the lock. Only the removal of the lock, which a quorum replicates, then lets a read pass.
+func isInvisibleAt(status *pb.CheckStatusResponse, readTS kv.Timestamp) bool {
+	if status.State == pb.TransactionState_TRANSACTION_STATE_COMMITTED {
+		return status.CommitTs > readTS
+	}
+	return status.State == pb.TransactionState_TRANSACTION_STATE_LOCKED || !status.IsBelowSafePoint
+}
+
 // isAnswerTo reports whether the finished look-up also answers query. An undecided status holds only up to the
 // timestamp that was sent or pushed.
 func (l *statusLookup) isAnswerTo(query statusQuery) bool {
@@ -117,6 +127,10 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 	if err != nil {
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
 			lock.Key, lock.PrimaryKey, err)
+	}
+	if status.State == pb.TransactionState_TRANSACTION_STATE_ABSENT && status.IsBelowSafePoint && !query.rollbackIfAbsent {
+		query.rollbackIfAbsent = true // The primary refuses the prewrite, and no read passes lock until it is removed.
+		return s.requestStatus(lock, query)
 	}
 	return status, nil
 }

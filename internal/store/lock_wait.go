@@ -47,7 +47,7 @@ func (v *rangeView) startLookup(lock *mvcc.Lock, readTS kv.Timestamp) <-chan str
 	commitsLater := make(chan struct{})
 	v.store.tasks.Go(func() {
 		status, err := v.store.getStatus(lock, statusQuery{readTS: readTS})
-		if err == nil && (status.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED || status.CommitTs > readTS) {
+		if err == nil && isInvisibleAt(status, readTS) {
 			close(commitsLater)
 		}
 	})

@@ -43,6 +43,10 @@ func CreateCertificates(directory string, hosts ...string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
+	previousHosts, err := listNodeHosts(directory)
+	if err != nil {
+		return err
+	}
 	authority, err := loadOrCreateAuthority(directory)
 	if err != nil {
 		return err
@@ -57,7 +61,7 @@ func CreateCertificates(directory string, hosts ...string) error {
 		if role == RoleNode {
 			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 			loopbackHosts := []string{"localhost", "127.0.0.1", "::1"}
-			addHosts(template, slices.Concat(hosts, listNodeHosts(directory), loopbackHosts))
+			addHosts(template, slices.Concat(hosts, previousHosts, loopbackHosts))
 		}
 		if err := issueCertificate(directory, role.String(), template, &authority); err != nil {
 			return err
@@ -92,17 +96,27 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 	return loadKeyPair(directory, authorityName)
 }
 
-// listNodeHosts returns the hosts of the node certificate in directory, if there is one.
-func listNodeHosts(directory string) []string {
-	pair, err := loadKeyPair(directory, RoleNode.String())
-	if err != nil {
-		return nil
+// listNodeHosts returns the hosts of the node certificate in directory, if there is one. It does not need the key.
+func listNodeHosts(directory string) ([]string, error) {
+	path := getCertificatePath(directory, RoleNode.String())
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	hosts := pair.Leaf.DNSNames
-	for _, address := range pair.Leaf.IPAddresses {
+	if block, _ := pem.Decode(content); block != nil {
+		content = block.Bytes
+	}
+	certificate, err := x509.ParseCertificate(content)
+	if err != nil {
+		return nil, fmt.Errorf("read the hosts of %q: %w: delete the file and pass every host with --hosts", path, err)
+	}
+	hosts := certificate.DNSNames
+	for _, address := range certificate.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
-	return hosts
+	return hosts, nil
 }
 
 func addHosts(template *x509.Certificate, hosts []string) {

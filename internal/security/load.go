@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"sync"
@@ -13,12 +14,14 @@ import (
 )
 
 // LoadServerConfig returns the configuration of a node's listeners, from ca.crt, node.crt and node.key in directory.
-// It requires a client certificate with a role. Each handshake uses the current content of the files.
-func LoadServerConfig(directory string) (*tls.Config, error) {
+// It requires a client certificate with a role. Each handshake uses the current content of the files, unless a new
+// certificate drops one of advertisedHosts.
+func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config, error) {
 	loader, err := newCredentialLoader(directory, RoleNode)
 	if err != nil {
 		return nil, err
 	}
+	loader.advertisedHosts = advertisedHosts
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true,
@@ -63,7 +66,8 @@ func LoadClientConfig(directory string, role Role) (*tls.Config, error) {
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // RootCAs cannot be reloaded, so VerifyConnection replaces the default verification.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &loader.getCredentials().certificate, nil
+			current := loader.getCredentials() // The server's alert would not name the expiry.
+			return &current.certificate, wrapVerificationError(tls.ConnectionState{}, current.checkExpiry(role))
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			// The role is checked first, because its error is clearer than that of the key usage.
@@ -81,6 +85,17 @@ type credentials struct {
 	contents    [][]byte
 	authorities *x509.CertPool
 	certificate tls.Certificate
+	isTrusted   bool // One of authorities signed certificate. A process may start without that, if its peers trust another.
+}
+
+func (c *credentials) checkExpiry(role Role) error {
+	leaf := c.certificate.Leaf
+	if !time.Now().After(leaf.NotAfter) {
+		return nil
+	}
+	return x509.CertificateInvalidError{
+		Cert: leaf, Reason: x509.Expired, Detail: fmt.Sprintf("the local %s.crt expired at %s", role, leaf.NotAfter.Format(time.RFC3339)),
+	}
 }
 
 func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
@@ -98,11 +113,13 @@ func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 }
 
 type credentialLoader struct {
-	directory string
-	role      Role
+	directory       string
+	role            Role
+	advertisedHosts []string
 
-	mutex   sync.Mutex
-	current *credentials
+	mutex       sync.Mutex
+	current     *credentials
+	lastFailure string // The error of the previous reload, which is logged once.
 }
 
 func newCredentialLoader(directory string, role Role) (*credentialLoader, error) {
@@ -117,7 +134,13 @@ func newCredentialLoader(directory string, role Role) (*credentialLoader, error)
 func (l *credentialLoader) getCredentials() *credentials {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	_ = l.reloadFiles()
+	switch err := l.reloadFiles(); {
+	case err == nil:
+		l.lastFailure = ""
+	case err.Error() != l.lastFailure:
+		l.lastFailure = err.Error()
+		slog.Error("certificate reload failed: the previous files stay in use", "directory", l.directory, "error", err)
+	}
 	return l.current
 }
 
@@ -129,7 +152,8 @@ func (l *credentialLoader) reloadFiles() error {
 	key, keyErr := os.ReadFile(getKeyPath(l.directory, name))
 	err := errors.Join(authorityErr, certificateErr, keyErr)
 	next := &credentials{contents: [][]byte{authority, certificate, key}, authorities: x509.NewCertPool()}
-	if err != nil || l.current != nil && slices.EqualFunc(l.current.contents, next.contents, bytes.Equal) {
+	isUnchanged := l.current != nil && slices.EqualFunc(l.current.contents, next.contents, bytes.Equal)
+	if err != nil || isUnchanged && l.current.checkExpiry(l.role) == nil {
 		return err
 	}
 	if !next.authorities.AppendCertsFromPEM(authority) {
@@ -141,9 +165,22 @@ func (l *credentialLoader) reloadFiles() error {
 	if role := getCertificateRole(next.certificate.Leaf); role != l.role {
 		return fmt.Errorf("%s.crt has the %s role: expected the %s role", name, role, l.role)
 	}
-	if expiry := next.certificate.Leaf.NotAfter; time.Now().After(expiry) {
-		return fmt.Errorf("%s.crt expired at %s: renew it with perkv certs create", name, expiry.Format(time.RFC3339))
+	if err := next.checkExpiry(l.role); err != nil {
+		return fmt.Errorf("%w: renew it with perkv certs create", err)
 	}
+	for _, host := range l.advertisedHosts {
+		if l.current.certificate.Leaf.VerifyHostname(host) == nil && next.certificate.Leaf.VerifyHostname(host) != nil {
+			return fmt.Errorf("%s.crt lacks the advertised host %q: add it with perkv certs create --hosts", name, host)
+		}
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(next.certificate.Certificate...))
+	if err == nil {
+		err = next.verifyChain(chain, x509.ExtKeyUsageAny)
+	}
+	if err != nil && l.current != nil && l.current.isTrusted {
+		return fmt.Errorf("verify %s.crt against ca.crt: %w", name, err)
+	}
+	next.isTrusted = err == nil
 	l.current = next
 	return nil
 }

@@ -105,7 +105,9 @@ func TestSecondCreationKeepsAuthorityKeysAndHosts(t *testing.T) {
 		}
 	}
 	expected := []string{"first.example", "localhost", "second.example", "127.0.0.1", "192.0.2.1", "::1"}
-	if hosts := listNodeHosts(directory); !slices.Equal(hosts, expected) {
+	hosts, err := listNodeHosts(directory)
+	requireSuccess(t, err)
+	if !slices.Equal(hosts, expected) {
 		t.Errorf("hosts are %v: expected %v", hosts, expected)
 	}
 }
@@ -136,7 +138,19 @@ func TestChangedFilesApplyWithoutRestart(t *testing.T) {
 
 	copyFiles(t, nextDirectory, serverDirectory, "node.crt") // It does not match node.key, so the old pair stays.
 	requireSuccess(t, connect())
-	copyFiles(t, nextDirectory, serverDirectory, "node.key", "ca.crt")
+	logDirectory := t.TempDir()
+	logFile, err := os.Create(filepath.Join(logDirectory, "log"))
+	requireSuccess(t, err)
+	defer logFile.Close()
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(logFile)
+	copyFiles(t, nextDirectory, serverDirectory, "node.key") // ca.crt did not sign the new pair, so the old pair stays.
+	requireSuccess(t, connect())
+	requireSuccess(t, connect())
+	if output := string(readFile(t, logDirectory, "log")); strings.Count(output, "verify node.crt against ca.crt") != 1 {
+		t.Fatalf("the log is %q: expected the reload error once", output)
+	}
+	copyFiles(t, nextDirectory, serverDirectory, "ca.crt")
 	requireError(t, connect(), "unknown authority")
 	copyFiles(t, nextDirectory, clientDirectory, "ca.crt")
 	if connect() == nil {

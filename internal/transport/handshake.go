@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,6 +81,11 @@ func explainTLSError(err error) error {
 			return newTLSMismatchError("plaintext", "TLS")
 		}
 		return fmt.Errorf("peer is not a perkv node: %w", err)
+	}
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+			"TLS handshake failed: %v: renew the certificate %q with `perkv certs create`, or correct the clock",
+			err, invalid.Cert.Subject)
 	}
 	_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
 	if operation, ok := errors.AsType[*net.OpError](err); isRejected || ok && operation.Op == "remote error" {

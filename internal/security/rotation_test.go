@@ -1,0 +1,57 @@
+package security
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestReplacedNodeKeyKeepsHosts(t *testing.T) {
+	directory := createDirectory(t, "db1.example.com", "192.0.2.1")
+	requireSuccess(t, os.Remove(getKeyPath(directory, "node")))
+	requireSuccess(t, CreateCertificates(directory))
+	pair, err := loadKeyPair(directory, "node")
+	requireSuccess(t, err)
+	requireSuccess(t, pair.Leaf.VerifyHostname("db1.example.com"))
+	requireSuccess(t, pair.Leaf.VerifyHostname("192.0.2.1"))
+
+	requireSuccess(t, os.WriteFile(getCertificatePath(directory, "node"), []byte("damaged"), 0o600))
+	requireError(t, CreateCertificates(directory), "--hosts")
+}
+
+func TestReloadRefusesACertificateThatCallersWouldReject(t *testing.T) {
+	const host = "db1.example.com"
+	for name, test := range map[string]struct {
+		changeTemplate func(*x509.Certificate)
+		isAccepted     bool
+	}{
+		"renewed":                 {func(*x509.Certificate) {}, true},
+		"other host dropped":      {func(template *x509.Certificate) { template.DNSNames = []string{host} }, true},
+		"advertised host dropped": {func(template *x509.Certificate) { template.DNSNames = nil }, false},
+		"not yet valid":           {func(template *x509.Certificate) { template.NotBefore = time.Now().Add(time.Hour) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := createDirectory(t, host, "db2.example.com")
+			config, err := LoadServerConfig(directory, host)
+			requireSuccess(t, err)
+			authority, err := loadKeyPair(directory, authorityName)
+			requireSuccess(t, err)
+			previous, err := loadKeyPair(directory, "node")
+			requireSuccess(t, err)
+			template := *previous.Leaf
+			test.changeTemplate(&template)
+			encoded, err := x509.CreateCertificate(rand.Reader, &template, authority.Leaf, template.PublicKey, authority.PrivateKey)
+			requireSuccess(t, err)
+			requireSuccess(t, writePEMFile(getCertificatePath(directory, "node"), os.O_TRUNC, 0o644, "CERTIFICATE", encoded))
+
+			current, err := config.GetCertificate(&tls.ClientHelloInfo{})
+			requireSuccess(t, err)
+			if isAccepted := !current.Leaf.Equal(previous.Leaf); isAccepted != test.isAccepted {
+				t.Fatalf("isAccepted=%t: expected %t", isAccepted, test.isAccepted)
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,11 @@ type Client struct {
 // NewClient connects to the cluster. It tries each endpoint once, and fails with ErrUnavailable, naming each cause,
 // if none is reachable or the cluster is not initialized.
 func NewClient(ctx context.Context, config Config) (*Client, error) {
-	opened, isOwned, err := connection.GetOrOpen(ctx, config.TLS, config.Endpoints)
+	endpoints := make([]string, len(config.Endpoints))
+	for index, endpoint := range config.Endpoints {
+		endpoints[index] = strings.TrimSpace(endpoint) // Splitting "a, b" at its comma leaves a space.
+	}
+	opened, isOwned, err := connection.GetOrOpen(ctx, config.TLS, endpoints)
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -42,7 +42,7 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 	if ttl < time.Millisecond {
 		return newError(ErrInvalidArgument, "hold ttl=%v: expected at least 1ms", ttl)
 	}
-	if err := c.connection.Meta.ValidateTimestamp(ctx, kv.Timestamp(ts)); err != nil {
+	if err := c.validatePastTimestamp(ctx, ts); err != nil {
 		return convertError(err)
 	}
 	return convertError(setHold(ctx, c.connection.Meta, name, kv.Timestamp(ts), ttl))

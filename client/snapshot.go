@@ -4,9 +4,11 @@ import (
 	"context"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // KeyValue is one row of a scan.
@@ -67,7 +69,7 @@ func (c *Client) OpenSnapshotAt(ctx context.Context, ts Timestamp) (*Snapshot, e
 	if err := c.checkOpen(); err != nil {
 		return nil, err
 	}
-	if err := c.connection.Meta.ValidateTimestamp(ctx, kv.Timestamp(ts)); err != nil {
+	if err := c.validatePastTimestamp(ctx, ts); err != nil {
 		return nil, convertError(err)
 	}
 	snapshot := &Snapshot{client: c}
@@ -75,6 +77,25 @@ func (c *Client) OpenSnapshotAt(ctx context.Context, ts Timestamp) (*Snapshot, e
 		return nil, convertError(err)
 	}
 	return snapshot, nil
+}
+
+// unixTimeRatio is at most the ratio of a timestamp to the Unix time of the same instant, in s, ms or us.
+const unixTimeRatio = 128
+
+// validatePastTimestamp refuses a timestamp ahead of the oracle, and a Unix time that was taken for a timestamp. The GC
+// safe point refuses the latter too, but it is 0 in a new cluster.
+func (c *Client) validatePastTimestamp(ctx context.Context, ts Timestamp) error {
+	meta := c.connection.Meta
+	// Validating at least 1 makes a new client learn the oracle's time.
+	if err := meta.ValidateTimestamp(ctx, max(kv.Timestamp(ts), 1)); err != nil {
+		return err
+	}
+	if kv.Timestamp(ts) < meta.GetHighestTimestamp()/unixTimeRatio {
+		return kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
+			"timestamp %d (%s) predates the cluster: expected Unix milliseconds << 18, not a Unix time",
+			ts, ts.GetTime().UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Close releases the snapshot, which holds back GC for as long as it is open. Further calls have no effect.

@@ -9,8 +9,8 @@ type certsCommand struct {
 }
 
 type certsCreateCommand struct {
-	CertsDirectory string   `required:"" type:"path" aliases:"directory" placeholder:"DIR" help:"Output directory."`
-	Hosts          []string `placeholder:"HOST" help:"Names and IP addresses of the nodes. Loopback is always included."`
+	CertsDirectory string    `required:"" type:"path" aliases:"directory" placeholder:"DIR" help:"Output directory."`
+	Hosts          commaList `placeholder:"HOST" help:"Names and IP addresses of the nodes. Loopback is always included."`
 	outputFlags
 }
 

@@ -20,7 +20,7 @@ import (
 type rowOutput struct {
 	Key    string           `json:"key"`
 	Value  string           `json:"value"`
-	ReadTS client.Timestamp `json:"read_ts"`
+	ReadTS client.Timestamp `json:"read_ts,string"`
 }
 
 func newRowOutput(key, value []byte, snapshot *client.Snapshot) rowOutput {
@@ -62,6 +62,11 @@ func (c *getCommand) Run(ctx context.Context) error {
 	})
 }
 
+// commitOutput is the JSON form of a commit.
+type commitOutput struct {
+	CommitTS client.Timestamp `json:"commit_ts,string"`
+}
+
 // writeFlags are shared by the commands that commit a transaction.
 type writeFlags struct {
 	escapeFlags
@@ -75,7 +80,7 @@ func (f *writeFlags) commitWrite(ctx context.Context, write func(*client.Transac
 		if err != nil {
 			return err
 		}
-		return f.printLine(map[string]client.Timestamp{"commit_ts": commitTS}, "%d", commitTS)
+		return f.printLine(commitOutput{commitTS}, "%d", commitTS)
 	})
 }
 

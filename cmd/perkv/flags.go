@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -21,7 +23,7 @@ import (
 
 // connectionFlags is embedded in every command that connects to a cluster.
 type connectionFlags struct {
-	Endpoints      []string      `default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of meta members."`
+	Endpoints      commaList     `default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of meta members."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"10s" help:"Limit on each operation."`
 }
@@ -73,10 +75,14 @@ func (f *connectionFlags) runOperation(ctx context.Context, run func(context.Con
 	})
 }
 
+// hostPattern matches the characters of a DNS name or an IP address with a zone.
+var hostPattern = regexp.MustCompile(`^[\w.:%-]*$`)
+
 func validateAddresses(flagName string, addresses ...string) error {
 	for _, address := range addresses {
-		_, port, err := net.SplitHostPort(address)
-		if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
+		host, port, err := net.SplitHostPort(address)
+		_, portErr := strconv.ParseUint(port, 10, 16)
+		if err != nil || portErr != nil || !hostPattern.MatchString(host) {
 			return fmt.Errorf("%s has the address %q: expected host:port", flagName, address)
 		}
 	}
@@ -87,6 +93,19 @@ func validateAddresses(flagName string, addresses ...string) error {
 func popText(ctx *kong.DecodeContext, description string) (string, error) {
 	token, err := ctx.Scan.PopValue(description)
 	return token.String(), err
+}
+
+// commaList is a flag such as "a, b". Spaces around an element and empty elements are ignored. The flag may be repeated.
+type commaList []string
+
+func (l *commaList) Decode(ctx *kong.DecodeContext) error {
+	text, err := popText(ctx, "list")
+	for element := range strings.SplitSeq(text, ",") {
+		if element = strings.TrimSpace(element); element != "" {
+			*l = append(*l, element)
+		}
+	}
+	return err
 }
 
 // byteSize is a flag such as 256MiB.

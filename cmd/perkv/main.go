@@ -62,7 +62,11 @@ func main() {
 	if len(os.Args) > 1 && os.Args[1] == localcluster.RoleStore {
 		process.LimitMallocArenas()
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		stopSignals = append(stopSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	err := runCommandLine(ctx, os.Args[1:])
 	stop()
 	if err != nil {
@@ -76,6 +80,7 @@ func runCommandLine(ctx context.Context, arguments []string) error {
 		kong.Name("perkv"), kong.Description("A distributed transactional key-value database."),
 		kong.DefaultEnvars("PERKV"), kong.WithHyphenPrefixedParameters(true),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.Vars{"default_api": workload.DefaultAPI}, kong.BindFor(ctx))
 	if err != nil {
 		return err

@@ -33,9 +33,9 @@ const (
 )
 
 type metaCommand struct {
-	Listen               string   `default:"127.0.0.1:7400" help:"Address to listen on."`
-	Join                 []string `placeholder:"ADDRESS" help:"Meta members. Omit it for a single member."`
-	MaxOracleRequestRate uint32   `placeholder:"RATE" help:"Requests/s above which the oracle paces its callers."`
+	Listen               string    `default:"127.0.0.1:7400" help:"Address to listen on."`
+	Join                 commaList `placeholder:"ADDRESS" help:"Meta members. Omit it for a single member."`
+	MaxOracleRequestRate uint32    `placeholder:"RATE" help:"Requests/s above which the oracle paces its callers."`
 	serverFlags
 }
 
@@ -47,8 +47,8 @@ func (c *metaCommand) Run(ctx context.Context) error {
 }
 
 type storeCommand struct {
-	Listen string   `default:"127.0.0.1:7403" help:"Address to listen on."`
-	Join   []string `required:"" placeholder:"ADDRESS" help:"Addresses of meta members."`
+	Listen string    `default:"127.0.0.1:7403" help:"Address to listen on."`
+	Join   commaList `required:"" placeholder:"ADDRESS" help:"Addresses of meta members."`
 	serverFlags
 }
 
@@ -87,7 +87,8 @@ func runServer[Server server](
 		return err
 	}
 	if flags.CertsDirectory != "" {
-		if config.ServerTLS, err = security.LoadServerConfig(flags.CertsDirectory); err != nil {
+		advertisedHost, _, _ := net.SplitHostPort(config.AdvertiseAddress) // resolveAddresses has validated it.
+		if config.ServerTLS, err = security.LoadServerConfig(flags.CertsDirectory, advertisedHost); err != nil {
 			return err
 		}
 		if config.ClientTLS, err = security.LoadClientConfig(flags.CertsDirectory, security.RoleNode); err != nil {

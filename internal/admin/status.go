@@ -27,8 +27,8 @@ type Status struct {
 	UnavailableRangeCount     uint32       `json:"unavailable_range_count"`
 	IsDirectoryComplete       bool         `json:"is_directory_complete"`
 	LockCount                 uint64       `json:"lock_count"`
-	ReadSafePoint             kv.Timestamp `json:"read_safe_point"`
-	GCSafePoint               kv.Timestamp `json:"gc_safe_point"`
+	ReadSafePoint             kv.Timestamp `json:"read_safe_point,string"`
+	GCSafePoint               kv.Timestamp `json:"gc_safe_point,string"`
 	Settings                  Settings     `json:"settings"`
 	MetaMembers               []Node       `json:"meta_members"`
 	Stores                    []Node       `json:"stores"`
@@ -70,7 +70,7 @@ func (n Node) IsLive() bool { return n.State == StateUp || n.State == StateDrain
 // Hold keeps a timestamp readable.
 type Hold struct {
 	Name           string       `json:"name"`
-	Timestamp      kv.Timestamp `json:"timestamp"`
+	Timestamp      kv.Timestamp `json:"timestamp,string"`
 	RemainingTTLMS uint64       `json:"remaining_ttl_ms"`
 }
 

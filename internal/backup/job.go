@@ -42,7 +42,7 @@ type Options struct {
 // Summary describes a backup.
 type Summary struct {
 	ClusterID string `json:"cluster_id"` // Of the cluster that was backed up.
-	Timestamp uint64 `json:"timestamp"`
+	Timestamp uint64 `json:"timestamp,string"`
 	FileCount int    `json:"file_count"`
 	RowCount  int64  `json:"row_count"`
 	DataSize  int64  `json:"data_bytes"` // Of the keys and values.

@@ -13,8 +13,8 @@ export interface Status {
   under_replicated_range_count: number;
   unavailable_range_count: number;
   lock_count: number;
-  read_safe_point: number;
-  gc_safe_point: number;
+  read_safe_point: string;
+  gc_safe_point: string;
   settings: Settings;
   meta_members: ClusterNode[];
   stores: ClusterNode[];
@@ -47,7 +47,7 @@ export interface ClusterNode {
 
 export interface Hold {
   name: string;
-  timestamp: number;
+  timestamp: string;
   remaining_ttl_ms: number;
 }
 

@@ -25,7 +25,7 @@ func TestDataCommandsReadWhatTheyWrote(t *testing.T) {
 	s.requireOutput("", "get", "c")
 	s.requireOutput("a\t2\n"+`b\xff\x0a`+"\t"+`x\x09y\\`, "scan", "a", "c")
 	s.requireOutput("c\t", "scan", "--reverse", "--limit", "1")
-	s.requireOutput(`{"key":"a","value":"1","read_ts":`+firstTS+"}", "scan", "--at", firstTS, "--json")
+	s.requireOutput(`{"key":"a","value":"1","read_ts":"`+firstTS+`"}`, "scan", "--at", firstTS, "--json")
 	s.requireFailure("future", "get", "a", "--at", "2200-01-01T00:00:00Z")
 
 	heldTS := s.runCommand("snapshot", "hold", "audit", "--ttl", "1h")

@@ -56,8 +56,10 @@ var buildBinary = sync.OnceValue(func() error {
 
 // shell runs commands with a fixed set of PERKV_ variables.
 type shell struct {
-	t           *testing.T
-	environment []string
+	t                *testing.T
+	environment      []string
+	binaryPath       string
+	workingDirectory string
 }
 
 // newShell returns a shell whose endpoints are a port without a listener.
@@ -67,7 +69,8 @@ func newShell(t *testing.T) *shell {
 		t.Fatal(err)
 	}
 	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PERKV_") })
-	return &shell{t, append(environment, "PERKV_ENDPOINTS="+findFreeAddress(t), "PERKV_TIMEOUT=1m")}
+	environment = append(environment, "PERKV_ENDPOINTS="+findFreeAddress(t), "PERKV_TIMEOUT=1m")
+	return &shell{t: t, environment: environment, binaryPath: binaryPath}
 }
 
 func (s *shell) setVariable(name, value string) {
@@ -110,7 +113,8 @@ type invocation struct {
 func (s *shell) startCommand(arguments ...string) *invocation {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
-	started := &invocation{Cmd: exec.CommandContext(ctx, binaryPath, arguments...)}
+	started := &invocation{Cmd: exec.CommandContext(ctx, s.binaryPath, arguments...)}
+	started.Dir = s.workingDirectory
 	started.Env, started.Stdout, started.Stderr = s.environment, &started.stdout, &started.stderr
 	started.Cancel = func() error { return started.Process.Signal(syscall.SIGTERM) }
 	started.WaitDelay = 20 * time.Second

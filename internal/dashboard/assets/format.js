@@ -16,10 +16,10 @@ export const formatLatency = (milliseconds) => (milliseconds > 0 ? `${millisecon
 export const formatTime = (unixMS) => `${new Date(unixMS).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 /**
- * Returns the Unix milliseconds of a timestamp. JSON.parse rounds only bits of the 18-bit counter.
- * @param {number} timestamp
+ * Returns the Unix milliseconds of a timestamp.
+ * @param {string} timestamp
  */
-export const getUnixMS = (timestamp) => Math.floor(timestamp / 2 ** 18);
+export const getUnixMS = (timestamp) => Number(BigInt(timestamp) >> 18n);
 
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {

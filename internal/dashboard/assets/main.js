@@ -74,7 +74,7 @@ function renderFigures(status, sample) {
   const liveStoreCount = countLiveNodes(status.stores);
   const { unavailable_range_count: unavailableCount, under_replicated_range_count: underReplicatedCount } = status;
   const usedBytes = sumValues(status.stores, (store) => store.used_bytes);
-  const safePointAge = status.gc_safe_point ? formatDuration(sample.timeMS - getUnixMS(status.gc_safe_point)) : "";
+  const safePointAge = status.gc_safe_point !== "0" ? formatDuration(sample.timeMS - getUnixMS(status.gc_safe_point)) : "";
   updateChildren(getElement("figures"), [
     createFigure("Stores up", `${formatInteger(liveStoreCount)} / ${formatInteger(status.stores.length)}`,
       `${countLiveNodes(status.meta_members)} / ${status.meta_members.length} meta members`,
@@ -114,7 +114,9 @@ function renderStores() {
  */
 function describeGCLimit(status, timeMS) {
   const oldestHold = status.holds[0];
-  if (status.gc_safe_point < status.read_safe_point) return ["It advances once every older lock is settled."];
+  if (BigInt(status.gc_safe_point) < BigInt(status.read_safe_point)) {
+    return ["It advances once every older lock is settled."];
+  }
   if (oldestHold && getUnixMS(oldestHold.timestamp) < timeMS - status.settings.gc_retention_ms) {
     return ["It is limited by the hold ", createElement("code", "", oldestHold.name), "."];
   }
@@ -143,7 +145,7 @@ function renderStatus(status, sample) {
     return { ...member, role: isLeader ? "leader and oracle" : "follower" };
   }));
   holdTable.setRows(status.holds);
-  const safePoint = status.gc_safe_point ? formatTime(getUnixMS(status.gc_safe_point)) : "not set yet";
+  const safePoint = status.gc_safe_point !== "0" ? formatTime(getUnixMS(status.gc_safe_point)) : "not set yet";
   updateChildren(getElement("gc-summary"),
     [createElement("span", "", `The safe point is ${safePoint}. `, ...describeGCLimit(status, sample.timeMS))]);
 }

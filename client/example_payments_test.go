@@ -1,19 +1,21 @@
 package client_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/perkv/perkv/client"
 )
 
-// docs/payments.md quotes the functions of this file.
+// docs/payments.md quotes the functions of this file, and payments_fault_test.go runs them under faults.
 
 var (
+	errInvalidTransfer   = errors.New("expected a positive amount and two different wallets")
 	errInsufficientFunds = errors.New("insufficient funds")
 	errIDInUse           = errors.New("transfer id is in use")
 	errUnknownPayee      = errors.New("unknown payee")
@@ -30,18 +32,32 @@ func getLedgerKey(wallet, transferID string) []byte {
 	return []byte("ledger/" + wallet + "/" + transferID)
 }
 
+func formatDebit(t transfer) string {
+	if strings.Contains(t.payer+t.id, "/") { // The payer "a/b" with the id "c" has the key of "a" with "b/c".
+		return fmt.Sprintf("%d from %q to %s", -t.amount, t.payer, t.payee)
+	}
+	return fmt.Sprint(-t.amount, " to ", t.payee)
+}
+
+func matchesDebit(t transfer, entry []byte) bool {
+	return string(entry) == formatDebit(t) || string(entry) == fmt.Sprint(-t.amount, " to ", t.payee)
+}
+
+// executeTransfer returns nil if this call or an earlier one has paid t. An error says nothing about other calls.
 func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
-	entry := fmt.Append(nil, -t.amount, " to ", t.payee)
+	if t.amount <= 0 || t.payer == t.payee {
+		return errInvalidTransfer
+	}
 	_, err := db.ExecuteBatch(ctx,
-		client.InsertValue(getLedgerKey(t.payer, t.id), entry),
+		client.InsertValue(getLedgerKey(t.payer, t.id), []byte(formatDebit(t))),
 		client.AddInt64WithMinimum(getBalanceKey(t.payer), -t.amount, 0),
 		client.RequireKey(getBalanceKey(t.payee)),
 		client.AddInt64(getBalanceKey(t.payee), t.amount),
-		client.SetValue(getLedgerKey(t.payee, t.id), fmt.Append(nil, t.amount)))
+		client.InsertValue(getLedgerKey(t.payee, t.id+"/"+t.payer), fmt.Append(nil, t.amount)))
 	if failed, ok := errors.AsType[*client.OperationError](err); ok {
 		switch failed.Index {
 		case 0:
-			if !bytes.Equal(failed.Value, entry) {
+			if !matchesDebit(t, failed.Value) {
 				return errIDInUse // By a cancellation record or by another transfer.
 			}
 			return nil // An earlier call with this id has paid.
@@ -49,25 +65,42 @@ func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
 			return errInsufficientFunds
 		case 2:
 			return errUnknownPayee
+		case 4:
+			return errIDInUse
 		}
 	}
 	return err
 }
 
+// settleTransfer tries to pay t within timeout, and otherwise cancels it. Its answer holds for every call with t, past
+// or future, unless err is client.ErrCommitUnknown.
 func settleTransfer(
 	ctx context.Context, db *client.Client, t transfer, timeout time.Duration,
 ) (isPaid bool, err error) {
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = executeTransfer(attemptCtx, db, t)
-	unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err)
-	if !isUnknown {
-		return err == nil, err
+	attemptErr := executeTransfer(attemptCtx, db, t)
+	if attemptErr == nil || errors.Is(attemptErr, errInvalidTransfer) {
+		return attemptErr == nil, attemptErr
 	}
-	if _, isPaid, err = db.ResolveCommit(ctx, unknown.Token); err != nil {
-		return false, unknown // Save unknown.Token.String() and resolve it later, in any process.
+	_, err = db.ExecuteBatch(ctx, client.InsertValue(getLedgerKey(t.payer, t.id), []byte("0 cancelled")))
+	if existing, hasEntry := errors.AsType[*client.OperationError](err); hasEntry {
+		if matchesDebit(t, existing.Value) {
+			return true, nil
+		}
+		err = nil
+		if _, parseErr := strconv.ParseUint(string(existing.Value), 10, 64); parseErr == nil {
+			// A credit whose key lacks the payer may have overwritten the debit. The payee then has such a credit too.
+			_, err = db.ExecuteBatch(ctx, client.CompareValue(getLedgerKey(t.payee, t.id), nil))
+		}
 	}
-	return isPaid, nil
+	switch {
+	case err != nil && !errors.Is(err, client.ErrTooLarge): // Not wrapped: its token would resolve the cancellation.
+		return false, fmt.Errorf("%w: cancel transfer %q: %v", client.ErrCommitUnknown, t.id, err)
+	case errors.Is(attemptErr, client.ErrCommitUnknown):
+		return false, context.DeadlineExceeded
+	}
+	return false, attemptErr
 }
 
 func sumBalances(ctx context.Context, db *client.Client, ts client.Timestamp) (total int64, err error) {

@@ -10,4 +10,6 @@ directory=$(mktemp -d)
 trap '"$directory/perkv" cluster stop --directory "$directory/cluster" || true; rm -rf "$directory"' EXIT
 go build -o "$directory/perkv" ../../cmd/perkv
 "$directory/perkv" cluster start --directory "$directory/cluster" --base-port 0 --memory-limit 256MiB
-node dist/transfer.js "http://$(node -p 'require(process.argv[1]).gateway_address' "$directory/cluster/cluster.json")"
+gateway_url="http://$(node -p 'require(process.argv[1]).gateway_address' "$directory/cluster/cluster.json")"
+node dist/transfer.js "$gateway_url"
+node dist/lost_replies.js "$gateway_url"

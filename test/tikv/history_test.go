@@ -46,15 +46,10 @@ func scanRows(snapshot *txnkv.KVSnapshot, startKey, endKey string, isReverse boo
 	return rows, err
 }
 
-// resolveOutcome returns the commit timestamp of a transaction, or 0 once it is rolled back.
-func resolveOutcome(
-	ctx context.Context, tikv *txnkv.Client, startTS uint64, primaryKey []byte,
-) (commitTS uint64, err error) {
-	err = retry.WaitUntil(ctx, func() error {
-		status, err := tikv.GetLockResolver().GetTxnStatus(startTS, 0, primaryKey)
-		if commitTS = status.CommitTS(); err == nil && status.TTL() != 0 {
-			return fmt.Errorf("start_ts=%d is undecided", startTS)
-		}
+// waitForOutcome repeats resolveOutcome until it succeeds.
+func (f *fixture) waitForOutcome(startTS uint64, primaryKey []byte) (commitTS uint64, err error) {
+	err = retry.WaitUntil(f.ctx, func() (err error) {
+		commitTS, err = resolveOutcome(f.ctx, f.tikv, startTS, primaryKey)
 		return err
 	})
 	return commitTS, err
@@ -68,7 +63,7 @@ type transferWorkload struct {
 	undeterminedCount                  atomic.Int64
 }
 
-// drawWallets returns two keys in ascending order. The first is the primary of a TiKV transaction.
+// drawWallets returns two keys in ascending order.
 func drawWallets() [][]byte {
 	indexes := rand.Perm(walletCount)[:2]
 	return [][]byte{getKey(slices.Min(indexes)), getKey(slices.Max(indexes))}
@@ -123,11 +118,12 @@ func (w *transferWorkload) runTiKVTransfer() {
 	if rand.Float64() < shortTimeoutRate {
 		defer time.AfterFunc(rand.N(10*time.Millisecond), cancel).Stop()
 	}
-	if err = transaction.Commit(ctx); err == nil {
+	primaryKey, err := commitTransaction(ctx, transaction)
+	if err == nil {
 		outcome.Timestamp = getCommitTS(transaction)
 	} else if tikverr.IsErrorUndetermined(err) {
 		w.undeterminedCount.Add(1)
-		if outcome.Timestamp, err = resolveOutcome(w.ctx, w.tikv, transaction.StartTS(), keys[0]); err != nil {
+		if outcome.Timestamp, err = w.waitForOutcome(transaction.StartTS(), primaryKey); err != nil {
 			w.Errorf("resolve start_ts=%d: %v", transaction.StartTS(), err)
 			return
 		}

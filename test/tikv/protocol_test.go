@@ -205,7 +205,7 @@ func TestCommitWithoutMajorityIsUndetermined(t *testing.T) {
 	for _, store := range f.cluster.ListStores() {
 		store.ResumeSyncs()
 	}
-	commitTS, err := resolveOutcome(f.ctx, f.tikv, transaction.StartTS(), []byte("a"))
+	commitTS, err := f.waitForOutcome(transaction.StartTS(), []byte("a"))
 	f.requireSuccess(err)
 	f.requireRows(f.getTimestamp(), map[bool]string{true: "a=1"}[commitTS != 0])
 }

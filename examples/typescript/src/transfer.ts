@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Code, ConnectError, createClient } from "@connectrpc/connect";
+import { ConnectError, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { type ErrorDetail, ErrorDetailSchema, Gateway, Reason } from "./generated/gateway/gateway_pb.js";
 
@@ -33,39 +33,68 @@ function getErrorDetail(error: unknown): ErrorDetail | undefined {
   return ConnectError.from(error).findDetails(ErrorDetailSchema)[0];
 }
 
+/** The transfer may be paid, now or later. Every other error of a transfer means that it is never paid. */
+class UnknownOutcomeError extends Error {}
+
 /** Repeats a call that is safe to repeat while it fails for a temporary cause. */
 async function retryCall<Result>(call: () => Promise<Result>): Promise<Result> {
-  const temporaryCodes = [Code.Aborted, Code.Unavailable, Code.DeadlineExceeded, Code.ResourceExhausted, Code.Unknown];
+  const temporaryReasons = [Reason.COMMIT_UNKNOWN, Reason.UNAVAILABLE, Reason.OVERLOADED, Reason.DISK_FULL];
   for (let attemptCount = 1; ; attemptCount++) {
     try {
       return await call();
     } catch (error) {
-      const isTemporary = error instanceof ConnectError && temporaryCodes.includes(error.code);
+      const detail = getErrorDetail(error); // A lost reply has no detail, and may have any status code.
+      const isTemporary = detail === undefined || temporaryReasons.includes(detail.reason);
       if (!isTemporary || attemptCount === maxAttemptCount) throw error;
       await sleep(retryDelayMs * Math.random());
     }
   }
 }
 
-/** The batch first inserts transferId, so it takes effect at most once however often it is sent. */
+/** Inserts a cancellation record unless transferKey has a value, and returns its value, which is the final outcome. */
+async function cancelTransfer(transferKey: Uint8Array): Promise<Uint8Array> {
+  const action = { case: "insertValue", value: Buffer.from("cancelled") } as const;
+  try {
+    await retryCall(() => gateway.executeBatch({ operations: [{ key: transferKey, action }] }));
+    return action.value;
+  } catch (error) {
+    if (getErrorDetail(error)?.reason !== Reason.KEY_EXISTS) throw error;
+  }
+  const { values } = await retryCall(() => gateway.getValues({ keys: [transferKey] }));
+  assert(values[0]?.found, "transferKey has no value after KEY_EXISTS: expected a record");
+  return values[0].value;
+}
+
+/**
+ * Returns once the transfer is paid. The batch first inserts transferId, which is unique among all transfers, so it
+ * pays at most once. After an UnknownOutcomeError, call it again with the same arguments.
+ */
 async function transferWithBatch(transferId: string, payer: string, payee: string, amount: bigint): Promise<void> {
+  assert(amount > 0n, `amount is ${amount}: expected a positive amount`);
+  const transferKey = encodeKey(`transfer/${transferId}`);
+  const record = Buffer.from(JSON.stringify({ payer, payee, amount: amount.toString() }));
   try {
     await retryCall(() =>
       gateway.executeBatch({
         operations: [
-          { key: encodeKey(`transfer/${transferId}`), action: { case: "insertValue", value: encodeBalance(amount) } },
+          { key: transferKey, action: { case: "insertValue", value: record } },
           { key: encodeKey(`wallet/${payer}`), action: { case: "addInt64", value: { delta: -amount, minimum: 0n } } },
           { key: encodeKey(`wallet/${payee}`), action: { case: "addInt64", value: { delta: amount } } },
         ],
       }),
     );
   } catch (error) {
-    if (getErrorDetail(error)?.reason !== Reason.KEY_EXISTS) throw error; // Otherwise an earlier attempt committed.
+    // An error describes one attempt. Another one may have paid, or may still be in flight.
+    const storedRecord = await cancelTransfer(transferKey).catch((cause) => {
+      throw new UnknownOutcomeError(`transferId=${transferId} may be paid: repeat the call`, { cause });
+    });
+    if (!record.equals(storedRecord)) throw error;
   }
 }
 
 /** Moves half of the payer's balance. It starts again only once an attempt is known not to have committed. */
 async function transferHalf(payer: string, payee: string): Promise<void> {
+  assert(payer !== payee, `payer and payee are both ${payer}: expected different wallets`);
   const payerKey = encodeKey(`wallet/${payer}`);
   const payeeKey = encodeKey(`wallet/${payee}`);
   for (let attemptCount = 1; ; attemptCount++) {
@@ -90,7 +119,9 @@ async function transferHalf(payer: string, payee: string): Promise<void> {
       return;
     } catch (error) {
       if (getErrorDetail(error)?.reason !== Reason.CONFLICT) {
-        const outcome = await retryCall(() => gateway.resolveCommit({ commitToken }));
+        const outcome = await retryCall(() => gateway.resolveCommit({ commitToken })).catch((cause) => {
+          throw new UnknownOutcomeError(`the transfer may be paid: resolve commitToken=${commitToken}`, { cause });
+        });
         if (outcome.committed) return;
       }
       if (attemptCount === maxAttemptCount) throw error;
@@ -121,6 +152,11 @@ await assert.rejects(
   transferWithBatch("2", "alice", "bob", 81n),
   (error) => getErrorDetail(error)?.reason === Reason.CONDITION_FAILED,
 );
+const isIdInUse = (error: unknown) => getErrorDetail(error)?.reason === Reason.KEY_EXISTS;
+await assert.rejects(transferWithBatch("1", "alice", "carol", 20n), isIdInUse); // Another transfer has this id.
+await transferWithBatch("3", "bob", "alice", 1n);
+await assert.rejects(transferWithBatch("2", "alice", "bob", 81n), isIdInUse); // A decline is final, even with funds.
+await transferWithBatch("4", "alice", "bob", 1n);
 await Promise.all([transferHalf("alice", "bob"), transferHalf("alice", "bob")]);
 
 const balances = await listBalances();

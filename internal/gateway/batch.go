@@ -34,7 +34,7 @@ func (s *service) ExecuteBatch(ctx context.Context, request *pb.ExecuteBatchRequ
 	for _, value := range result.Values {
 		response.Values, size = append(response.Values, encodeValue(value)), size+len(value)
 	}
-	if size > maxResponseSize { // The batch has committed, so the call must succeed.
+	if size > maxResponseSize || getExcessSize(ctx, response) > 0 { // The batch has committed, so the call must succeed.
 		response.Values = nil
 	}
 	return response, nil

@@ -26,14 +26,20 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 		calls.Go(func() {
 			result, err := s.executeCall(ctx, call)
 			if err != nil {
-				_, detail := describeError(err)
-				result.Response = &pb.CallResult_Error{Error: &pb.CallError{Message: formatError(err), Detail: detail}}
+				result.Response = newErrorResult(err)
 			}
 			results[index] = result
 		})
 	}
 	calls.Wait()
-	return &pb.ExecuteCallsResponse{Results: results}, nil
+	response := &pb.ExecuteCallsResponse{Results: results}
+	s.limitCallsResponse(ctx, response)
+	return response, nil
+}
+
+func newErrorResult(err error) *pb.CallResult_Error {
+	_, description := describeError(err)
+	return &pb.CallResult_Error{Error: description}
 }
 
 func (s *service) executeCall(ctx context.Context, call *pb.Call) (*pb.CallResult, error) {

@@ -8,9 +8,19 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/client"
 	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+const (
+	// maxStatusSize limits the encoded message and detail of an error. gRPC libraries discard a status whose metadata
+	// exceeds 8 KiB, of which field names, other fields and the detail's envelope take up to 512 bytes. The largest
+	// detail, the commit token of a 4 KiB key, takes about 7,350.
+	maxStatusSize = 8<<10 - 512
+	// maxFailedOperationSize limits the key and value of a pb.FailedOperation, which is then smaller than that token.
+	maxFailedOperationSize = 5 << 10
 )
 
 var errTransactionNotFound = errors.New("transaction not found")
@@ -47,7 +57,8 @@ func classifyError(err error) (connect.Code, pb.Reason) {
 	return connect.CodeInternal, pb.Reason_REASON_INTERNAL
 }
 
-func describeError(err error) (connect.Code, *pb.ErrorDetail) {
+// describeError gives the message the part of maxStatusSize that the detail leaves.
+func describeError(err error) (connect.Code, *pb.CallError) {
 	code, reason := classifyError(err)
 	detail := &pb.ErrorDetail{Reason: reason}
 	if unknown, isUnknown := errors.AsType[*client.CommitUnknownError](err); isUnknown {
@@ -55,11 +66,13 @@ func describeError(err error) (connect.Code, *pb.ErrorDetail) {
 	}
 	if failed, isFailed := errors.AsType[*client.OperationError](err); isFailed {
 		detail.FailedOperation = &pb.FailedOperation{Index: uint32(failed.Index), Key: failed.Key}
-		if len(failed.Value) <= maxErrorValueSize {
+		if len(failed.Key)+len(failed.Value) <= maxFailedOperationSize {
 			detail.FailedOperation.Value = encodeValue(failed.Value)
 		}
 	}
-	return code, detail
+	// The message is sent twice: in base64 beside the detail (4/3 of its size), and percent-encoded (up to 9/3).
+	maxMessageSize := (3*maxStatusSize - 4*proto.Size(detail)) / (4 + 9)
+	return code, &pb.CallError{Message: abbreviateText(err.Error(), maxMessageSize), Detail: detail}
 }
 
 // convertError turns an error of package client into a *connect.Error with a pb.ErrorDetail.
@@ -67,9 +80,9 @@ func convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	code, detail := describeError(err)
-	converted := connect.NewError(code, err)
-	if encoded, err := connect.NewErrorDetail(detail); err == nil {
+	code, description := describeError(err)
+	converted := connect.NewError(code, errors.New(description.Message))
+	if encoded, err := connect.NewErrorDetail(messageWithDefaults{description.Detail.ProtoReflect()}); err == nil {
 		converted.AddDetail(encoded)
 	}
 	return converted
@@ -80,16 +93,21 @@ func convertToStatus(err error) error {
 	if err == nil {
 		return nil
 	}
-	code, detail := describeError(err)
-	converted := status.New(codes.Code(code), formatError(err))
-	if detailed, err := converted.WithDetails(detail); err == nil {
+	code, description := describeError(err)
+	converted := status.New(codes.Code(code), description.Message)
+	if detailed, err := converted.WithDetails(description.Detail); err == nil {
 		converted = detailed
 	}
 	return converted.Err()
 }
 
-// formatError returns text that a protobuf string can hold.
-func formatError(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
-
-// maxErrorValueSize keeps an error small, because gRPC sends it in a trailer.
-const maxErrorValueSize = 1 << 10
+// abbreviateText returns at most maxSize bytes of valid UTF-8. It omits the middle of text, because an error message
+// starts with the cause and ends with the remedy.
+func abbreviateText(text string, maxSize int) string {
+	const ellipsis = "..."
+	if len(text) > maxSize {
+		partSize := max(maxSize-len(ellipsis), 0) / 2
+		text = text[:partSize] + ellipsis + text[len(text)-partSize:]
+	}
+	return strings.ToValidUTF8(text, "?")
+}

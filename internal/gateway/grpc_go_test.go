@@ -23,12 +23,12 @@ import (
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
-func (h *harness) dialGRPCGo() *grpc.ClientConn {
-	connection, err := grpc.NewClient("passthrough:"+gatewayAddress,
+func (h *harness) dialGRPCGo(options ...grpc.DialOption) *grpc.ClientConn {
+	connection, err := grpc.NewClient("passthrough:"+gatewayAddress, append(options,
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return h.listener.dialPipe(ctx, "", "")
-		}))
+		}))...)
 	requireSuccess(h.t, err)
 	return connection
 }

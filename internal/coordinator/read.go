@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
@@ -96,6 +97,7 @@ type Scan struct {
 	Limit            int // 0 means no limit.
 	IsReverse        bool
 	IsKeyOnly        bool
+	PageTimeout      time.Duration // If positive, it limits the retries of each page.
 }
 
 // scanCursor is the unread remainder of a Scan.
@@ -156,6 +158,11 @@ func (c *Coordinator) streamPages(ctx context.Context, cursor scanCursor, yield 
 // readPage returns the next page and advances cursor. An error finishes cursor.
 func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.ScanResponse, error) {
 	cursor.isFinished = true
+	if cursor.PageTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, cursor.PageTimeout)
+		defer cancel()
+	}
 	request := &pb.ScanRequest{
 		ReadTs: cursor.ReadTS, StartKey: cursor.StartKey, EndKey: cursor.EndKey,
 		IsReverse: cursor.IsReverse, IsKeyOnly: cursor.IsKeyOnly, IsBackground: cursor.isLong(),

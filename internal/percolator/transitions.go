@@ -29,8 +29,10 @@ func PrewriteKey(state *KeyState, mutation *pb.Mutation) (Action, error) {
 	case state.LatestVersionTS > GetConflictTS(mutation, state.StartTS), state.LatestLockRecordTS > state.StartTS:
 		// This precedes the lock check, because lock resolution cannot clear a conflict.
 		conflictTS := max(state.LatestVersionTS, state.LatestLockRecordTS)
-		return ActionNone, newKeyError(pb.Code_CODE_WRITE_CONFLICT, state, conflictTS, "write conflict",
-			" conflict_commit_ts=%d: retry with a new start_ts", conflictTS)
+		err := kv.ConvertError(newKeyError(pb.Code_CODE_WRITE_CONFLICT, state, conflictTS, "write conflict",
+			" conflict_commit_ts=%d: retry with a new start_ts", conflictTS))
+		err.HasNewerVersion = state.LatestVersionTS > GetConflictTS(mutation, state.StartTS)
+		return ActionNone, err
 	case state.Lock != nil:
 		return ActionWait, nil
 	case mutation.RequireAbsent && state.HasValue:

@@ -19,11 +19,12 @@ type (
 type storeService struct {
 	tikvpb.UnimplementedTikvServer
 	Config
+	epochRefusals epochRefusalTable
 }
 
 // executeCommand answers request. An error must fail the call or the stream that carried it.
-func (s *storeService) executeCommand(ctx context.Context, request *commandRequest) (*commandResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
+func (s *storeService) executeCommand(callCtx context.Context, request *commandRequest) (*commandResponse, error) {
+	ctx, cancel := context.WithTimeout(callCtx, s.RequestTimeout)
 	defer cancel()
 	response := &commandResponse{}
 	switch command := request.GetCmd().(type) {
@@ -51,7 +52,7 @@ func (s *storeService) executeCommand(ctx context.Context, request *commandReque
 		}
 	case *tikvpb.BatchCommandsRequest_Request_DeleteRange:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_DeleteRange{
-			DeleteRange: s.deleteRange(ctx, command.DeleteRange),
+			DeleteRange: s.deleteRange(callCtx, command.DeleteRange),
 		}
 	case *tikvpb.BatchCommandsRequest_Request_Commit:
 		result, err := s.commitKeys(ctx, command.Commit)

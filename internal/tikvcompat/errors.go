@@ -15,8 +15,9 @@ func newUnsupportedError(feature string) error {
 	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "perkv does not support %s", feature)
 }
 
-// newTransportError returns an error that fails a call or a stream, after which the client retries.
-func newTransportError(err error) error { return status.Error(codes.Unavailable, err.Error()) }
+// newTransportError returns an error that fails a call or a stream, after which the client retries. Its message
+// is short enough for gRPC's 8 KiB of metadata, even if err quotes a long key.
+func newTransportError(err error) error { return status.Errorf(codes.Unavailable, "%.512v", err) }
 
 // newAbortError returns an error that the client passes to the application.
 func newAbortError(err error) *kvrpcpb.KeyError { return &kvrpcpb.KeyError{Abort: err.Error()} }

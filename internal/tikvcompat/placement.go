@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,16 +47,6 @@ type cachedSafePoint struct {
 	fetchTime time.Time
 }
 
-func newPeer() *metapb.Peer { return &metapb.Peer{Id: peerID, StoreId: storeID} }
-
-// newRegion returns the region of the whole key space. Its bounds are empty, so they need no memcomparable encoding.
-func newRegion() *metapb.Region {
-	epoch := &metapb.RegionEpoch{ConfVer: 1, Version: 1}
-	return &metapb.Region{Id: regionID, RegionEpoch: epoch, Peers: []*metapb.Peer{newPeer()}}
-}
-
-func listRegions() []*pdpb.Region { return []*pdpb.Region{{Region: newRegion(), Leader: newPeer()}} }
-
 // getDialedAddress returns the address by which the caller reached this front end. Advertising it keeps a client
 // behind the load balancer or address translation that it started with.
 func getDialedAddress(ctx context.Context) string {
@@ -82,8 +71,6 @@ func (d *placementDriver) listURLs(ctx context.Context) []string {
 	}
 	return []string{"http://" + getDialedAddress(ctx)}
 }
-
-func (d *placementDriver) getClusterID() uint64 { return d.Cluster.Meta.GetCluster().GetClusterId() }
 
 func (d *placementDriver) newHeader() *pdpb.ResponseHeader {
 	return &pdpb.ResponseHeader{ClusterId: d.getClusterID()}
@@ -114,45 +101,6 @@ func (d *placementDriver) GetAllStores(
 	return &pdpb.GetAllStoresResponse{Header: d.newHeader(), Stores: []*metapb.Store{newStore(ctx)}}, nil
 }
 
-func (d *placementDriver) GetRegion(context.Context, *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
-	return &pdpb.GetRegionResponse{Header: d.newHeader(), Region: newRegion(), Leader: newPeer()}, nil
-}
-
-// GetPrevRegion returns no region, because none precedes the only one.
-func (d *placementDriver) GetPrevRegion(context.Context, *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
-	return &pdpb.GetRegionResponse{Header: d.newHeader()}, nil
-}
-
-func (d *placementDriver) GetRegionByID(
-	ctx context.Context, _ *pdpb.GetRegionByIDRequest,
-) (*pdpb.GetRegionResponse, error) {
-	return d.GetRegion(ctx, nil)
-}
-
-func (d *placementDriver) ScanRegions(context.Context, *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
-	return &pdpb.ScanRegionsResponse{
-		Header: d.newHeader(), Regions: listRegions(),
-		RegionMetas: []*metapb.Region{newRegion()}, Leaders: []*metapb.Peer{newPeer()},
-	}, nil
-}
-
-func (d *placementDriver) BatchScanRegions(
-	context.Context, *pdpb.BatchScanRegionsRequest,
-) (*pdpb.BatchScanRegionsResponse, error) {
-	return &pdpb.BatchScanRegionsResponse{Header: d.newHeader(), Regions: listRegions()}, nil
-}
-
-func (d *placementDriver) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
-	return answerStream(stream.Recv, stream.Send, func(query *pdpb.QueryRegionRequest) (*pdpb.QueryRegionResponse, error) {
-		return &pdpb.QueryRegionResponse{
-			Header:       d.newHeader(),
-			KeyIdMap:     slices.Repeat([]uint64{regionID}, len(query.Keys)),
-			PrevKeyIdMap: make([]uint64, len(query.PrevKeys)),
-			RegionsById:  map[uint64]*pdpb.RegionResponse{regionID: {Region: newRegion(), Leader: newPeer()}},
-		}, nil
-	})
-}
-
 // answerStream answers the requests of a stream in order, until the caller closes it or a step fails.
 func answerStream[Request, Response any](
 	receive func() (Request, error), send func(Response) error, answer func(Request) (Response, error),
@@ -177,9 +125,8 @@ func answerStream[Request, Response any](
 // Tso answers each request with the last of its consecutive timestamps.
 func (d *placementDriver) Tso(stream pdpb.PD_TsoServer) error {
 	return answerStream(stream.Recv, stream.Send, func(request *pdpb.TsoRequest) (*pdpb.TsoResponse, error) {
-		if clusterID := request.GetHeader().GetClusterId(); clusterID != d.getClusterID() {
-			return nil, status.Errorf(codes.FailedPrecondition, "request has cluster_id=%d: this front end serves cluster_id=%d",
-				clusterID, d.getClusterID())
+		if err := d.checkHeader(request.Header); err != nil {
+			return nil, err
 		}
 		if request.Count == 0 || request.Count > metaclient.MaxTimestampCount {
 			return nil, status.Errorf(codes.InvalidArgument, "count is %d: expected 1 to %d timestamps",

@@ -23,6 +23,9 @@ type readRequest interface {
 
 // resolveReadTS checks the options of request and returns the timestamp at which stores serve it.
 func (s *storeService) resolveReadTS(ctx context.Context, request readRequest) (kv.Timestamp, error) {
+	if err := s.checkClusterID(request.GetContext().GetClusterId()); err != nil {
+		return 0, err
+	}
 	if options, ok := request.(interface{ GetNeedCommitTs() bool }); ok && options.GetNeedCommitTs() {
 		return 0, newUnsupportedError("need_commit_ts")
 	}

@@ -9,6 +9,7 @@
 //     error is the only failure that clients treat as an unknown outcome.
 //  3. No response names a lock. Stores resolve locks from their primaries, and never on the word of a TiKV client.
 //  4. The front end reaches the cluster with its own certificate, so it checks the caller's role itself.
+//  5. A request that its client has abandoned changes no row that was written afterwards.
 package tikvcompat
 
 import (
@@ -16,6 +17,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"time"
@@ -56,7 +58,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodec(messageCodec{}), grpc.WaitForHandlers(true),
+		grpc.ForceServerCodec(messageCodec{}), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(config.interceptUnaryCall),
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.InitialWindowSize(windowSize), grpc.InitialConnWindowSize(windowSize),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -66,7 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
 	pdpb.RegisterPDServer(server, driver)
-	tikvpb.RegisterTikvServer(server, &storeService{Config: config})
+	tikvpb.RegisterTikvServer(server, &storeService{Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()}})
 	etcd := &etcdService{driver: driver}
 	etcdserverpb.RegisterKVServer(server, etcd)
 	etcdserverpb.RegisterClusterServer(server, etcd)

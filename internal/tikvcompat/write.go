@@ -23,8 +23,11 @@ const (
 	maximumLockTTL = 2 * time.Minute
 )
 
-// admitWrite checks the caller's role, and that the oracle has issued timestamp.
-func (s *storeService) admitWrite(ctx context.Context, timestamp kv.Timestamp) error {
+// admitWrite checks the caller's cluster id and role, and that the oracle has issued timestamp.
+func (s *storeService) admitWrite(ctx context.Context, options *kvrpcpb.Context, timestamp kv.Timestamp) error {
+	if err := s.checkClusterID(options.GetClusterId()); err != nil {
+		return err
+	}
 	if role := s.getCallerRole(ctx); role < security.RoleClient {
 		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED, "a write requires the %s role: the certificate has the %s role",
 			security.RoleClient, role)
@@ -48,7 +51,7 @@ func (s *storeService) convertLockTTL(startTS kv.Timestamp, ttlMS uint64) time.D
 func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteResponse {
 	mutations, err := convertMutations(request)
 	if err == nil {
-		err = s.admitWrite(ctx, request.StartVersion)
+		err = s.admitWrite(ctx, request.Context, request.StartVersion)
 	}
 	if err == nil {
 		_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, coordinator.Prewrite{
@@ -105,8 +108,11 @@ func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) 
 func (s *storeService) commitKeys(
 	ctx context.Context, request *kvrpcpb.CommitRequest,
 ) (*kvrpcpb.CommitResponse, error) {
+	if err := s.checkClusterID(request.Context.GetClusterId()); err != nil {
+		return nil, newTransportError(err) // An earlier attempt may have committed in the client's own cluster.
+	}
 	response := &kvrpcpb.CommitResponse{}
-	err := s.admitWrite(ctx, request.CommitVersion)
+	err := s.admitWrite(ctx, request.Context, request.CommitVersion)
 	if kv.HasCode(err, pb.Code_CODE_PERMISSION_DENIED) && s.getCallerRole(ctx) < security.RoleClient {
 		return &kvrpcpb.CommitResponse{Error: newAbortError(err)}, nil
 	}
@@ -136,7 +142,7 @@ func (s *storeService) commitKeys(
 func (s *storeService) rollBackKeys(
 	ctx context.Context, request *kvrpcpb.BatchRollbackRequest,
 ) *kvrpcpb.BatchRollbackResponse {
-	err := s.admitWrite(ctx, request.StartVersion)
+	err := s.admitWrite(ctx, request.Context, request.StartVersion)
 	if err == nil {
 		err = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, request.Keys)
 	}
@@ -152,7 +158,7 @@ func newTransactionNotFoundError(startTS kv.Timestamp, primaryKey []byte) *kvrpc
 func (s *storeService) keepLockAlive(
 	ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest,
 ) *kvrpcpb.TxnHeartBeatResponse {
-	err := s.admitWrite(ctx, request.StartVersion)
+	err := s.admitWrite(ctx, request.Context, request.StartVersion)
 	if err == nil {
 		err = s.Cluster.Router.CallKey(ctx, request.PrimaryLock, transport.MethodKeepAlive, &pb.KeepAliveRequest{
 			PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion,
@@ -179,7 +185,7 @@ func (s *storeService) checkStatus(
 		query.ReadTs = request.CallerStartTs
 	}
 	status, response := &pb.CheckStatusResponse{}, &kvrpcpb.CheckTxnStatusResponse{}
-	err := s.admitWrite(ctx, max(query.StartTs, query.ReadTs))
+	err := s.admitWrite(ctx, request.Context, max(query.StartTs, query.ReadTs))
 	if err == nil {
 		err = s.Cluster.Router.CallKey(ctx, request.PrimaryKey, transport.MethodCheckStatus, query, status)
 	}

@@ -63,11 +63,45 @@ func (f *follower) startCatchUpRound(high uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-// recordLeaderCommit notes whether the replica is far behind the commit index of its leader.
-func (g *Group) recordLeaderCommit(commit uint64) {
-	if commit > g.appliedIndex+maxFollowerLag && g.stateMachine != nil && g.voters.selfMask != 0 {
+// catchUpTarget is the first commit index that a voter has received from the leader of term since the node started.
+type catchUpTarget struct{ term, index uint64 }
+
+// recordLeaderCommit notes how far a voter is behind the sender of m, an append or a heartbeat. Raft limits the commit
+// index of a heartbeat to what the replica has acknowledged, so one to a voter has the leader's own in m.index.
+func (g *Group) recordLeaderCommit(m *message) {
+	commit := m.commit
+	if m.kind == raftpb.MsgHeartbeat {
+		commit = m.index
+	} else if g.voters.selfMask == 0 {
+		return
+	}
+	if commit != 0 && m.term > g.catchUpTarget.term {
+		g.catchUpTarget = catchUpTarget{m.term, commit}
+	}
+	if commit > g.appliedIndex+maxFollowerLag && g.stateMachine != nil {
 		g.loop.catchUpTicks.Store(catchUpHoldTicks)
 	}
+}
+
+// hasCaughtUp reports whether the replica has applied its catchUpTarget, or is not known to be a voter.
+func (g *Group) hasCaughtUp() bool {
+	if g.catchUpTarget.index == 0 || g.stateMachine == nil && g.leaderID == 0 {
+		return g.voters.selfMask == 0 || g.isServing()
+	}
+	return g.appliedIndex >= g.catchUpTarget.index
+}
+
+// awaitCatchUp sets hasCaughtUp once every replica has caught up. A group that a pass adds may have been missed by it.
+func (h *Host) awaitCatchUp() {
+	_ = h.pollUntil(h.ctx, tickInterval, func() (bool, error) {
+		if h.HasCaughtUp() || h.isCatchingUp() {
+			return h.HasCaughtUp(), nil
+		}
+		addedGroupCount, hasCaughtUp := h.addedGroupCount.Load(), true
+		err := h.visitGroups(func(g *Group) { hasCaughtUp = hasCaughtUp && g.hasCaughtUp() })
+		h.hasCaughtUp.Store(hasCaughtUp && err == nil && h.addedGroupCount.Load() == addedGroupCount)
+		return h.HasCaughtUp(), err
+	})
 }
 
 // isCatchingUp reports whether the node has just restarted, or has a voter that is far behind its leader. Its loops

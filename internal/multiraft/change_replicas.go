@@ -104,14 +104,18 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
 	return false, g.proposeIfLive(next, changes...)
 }
 
+// proposeIfLive returns nil without a proposal while a quorum of next is reachable, but not proven live.
 func (g *Group) proposeIfLive(next *pb.Membership, changes ...*raftpb.ConfChangeSingle) error {
 	if err := validateMembership(next); err != nil {
 		return err
 	}
-	if !g.newVoterSet(next).hasReachableQuorum() {
+	voters := g.newVoterSet(next)
+	if !voters.hasReachableQuorum() {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change would leave group_id=%d without a live quorum", g.id)
 	}
-	g.proposeMembership(next, changes...)
+	if g.hasFollowerQuorum(voters, (*follower).isProvenLive) {
+		g.proposeMembership(next, changes...)
+	}
 	return nil
 }
 

@@ -33,17 +33,19 @@ type testCluster struct {
 	maxLogSize            int64
 	allowsMalformedFrames atomic.Bool
 	oracle                safetyOracle
+	splitOutcome          atomic.Int32 // The result of Split.ResolveOutcome.
 }
 
 // testNode outlives the crashes of its process.
 type testNode struct {
-	cluster   *testCluster
-	id        kv.NodeID
-	disk      *vfs.MemFS
-	flushed   map[uint64]listState // What the next process recovers.
-	syncDelay atomic.Int64         // Nanoseconds.
-	isBusy    atomic.Bool
-	process   atomic.Pointer[testProcess]
+	cluster    *testCluster
+	id         kv.NodeID
+	disk       *vfs.MemFS
+	flushed    map[uint64]listState // What the next process recovers.
+	syncDelay  atomic.Int64         // Nanoseconds.
+	isBusy     atomic.Bool
+	flushDelay atomic.Int64 // Nanoseconds.
+	process    atomic.Pointer[testProcess]
 }
 
 func runCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
@@ -141,6 +143,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delaySync)),
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
 		IsBusy: n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
+		DecodeSplit: c.decodeSplit,
 	}
 	if os.Getenv("PERKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node_id", n.id)

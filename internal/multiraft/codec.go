@@ -35,6 +35,10 @@ const (
 	msgRemoved
 	// msgCommitHint reports, from any replica, that the entry with Index and LogTerm is committed.
 	msgCommitHint
+	// msgSplitQuery asks whether the group RejectHint exists, which the entry with Index and LogTerm would create.
+	msgSplitQuery
+	// msgSplitCommitted repeats the fields of a msgSplitQuery whose group exists.
+	msgSplitCommitted
 )
 
 const (
@@ -187,7 +191,7 @@ func (d *decoder) readMessage(f *frame) message {
 	isValid := max(fromNumber, toNumber) < math.MaxUint32 && max(m.term, m.index, m.commit) < math.MaxInt64 &&
 		(entryCount == 0 || m.kind == raftpb.MsgApp && entryCount <= uint64(len(d.data))/3)
 	switch m.kind {
-	case raftpb.MsgApp, msgCommitNotice, msgCommitHint:
+	case raftpb.MsgApp, msgCommitNotice, msgCommitHint, msgSplitQuery, msgSplitCommitted:
 		isValid = isValid && m.term != 0 && toNumber != 0 && m.index != 0 && m.logTerm != 0 && m.logTerm <= m.term
 	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
 		raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow:

@@ -17,6 +17,8 @@ const (
 	// From slowElectionAttemptCount on, a candidate waits long enough for votes from disks that take seconds to sync.
 	slowElectionAttemptCount = 4
 	slowElectionTicks        = 40
+	// After queryAttemptCount failed campaigns, a candidate also asks whether its membership is out of date.
+	queryAttemptCount = 2
 )
 
 // election is the state with which a replica that does not lead decides when to campaign.
@@ -118,16 +120,23 @@ func (g *Group) startCampaign() {
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
 		g.isBelowVoteFloor(lastTerm, g.lastIndex) {
-		for _, member := range g.members {
-			if member != g.replicaID && g.host.getPeer(kv.GetNodeID(member)).isReachable() {
-				g.sendLeaderQuery(member)
-			}
-		}
+		g.queryMembers()
 		return
+	}
+	if g.election.attemptCount >= queryAttemptCount {
+		g.queryMembers()
 	}
 	g.election.attemptCount, g.election.campaignTick = g.election.attemptCount+1, g.loop.tickCount
 	_ = g.raft.Campaign()
 	g.markDirty()
+}
+
+func (g *Group) queryMembers() {
+	for _, member := range g.members {
+		if member != g.replicaID && g.host.getPeer(kv.GetNodeID(member)).isReachable() {
+			g.sendLeaderQuery(member)
+		}
+	}
 }
 
 // admitPreVote returns false if the candidate would disturb a healthy leader or another campaign.

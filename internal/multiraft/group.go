@@ -73,6 +73,11 @@ type Group struct {
 	splitMembership *pb.Membership
 	splitEndTick    int
 
+	voidSplitIDs     []uint64 // Split.GetGroupID of the splits with the outcome SplitVoid.
+	isResolvingSplit bool
+
+	catchUpTarget catchUpTarget
+
 	election  election
 	successor successor
 	leader    *leaderState // Nil unless role is StateLeader.

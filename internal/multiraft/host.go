@@ -37,6 +37,11 @@ type Config struct {
 	// GetServiceSilence, if not nil, returns how long a service that leaders need has not answered this node. The node
 	// then yields to voters that do reach the service. It must not block.
 	GetServiceSilence func() time.Duration
+	// GetReadDelay, if not nil, returns the age of the application's oldest pending disk read. The host calls it from
+	// one goroutine, once a tick, and treats the result like the delay of a log sync.
+	GetReadDelay func() time.Duration
+	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.
+	DecodeSplit func(command []byte) Split
 	// IsBusy, if not nil, reports whether requests wait for this node's resources. Snapshots from and to it then yield.
 	IsBusy         func() bool
 	LoopCount      int
@@ -149,6 +154,7 @@ func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 		}
 	}
 	h.startGoroutine(h.awaitRecovery)
+	h.startGoroutine(h.awaitCatchUp)
 	h.startGoroutine(h.runMonitor)
 	h.startGoroutine(h.runTruncation)
 	h.startGoroutine(func() { h.confirmer.runTimer(h.ctx) })

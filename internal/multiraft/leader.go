@@ -46,6 +46,7 @@ type follower struct {
 	confirmedCommit    uint64 // From the last heartbeat response. 0 requests a heartbeat.
 	isNoticeQueued     bool
 	isUninitialized    bool
+	unansweredTicks    int // Ticks that sent a heartbeat to the reachable node, since the replica's last response.
 	round              catchUpRound
 
 	snapshotIndex uint64       // The index of the snapshot in flight, or 0.
@@ -61,6 +62,28 @@ func (f *follower) requestHeartbeat() {
 
 func (f *follower) isCaughtUp() bool {
 	return f.match != 0 && f.match+maxCaughtUpLag >= f.group.appliedIndex && !f.isUninitialized && f.peer.isReachable()
+}
+
+// isResponsive is false for a replica that was removed from a reachable node, because a tombstone answers nothing.
+func (f *follower) isResponsive() bool {
+	return f.peer.isReachable() && f.unansweredTicks <= stalledLoopTicks
+}
+
+// isProvenLive reports whether the replica has the data, has acknowledged an entry in this term and still answers. A
+// node counts as reachable for unreachableTicks after this one has begun to monitor it, even if it is dead.
+func (f *follower) isProvenLive() bool {
+	return f.match != 0 && !f.isUninitialized && f.isResponsive() && f.peer.getStatus()&peerStalled == 0
+}
+
+// hasFollowerQuorum reports whether the leader and the followers that satisfy isCounted are a quorum of voters.
+func (g *Group) hasFollowerQuorum(voters *voterSet, isCounted func(*follower) bool) bool {
+	mask := voters.selfMask
+	for i, replicaID := range voters.replicaIDs {
+		if f := g.findFollower(replicaID); f != nil && isCounted(f) {
+			mask |= 1 << i
+		}
+	}
+	return voters.hasQuorum(mask)
 }
 
 func (g *Group) findFollower(replicaID kv.ReplicaID) *follower {
@@ -93,6 +116,9 @@ func (g *Group) updateFollowers() {
 
 func (g *Group) recordResponse(m *message) {
 	f := g.findFollower(m.from)
+	if f != nil {
+		f.unansweredTicks = 0
+	}
 	switch {
 	case f == nil || m.term != g.term:
 	case m.kind == raftpb.MsgHeartbeatResp:
@@ -142,7 +168,7 @@ func (g *Group) handleLeaderApply(isUrgent bool) {
 // handleLeaderTick returns false if every reachable follower has confirmed the last entry as committed.
 func (g *Group) handleLeaderTick() bool {
 	state := g.leader
-	if g.voters.hasReachableQuorum() {
+	if g.hasFollowerQuorum(g.voters, (*follower).isResponsive) {
 		state.noQuorumTicks = 0
 	} else if state.noQuorumTicks++; state.noQuorumTicks >= stepDownTicks {
 		g.stepDown()
@@ -172,7 +198,7 @@ func (g *Group) handleLeaderTick() bool {
 	}
 	state.lastIndexAtTick = g.lastIndex
 	if needsHeartbeat {
-		g.raft.Tick()
+		g.sendHeartbeats()
 	}
 	hasProposals := g.queue.hasProposals()
 	if needsHeartbeat || hasProposals {
@@ -180,6 +206,15 @@ func (g *Group) handleLeaderTick() bool {
 	}
 	return !isStable || hasProposals || isYielding || state.transferTarget != nil || state.noQuorumTicks > 0 ||
 		g.appliedIndex < g.lastIndex || isJoint(g.membership)
+}
+
+func (g *Group) sendHeartbeats() {
+	g.raft.Tick()
+	for _, f := range g.leader.followers {
+		if f.unansweredTicks++; !f.peer.isReachable() {
+			f.unansweredTicks = 0
+		}
+	}
 }
 
 func (g *Group) stepDown() {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
@@ -101,6 +102,7 @@ func (p *testProcess) addGroup(groupID uint64, state listState, campaign bool) (
 }
 
 func (p *testProcess) Flush() error {
+	time.Sleep(time.Duration(p.node.flushDelay.Load()))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.flushed = maps.Clone(p.written)
@@ -192,8 +194,14 @@ func (m *listMachine) WriteCheckpoint() error {
 }
 
 func (m *listMachine) OpenSnapshot() (SnapshotSource, error) {
-	data, err := json.Marshal(m.getState().Values)
-	return &listSnapshot{data: data, paddingSize: int(m.process.snapshotPadding.Load())}, err
+	values, header := m.getState().Values, "header"
+	for _, value := range values {
+		if strings.HasPrefix(value, "split=") {
+			header += " " + value
+		}
+	}
+	data, err := json.Marshal(values)
+	return &listSnapshot{header: header, data: data, paddingSize: int(m.process.snapshotPadding.Load())}, err
 }
 
 func (m *listMachine) Destroy() error {
@@ -223,12 +231,13 @@ func (m *listMachine) confirmLeadership() error { return <-m.startConfirmation(m
 
 // listSnapshot is both ends of a snapshot.
 type listSnapshot struct {
+	header      string // "header" and the applied split commands, separated by spaces.
 	paddingSize int
 	data        []byte
 	machine     *listMachine
 }
 
-func (s *listSnapshot) GetHeader() []byte { return []byte("header") }
+func (s *listSnapshot) GetHeader() []byte { return []byte(s.header) }
 func (s *listSnapshot) Close()            {}
 
 func (s *listSnapshot) ReadChunk() ([]byte, error) {
@@ -246,11 +255,11 @@ func (s *listSnapshot) ReadChunk() ([]byte, error) {
 
 func (p *testProcess) ReceiveSnapshot(groupID uint64, checkpoint Checkpoint, header []byte) (SnapshotSink, error) {
 	p.beginStep("receive")
-	if string(header) != "header" {
+	if !bytes.HasPrefix(header, []byte("header")) {
 		return nil, fmt.Errorf("header=%q is wrong", header)
 	}
 	state := listState{Index: checkpoint.Index, Term: checkpoint.Term, Membership: checkpoint.Membership}
-	return &listSnapshot{machine: &listMachine{process: p, groupID: groupID, state: state}}, nil
+	return &listSnapshot{header: string(header), machine: &listMachine{process: p, groupID: groupID, state: state}}, nil
 }
 
 func (s *listSnapshot) WriteChunk(chunk []byte) error {

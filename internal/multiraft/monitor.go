@@ -17,8 +17,8 @@ const (
 	suspectTicks      = 5
 	subscriptionTicks = 20
 
-	// Each tick that finds a sync older than slowSyncDelay adds slowSyncScore, and each other tick subtracts 1. The
-	// disk is slow from slowDiskScore until slowDiskHoldTicks after the score was last that high.
+	// Each tick that finds a sync or read older than slowSyncDelay adds slowSyncScore, and each other tick subtracts 1.
+	// The disk is slow from slowDiskScore until slowDiskHoldTicks after the score was last that high.
 	slowSyncDelay     = 400 * time.Millisecond
 	slowSyncScore     = 10
 	slowDiskScore     = 50
@@ -50,7 +50,6 @@ func (h *Host) runMonitor() {
 	for {
 		change := healthChange{isLocal: m.checkLocalHealth()}
 		change.isLocal = m.checkService() || change.isLocal
-		h.hasCaughtUp.Store(h.hasCaughtUp.Load() || !h.isCatchingUp())
 		peers := h.listPeers()
 		h.log.SetSyncInterval(selectSyncInterval(peers))
 		for _, p := range peers {
@@ -103,7 +102,11 @@ func (m *monitor) checkLocalHealth() bool {
 	m.recentSyncDelay = max(min(syncDelay, stalledSyncDelay), m.recentSyncDelay-m.recentSyncDelay/16)
 	h.syncDelayTicks.Store(int32(m.recentSyncDelay / tickInterval))
 	m.holdTicks = max(m.holdTicks-1, 0)
-	if syncDelay >= slowSyncDelay {
+	var readDelay time.Duration
+	if h.config.GetReadDelay != nil {
+		readDelay = h.config.GetReadDelay()
+	}
+	if max(syncDelay, readDelay) >= slowSyncDelay {
 		m.diskScore = min(m.diskScore+slowSyncScore, slowDiskScore)
 	} else {
 		m.diskScore = max(m.diskScore-1, 0)
@@ -123,7 +126,7 @@ func (m *monitor) checkLocalHealth() bool {
 	if h.isDiskSlow.Swap(isDiskSlow) == isDiskSlow {
 		return false
 	}
-	h.logger.Warn("log disk health changed", "is_slow", isDiskSlow, "sync_delay", syncDelay)
+	h.logger.Warn("log disk health changed", "is_slow", isDiskSlow, "sync_delay", syncDelay, "read_delay", readDelay)
 	return true
 }
 

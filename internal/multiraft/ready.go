@@ -87,6 +87,9 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 		if f := g.findFollower(m.to); f != nil {
 			f.sentCommit = m.commit
 		}
+		if m.kind == raftpb.MsgHeartbeat && slices.Contains(g.voters.replicaIDs, m.to) {
+			m.index = g.commit // See recordLeaderCommit.
+		}
 	case raftpb.MsgHeartbeatResp:
 		m.commit, m.reject = g.commit, g.stateMachine == nil
 	case raftpb.MsgTransferLeader:

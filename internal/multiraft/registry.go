@@ -136,10 +136,13 @@ func (g *Group) hasUnappliedCommits() bool {
 // first: one may create a group, whose quorum counts on this node to hold the data. During recovery, an uninitialized
 // replica may be such a group, with such entries of its own; it stays, and its next query repeats the report.
 func (g *Group) removeAfterApply() {
-	if g.stateMachine == nil && g.recovered != (recoveredLog{}) && !g.host.isRecovered.Load() {
+	if g.isRemoved || g.stateMachine == nil && g.recovered != (recoveredLog{}) && !g.host.isRecovered.Load() {
 		return
 	}
-	if g.isRemovalPending = g.hasUnappliedCommits(); !g.isRemovalPending {
+	if g.stateMachine != nil {
+		g.handleReady() // The messages of this turn may have changed the log.
+	}
+	if g.isRemovalPending = g.hasUnappliedCommits() || g.checkSplitsResolved(nil) != nil; !g.isRemovalPending {
 		g.removeReplica()
 	}
 }

@@ -27,6 +27,8 @@ type incomingSnapshot struct {
 	requests   chan *pb.RaftSnapshotRequest
 	results    chan bool // Whether the transfer is complete, for each request that succeeds.
 	group      *Group
+
+	hasUncommittedEntries bool // Of group, when the transfer was admitted.
 }
 
 func (h *Host) serveSnapshot(_ context.Context, request *pb.RaftSnapshotRequest, reply *pb.RaftSnapshotResponse) error {
@@ -124,6 +126,12 @@ func (s *incomingSnapshot) receiveTransfer() error {
 		return err
 	}
 	defer sink.Close()
+	// installSnapshot repeats the check. This one avoids a transfer that it would refuse.
+	if s.hasUncommittedEntries {
+		if err := s.runAndSync(func() (err error) { isNeeded, err = s.checkInstall(sink); return err }); !isNeeded {
+			return err
+		}
+	}
 	for sequence := uint64(1); ; {
 		s.results <- false
 		if request, err = s.readRequest(sequence); err != nil {
@@ -190,7 +198,9 @@ func (s *incomingSnapshot) admitTransfer() (bool, error) {
 		kind: raftpb.MsgHeartbeat, from: start.FromReplicaId, to: g.replicaID, term: start.LeaderTerm,
 		incarnation: s.host.getPeer(kv.GetNodeID(start.FromReplicaId)).incarnation.Load(),
 	})
-	return s.checkNeed()
+	isNeeded, err := s.checkNeed()
+	s.hasUncommittedEntries = g.commit < g.lastIndex
+	return isNeeded, err
 }
 
 // checkNeed returns false if the replica can reach the checkpoint from its own log.
@@ -215,9 +225,18 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 	return true, nil
 }
 
+// checkInstall is checkNeed, with an error if sink would delete data that the new groups of a split may need.
+func (s *incomingSnapshot) checkInstall(sink SnapshotSink) (bool, error) {
+	isNeeded, err := s.checkNeed()
+	if isNeeded {
+		err = s.group.checkSplitsResolved(sink)
+	}
+	return isNeeded && err == nil, err
+}
+
 func (s *incomingSnapshot) installSnapshot(sink SnapshotSink) error {
 	g := s.group
-	if isNeeded, err := s.checkNeed(); !isNeeded {
+	if isNeeded, err := s.checkInstall(sink); !isNeeded {
 		return err
 	}
 	if g.stateMachine == nil && !s.host.claimForSnapshot(g) {

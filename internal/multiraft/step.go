@@ -20,6 +20,10 @@ func (l *loop) handleMessage(m *message) {
 		l.answerLeaderQuery(m)
 		return
 	}
+	if m.kind == msgSplitQuery {
+		l.answerSplitQuery(m)
+		return
+	}
 	isAppend := m.kind == raftpb.MsgApp
 	pendingSyncCount := l.requestedSyncCount - l.completedSyncCount.Load()
 	if (isAppend || m.kind == raftpb.MsgVote) &&
@@ -50,6 +54,9 @@ func (g *Group) handleMessage(m *message) {
 	case msgCommitHint:
 		g.applyCommitHint(m)
 		return
+	case msgSplitCommitted:
+		g.raiseCommitIndex(m.index, m.logTerm)
+		return
 	case msgCommitNotice:
 		if m.index > max(g.lastIndex, g.receivedIndex) {
 			return
@@ -73,9 +80,7 @@ func (g *Group) handleMessage(m *message) {
 	case raftpb.MsgPreVote:
 		if g.stateMachine != nil && g.voters.selfMask == 0 {
 			// The candidate has not learnt of this replica's demotion. If this log is the longer one, neither can win.
-			hint := g.newMessage(msgCommitHint, m.from)
-			hint.index, hint.logTerm = g.appliedIndex, g.appliedTerm
-			g.loop.sendMessage(&hint)
+			g.sendCommitHint(m.from)
 		}
 		if !g.admitPreVote(m) || g.isBelowVoteFloor(m.logTerm, m.index) {
 			return
@@ -91,18 +96,31 @@ func (g *Group) handleMessage(m *message) {
 	}
 	if (m.kind == raftpb.MsgApp || m.kind == raftpb.MsgHeartbeat) && m.term >= g.term {
 		g.election.leaderIncarnation = m.incarnation
-		g.recordLeaderCommit(m.commit)
+		g.recordLeaderCommit(m)
 	}
 	g.needsReply = g.needsReply || needsReply
 	g.stepRaft(m.convertToRaft())
 }
 
-// applyCommitHint raises the commit index of a replica without a leader, which package raft offers no call for.
+func (g *Group) sendCommitHint(to kv.ReplicaID) {
+	hint := g.newMessage(msgCommitHint, to)
+	hint.index, hint.logTerm = g.appliedIndex, g.appliedTerm
+	g.loop.sendMessage(&hint)
+}
+
+// applyCommitHint raises the commit index of a replica without a leader.
 func (g *Group) applyCommitHint(m *message) {
+	if g.handleReady(); g.leaderID == 0 {
+		g.raiseCommitIndex(m.index, m.logTerm)
+	}
+}
+
+// raiseCommitIndex records that the entry with index and term is committed, if the log has it. Package raft offers no
+// call for that, so the replica restarts as a follower without a leader.
+func (g *Group) raiseCommitIndex(index, term uint64) {
 	g.handleReady()
-	if g.stateMachine != nil && g.leaderID == 0 && m.index > g.commit && m.logTerm <= g.term &&
-		g.containsEntry(m.index, m.logTerm) {
-		g.log.SetHardState(g.term, g.vote, m.index)
+	if g.stateMachine != nil && index > g.commit && term <= g.term && g.containsEntry(index, term) {
+		g.log.SetHardState(g.term, g.vote, index)
 		g.restartRaft()
 	}
 }
@@ -135,6 +153,10 @@ func (l *loop) answerLeaderQuery(query *message) {
 	g := l.groups[query.groupID]
 	if g != nil && !g.isRemoved && g.rejectRemovedSender(query) {
 		return
+	}
+	if g != nil && !g.isRemoved && !g.isLeader() && !query.reject && query.commit < g.appliedIndex {
+		// The sender may have the only log that can win, but not know the membership under which it can.
+		g.sendCommitHint(query.from)
 	}
 	if g != nil && g.isLeader() {
 		f := g.findFollower(query.from)

@@ -44,10 +44,12 @@ func (h *Host) runTruncation() {
 			retainedSize = maxSize / idleSizeDivisor
 		case !isRequested && appliedSize < dueSize && (!isDue || appliedSize == 0):
 			return false, nil
+		case size > maxSize: // Under load, the next checkpoint is due before the log has grown beyond lastSize.
+			retainedSize = maxSize / 2
 		}
 		h.appliedSize.Add(-appliedSize)
 		dueSize = drawDueSize(75, 110)
-		err := h.truncateLog(retainedSize, size < 2*maxSize)
+		err := h.truncateLog(retainedSize, size-2*maxSize)
 		lastTime, lastSize = time.Now(), h.log.GetSize()
 		h.isCheckpointRequested.CompareAndSwap(isRequested, false)
 		return false, err
@@ -61,9 +63,10 @@ func (h *Host) FlushCheckpoints(ctx context.Context) {
 	_ = h.pollUntil(ctx, pollInterval, func() (bool, error) { return !h.isCheckpointRequested.Load(), nil })
 }
 
-// truncateLog releases what is older than the newest retainedSize bytes. If sparesFollowers is true, it keeps the
-// entries that reachable followers still need.
-func (h *Host) truncateLog(retainedSize int64, sparesFollowers bool) error {
+// truncateLog releases what is older than the newest retainedSize bytes. excessSize is the log's size minus twice
+// MaxLogSize. A reachable follower keeps the entries that it needs while excessSize is below the bytes that its snapshot
+// has sent, if any. A snapshot of any size thus completes, provided that it is faster than the log grows.
+func (h *Host) truncateLog(retainedSize, excessSize int64) error {
 	pinnedIndexes := map[uint64]uint64{}
 	if retainedSize != math.MaxInt64 {
 		pinnedIndexes = h.log.ListPinningGroups(retainedSize)
@@ -86,7 +89,7 @@ func (h *Host) truncateLog(retainedSize int64, sparesFollowers bool) error {
 		}
 	}
 	return h.visitGroups(func(g *Group) {
-		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], sparesFollowers)
+		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], excessSize)
 	})
 }
 
@@ -128,15 +131,16 @@ func (h *Host) visitGroups(visit func(*Group)) error {
 	return nil
 }
 
-func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, sparesFollowers bool) {
+func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) {
 	firstIndex, _ := g.log.FirstIndex()
 	index := pinnedIndex
 	if g.appliedIndex > firstIndex+maxGroupEntryCount {
 		index = max(index, g.appliedIndex-maxGroupEntryCount/2)
 	}
-	if g.isLeader() && sparesFollowers {
+	if g.isLeader() {
 		for _, f := range g.leader.followers {
-			if neededIndex := max(f.match, f.snapshotIndex); f.peer.isReachable() && neededIndex+1 >= firstIndex {
+			neededIndex := max(f.match, f.snapshotIndex)
+			if excessSize < f.copiedSize.Load() && f.peer.isReachable() && neededIndex+1 >= firstIndex {
 				index = min(index, neededIndex)
 			}
 		}

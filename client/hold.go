@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -23,7 +24,7 @@ const (
 	// The holder inspects the open snapshots holdChecksPerRetention times in each GC retention period.
 	holdChecksPerRetention = 8
 	minimumHoldInterval    = 10 * time.Millisecond
-	maximumHoldInterval    = 30 * time.Second
+	maximumHoldInterval    = transport.MaxClientHoldTTL / holdTTLFactor
 	holdTTLFactor          = 6 // TTL of the client's hold, in intervals.
 	minimumHoldTTL         = 5 * time.Second
 	holdReleaseTimeout     = time.Second
@@ -45,7 +46,7 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 	if err := c.validatePastTimestamp(ctx, ts); err != nil {
 		return convertError(err)
 	}
-	return convertError(setHold(ctx, c.connection.Meta, name, kv.Timestamp(ts), ttl))
+	return convertError(setHold(ctx, c.connection.Meta, holdID{name: name}, kv.Timestamp(ts), ttl))
 }
 
 // DeleteHold removes the hold name. Removing an absent hold succeeds.
@@ -53,20 +54,36 @@ func (c *Client) DeleteHold(ctx context.Context, name string) error {
 	if err := c.checkOpen(); err != nil {
 		return err
 	}
-	return convertError(deleteHold(ctx, c.connection.Meta, name))
+	return convertError(deleteHold(ctx, c.connection.Meta, holdID{name: name}))
 }
 
-func setHold(ctx context.Context, meta *metaclient.Client, name string, ts kv.Timestamp, ttl time.Duration) error {
-	hold := &pb.Hold{Name: name, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())}
-	return meta.Call(ctx, transport.MethodSetHold, hold, &pb.Empty{})
+// holdID identifies a hold. Only the hold of a client's open snapshots has an ownerSecret.
+type holdID struct{ name, ownerSecret string }
+
+func setHold(ctx context.Context, meta *metaclient.Client, id holdID, ts kv.Timestamp, ttl time.Duration) error {
+	hold := &pb.Hold{Name: id.name, OwnerSecret: id.ownerSecret, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())}
+	return sendHoldRequest(ctx, meta, transport.MethodSetHold, hold, &hold.RequestTs)
 }
 
-func deleteHold(ctx context.Context, meta *metaclient.Client, name string) error {
-	err := meta.Call(ctx, transport.MethodDeleteHold, &pb.DeleteHoldRequest{Name: name}, &pb.Empty{})
-	if kv.HasCode(err, pb.Code_CODE_NOT_FOUND) { // Also the answer to a retry of a successful attempt.
-		return nil
+func deleteHold(ctx context.Context, meta *metaclient.Client, id holdID) error {
+	request := &pb.DeleteHoldRequest{Name: id.name, OwnerSecret: id.ownerSecret}
+	return sendHoldRequest(ctx, meta, transport.MethodDeleteHold, request, &request.RequestTs)
+}
+
+// sendHoldRequest sends request with a new timestamp in its field requestTS. Meta orders the changes of a hold by that
+// timestamp, so an attempt that the network delays cannot undo a later call.
+func sendHoldRequest(
+	ctx context.Context, meta *metaclient.Client, method transport.Method, request transport.Message,
+	requestTS *kv.Timestamp,
+) (err error) {
+	for {
+		if *requestTS, err = meta.GetTimestamp(ctx); err != nil {
+			return err
+		}
+		if err = meta.Call(ctx, method, request, &pb.Empty{}); !kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {
+			return err
+		}
 	}
-	return err
 }
 
 // holdEntry is an open snapshot or transaction, in one shard.
@@ -94,7 +111,7 @@ type holderShard struct {
 // closing touch one shard, read no clock and send nothing: only an entry that outlives an interval causes a request.
 type snapshotHolder struct {
 	meta     *metaclient.Client
-	name     string
+	id       holdID
 	interval time.Duration
 	shards   [holderShardCount]holderShard
 
@@ -109,8 +126,9 @@ type snapshotHolder struct {
 }
 
 func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
+	ownerSecret := cryptorand.Text()
 	h := &snapshotHolder{
-		meta: meta, name: transport.ClientHoldPrefix + cryptorand.Text()[:16], interval: maximumHoldInterval,
+		meta: meta, id: holdID{transport.GetClientHoldName(ownerSecret), ownerSecret}, interval: maximumHoldInterval,
 		updateSlot: make(chan struct{}, 1),
 	}
 	if retention := time.Duration(meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond; retention > 0 {
@@ -233,7 +251,7 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 	case h.updateSlot <- struct{}{}:
 		defer func() { <-h.updateSlot }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return retry.NewError(ctx, "wait for the previous update of the client's hold", nil)
 	}
 	for {
 		if added != nil && h.heldTS <= added.ts && time.Now().Before(h.validUntil) {
@@ -250,7 +268,7 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		}
 		ttl, sendTime := max(holdTTLFactor*h.interval, minimumHoldTTL), time.Now()
 		h.mayExist, h.validUntil = true, time.Time{}
-		err := setHold(ctx, h.meta, h.name, oldestTS, ttl)
+		err := setHold(ctx, h.meta, h.id, oldestTS, ttl)
 		if err == nil {
 			h.heldTS, h.validUntil = oldestTS, sendTime.Add(ttl/2)
 			return nil
@@ -269,7 +287,7 @@ func (h *snapshotHolder) removeHold(ctx context.Context) error {
 		return nil
 	}
 	h.validUntil = time.Time{}
-	err := deleteHold(ctx, h.meta, h.name)
+	err := deleteHold(ctx, h.meta, h.id)
 	h.mayExist = err != nil
 	return err
 }

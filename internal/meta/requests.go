@@ -89,23 +89,24 @@ func (l *leader) allocateRangeIDs(
 }
 
 func (l *leader) setHold(ctx context.Context, request *pb.Hold, _ *pb.Empty) error {
-	if err := validateHoldName(request.Name); err != nil {
-		return err
-	}
 	if request.TtlMs == 0 {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold %q has ttl_ms=0: expected a positive TTL", request.Name)
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "hold %.64q has ttl_ms=0: expected a positive TTL", request.Name)
 	}
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_SetHold{SetHold: &pb.HoldRecord{
+	return l.changeHold(ctx, &pb.HoldChange{Name: request.Name, RequestTs: request.RequestTs, Hold: &pb.HoldRecord{
 		Name: request.Name, Timestamp: request.Timestamp,
 		ExpiryUptimeMs: l.clock.readUptimeMs() + min(request.TtlMs, maxDurationMs),
-	}}})
+	}})
 }
 
 func (l *leader) deleteHold(ctx context.Context, request *pb.DeleteHoldRequest, _ *pb.Empty) error {
-	if err := validateHoldName(request.Name); err != nil {
+	return l.changeHold(ctx, &pb.HoldChange{Name: request.Name, RequestTs: request.RequestTs})
+}
+
+func (l *leader) changeHold(ctx context.Context, change *pb.HoldChange) error {
+	if err := validateHoldName(change.Name); err != nil {
 		return err
 	}
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DeleteHold{DeleteHold: request.Name}})
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ChangeHold{ChangeHold: change}})
 }
 
 func validateHoldName(name string) error {

@@ -13,7 +13,7 @@ import (
 func (c *testCluster) setHold(name string, ts kv.Timestamp, ttl time.Duration) error {
 	return c.callLeader(
 		transport.MethodSetHold,
-		&pb.Hold{Name: name, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds())},
+		&pb.Hold{Name: name, Timestamp: ts, TtlMs: uint64(ttl.Milliseconds()), RequestTs: c.getTimestamp()},
 		&pb.Empty{},
 	)
 }
@@ -100,7 +100,8 @@ func TestDeletedHoldReleasesGC(t *testing.T) {
 			if time.Sleep(5 * time.Second); c.getStatus().GcSafePoint != heldTS {
 				c.Fatalf("gc_safe_point=%d, expected the held %d", c.getStatus().GcSafePoint, heldTS)
 			}
-			c.requireSuccess(c.callLeader(transport.MethodDeleteHold, &pb.DeleteHoldRequest{Name: name}, &pb.Empty{}))
+			request := &pb.DeleteHoldRequest{Name: name, RequestTs: c.getTimestamp()}
+			c.requireSuccess(c.callLeader(transport.MethodDeleteHold, request, &pb.Empty{}))
 		}
 		c.waitForStatus(
 			"GC resumes",

@@ -1,7 +1,9 @@
 package transport
 
 import (
-	"strings"
+	"crypto/sha256"
+	"encoding/base32"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/security"
@@ -10,6 +12,15 @@ import (
 
 // ClientHoldPrefix starts the name of every hold that a read-only client may set or delete.
 const ClientHoldPrefix = "client/"
+
+// MaxClientHoldTTL is the longest time for which such a hold outlives its client.
+const MaxClientHoldTTL = 3 * time.Minute
+
+// GetClientHoldName returns the name of the hold that ownerSecret controls. A status shows the name, but not the secret.
+func GetClientHoldName(ownerSecret string) string {
+	digest := sha256.Sum256([]byte(ownerSecret))
+	return ClientHoldPrefix + base32.StdEncoding.EncodeToString(digest[:15])
+}
 
 // getRequiredRole returns the lowest role that may call method.
 func getRequiredRole(method Method) security.Role {
@@ -77,9 +88,17 @@ func authorizeRequest(role security.Role, method Method, request Message) error 
 	if role > security.RoleReadOnly || method != MethodSetHold && method != MethodDeleteHold {
 		return nil
 	}
-	if hold, ok := request.(interface{ GetName() string }); ok && strings.HasPrefix(hold.GetName(), ClientHoldPrefix) {
-		return nil
+	change, ok := request.(interface {
+		GetName() string
+		GetOwnerSecret() string
+	})
+	if !ok || change.GetName() != GetClientHoldName(change.GetOwnerSecret()) {
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+			"the %s role may change only the %q hold of its own open snapshots", role, ClientHoldPrefix)
 	}
-	return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
-		"the %s role may change only holds whose name starts with %q", role, ClientHoldPrefix)
+	if hold, ok := request.(*pb.Hold); ok && hold.TtlMs > uint64(MaxClientHoldTTL.Milliseconds()) {
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
+			"hold has ttl_ms=%d: the %s role may set at most %s", hold.TtlMs, role, MaxClientHoldTTL)
+	}
+	return nil
 }

@@ -94,23 +94,29 @@ func TestEachRoleMayCallExactlyItsMethods(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			directory, serverConfig := createCertificates(t, "server")
 			server, peer := connectWithTLS(t, "server", serverConfig, loadClientConfig(t, directory, role))
-			checkHoldCall := func(method transport.Method, name string, isAllowed bool) {
-				err := peer.Call(t.Context(), method, &pb.Hold{Name: name}, nil, 0)
+			checkHoldCall := func(method transport.Method, hold *pb.Hold, isAllowed bool) {
+				err := peer.Call(t.Context(), method, hold, nil, 0)
 				if !isAllowed {
 					requireCode(t, err, pb.Code_CODE_PERMISSION_DENIED, role.String())
 				} else if err != nil {
 					t.Errorf("role %s, method %d: %v", role, method, err)
 				}
 			}
+			ownName := transport.GetClientHoldName("secret")
 			for method := range 256 {
 				transport.Handle(server, transport.Method(method), transport.Handler[pb.Hold, rawMessage]{
 					Serve: func(context.Context, *pb.Hold, *rawMessage) error { return nil },
 				})
 				isAllowed := role == security.RoleNode || slices.Contains(allowed, method)
-				checkHoldCall(transport.Method(method), "client/a", isAllowed)
+				checkHoldCall(transport.Method(method), &pb.Hold{Name: ownName, OwnerSecret: "secret", TtlMs: 180_000}, isAllowed)
 			}
-			checkHoldCall(transport.MethodSetHold, "backup", role != security.RoleReadOnly)
-			checkHoldCall(transport.MethodDeleteHold, "backup", role != security.RoleReadOnly)
+			for _, hold := range []*pb.Hold{
+				{Name: "backup"}, {Name: ownName}, {Name: ownName, OwnerSecret: "other"},
+				{Name: ownName, OwnerSecret: "secret", TtlMs: 180_001},
+			} {
+				checkHoldCall(transport.MethodSetHold, hold, role != security.RoleReadOnly)
+				checkHoldCall(transport.MethodDeleteHold, hold, role != security.RoleReadOnly)
+			}
 
 			isDelivered := false
 			server.HandleMessage(methodEcho, func([]byte) error {

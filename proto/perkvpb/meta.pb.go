@@ -1625,10 +1625,14 @@ func (x *AllocateRangeIdsResponse) GetFirstRangeId() uint64 {
 
 // Hold keeps a timestamp readable. Setting one below the read safe point fails with CODE_SNAPSHOT_TOO_OLD.
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	TtlMs         uint64                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // In a status, the remaining time.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Timestamp uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	TtlMs     uint64                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // In a status, the remaining time.
+	// A new timestamp for each call, which its retries repeat. A request has no effect after one for the same name with a
+	// later request_ts. CODE_WRITE_CONFLICT asks for a new one.
+	RequestTs     uint64 `protobuf:"varint,4,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
+	OwnerSecret   string `protobuf:"bytes,5,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"` // The text from which the name of a client's own hold is derived.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,9 +1688,25 @@ func (x *Hold) GetTtlMs() uint64 {
 	return 0
 }
 
+func (x *Hold) GetRequestTs() uint64 {
+	if x != nil {
+		return x.RequestTs
+	}
+	return 0
+}
+
+func (x *Hold) GetOwnerSecret() string {
+	if x != nil {
+		return x.OwnerSecret
+	}
+	return ""
+}
+
 type DeleteHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestTs     uint64                 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"` // As in Hold.
+	OwnerSecret   string                 `protobuf:"bytes,3,opt,name=owner_secret,json=ownerSecret,proto3" json:"owner_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,6 +1744,20 @@ func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
 func (x *DeleteHoldRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteHoldRequest) GetRequestTs() uint64 {
+	if x != nil {
+		return x.RequestTs
+	}
+	return 0
+}
+
+func (x *DeleteHoldRequest) GetOwnerSecret() string {
+	if x != nil {
+		return x.OwnerSecret
 	}
 	return ""
 }
@@ -2412,13 +2446,19 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x17AllocateRangeIdsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"@\n" +
 	"\x18AllocateRangeIdsResponse\x12$\n" +
-	"\x0efirst_range_id\x18\x01 \x01(\x04R\ffirstRangeId\"O\n" +
+	"\x0efirst_range_id\x18\x01 \x01(\x04R\ffirstRangeId\"\x91\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\"'\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x1d\n" +
+	"\n" +
+	"request_ts\x18\x04 \x01(\x04R\trequestTs\x12!\n" +
+	"\fowner_secret\x18\x05 \x01(\tR\vownerSecret\"i\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_ts\x18\x02 \x01(\x04R\trequestTs\x12!\n" +
+	"\fowner_secret\x18\x03 \x01(\tR\vownerSecret\",\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"B\n" +
 	"\x14ScatterRangesRequest\x12*\n" +

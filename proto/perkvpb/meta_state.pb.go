@@ -299,6 +299,67 @@ func (x *HoldRecord) GetExpiryUptimeMs() uint64 {
 	return 0
 }
 
+// HoldChange sets or deletes the hold name, unless a later request has changed it.
+type HoldChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestTs     uint64                 `protobuf:"varint,2,opt,name=request_ts,json=requestTs,proto3" json:"request_ts,omitempty"`
+	Hold          *HoldRecord            `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // Absent for a deletion, and in MetaState.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldChange) Reset() {
+	*x = HoldChange{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldChange) ProtoMessage() {}
+
+func (x *HoldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
+func (*HoldChange) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HoldChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HoldChange) GetRequestTs() uint64 {
+	if x != nil {
+		return x.RequestTs
+	}
+	return 0
+}
+
+func (x *HoldChange) GetHold() *HoldRecord {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 // TimestampSample records that the oracle had issued timestamp by uptime_ms.
 type TimestampSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +371,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +383,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[3]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +396,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TimestampSample) GetUptimeMs() uint64 {
@@ -362,7 +423,7 @@ type DownStore struct {
 
 func (x *DownStore) Reset() {
 	*x = DownStore{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +435,7 @@ func (x *DownStore) String() string {
 func (*DownStore) ProtoMessage() {}
 
 func (x *DownStore) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[4]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +448,7 @@ func (x *DownStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownStore.ProtoReflect.Descriptor instead.
 func (*DownStore) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DownStore) GetNodeId() uint32 {
@@ -414,7 +475,7 @@ type PlacementGroup struct {
 
 func (x *PlacementGroup) Reset() {
 	*x = PlacementGroup{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +487,7 @@ func (x *PlacementGroup) String() string {
 func (*PlacementGroup) ProtoMessage() {}
 
 func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +500,7 @@ func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementGroup.ProtoReflect.Descriptor instead.
 func (*PlacementGroup) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlacementGroup) GetNodeIds() []uint32 {
@@ -459,7 +520,7 @@ type PlacementLayer struct {
 
 func (x *PlacementLayer) Reset() {
 	*x = PlacementLayer{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +532,7 @@ func (x *PlacementLayer) String() string {
 func (*PlacementLayer) ProtoMessage() {}
 
 func (x *PlacementLayer) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[6]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +545,7 @@ func (x *PlacementLayer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementLayer.ProtoReflect.Descriptor instead.
 func (*PlacementLayer) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlacementLayer) GetGroups() []*PlacementGroup {
@@ -503,7 +564,7 @@ type PlacementLayout struct {
 
 func (x *PlacementLayout) Reset() {
 	*x = PlacementLayout{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +576,7 @@ func (x *PlacementLayout) String() string {
 func (*PlacementLayout) ProtoMessage() {}
 
 func (x *PlacementLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[7]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +589,7 @@ func (x *PlacementLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementLayout.ProtoReflect.Descriptor instead.
 func (*PlacementLayout) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlacementLayout) GetLayers() []*PlacementLayer {
@@ -559,15 +620,17 @@ type MetaState struct {
 	FirstRange           *RangeDescriptor       `protobuf:"bytes,16,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
 	IsFirstRangeReported bool                   `protobuf:"varint,17,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
 	Layout               *PlacementLayout       `protobuf:"bytes,18,opt,name=layout,proto3" json:"layout,omitempty"`
-	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`        // Ascending by node_id.
-	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"` // Stores for which no restarted store waits.
+	HoldChanges          []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                // The last change of each name above hold_change_floor. Ascending by name.
+	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"` // Changes with a request_ts up to it are refused.
+	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`             // Ascending by node_id.
+	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`      // Stores for which no restarted store waits.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MetaState) Reset() {
 	*x = MetaState{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +642,7 @@ func (x *MetaState) String() string {
 func (*MetaState) ProtoMessage() {}
 
 func (x *MetaState) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[8]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +655,7 @@ func (x *MetaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaState.ProtoReflect.Descriptor instead.
 func (*MetaState) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetaState) GetAppliedIndex() uint64 {
@@ -721,6 +784,20 @@ func (x *MetaState) GetLayout() *PlacementLayout {
 	return nil
 }
 
+func (x *MetaState) GetHoldChanges() []*HoldChange {
+	if x != nil {
+		return x.HoldChanges
+	}
+	return nil
+}
+
+func (x *MetaState) GetHoldChangeFloor() uint64 {
+	if x != nil {
+		return x.HoldChangeFloor
+	}
+	return 0
+}
+
 func (x *MetaState) GetFenceRecords() []*FenceRecord {
 	if x != nil {
 		return x.FenceRecords
@@ -749,7 +826,7 @@ type MetaTick struct {
 
 func (x *MetaTick) Reset() {
 	*x = MetaTick{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +838,7 @@ func (x *MetaTick) String() string {
 func (*MetaTick) ProtoMessage() {}
 
 func (x *MetaTick) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[9]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +851,7 @@ func (x *MetaTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaTick.ProtoReflect.Descriptor instead.
 func (*MetaTick) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MetaTick) GetSample() *TimestampSample {
@@ -823,7 +900,7 @@ type NodeRegistration struct {
 
 func (x *NodeRegistration) Reset() {
 	*x = NodeRegistration{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +912,7 @@ func (x *NodeRegistration) String() string {
 func (*NodeRegistration) ProtoMessage() {}
 
 func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +925,7 @@ func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRegistration.ProtoReflect.Descriptor instead.
 func (*NodeRegistration) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeRegistration) GetNode() *NodeRecord {
@@ -881,6 +958,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetLayout
 	//	*MetaCommand_RaiseReadSafePoint
 	//	*MetaCommand_ReinstateStore
+	//	*MetaCommand_ChangeHold
 	//	*MetaCommand_ReinstateMember
 	//	*MetaCommand_FinishDrain
 	//	*MetaCommand_UpdateFences
@@ -892,7 +970,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +982,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +995,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MetaCommand) GetCommand() isMetaCommand_Command {
@@ -1035,6 +1113,15 @@ func (x *MetaCommand) GetReinstateStore() *NodeRecord {
 	return nil
 }
 
+func (x *MetaCommand) GetChangeHold() *HoldChange {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_ChangeHold); ok {
+			return x.ChangeHold
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetReinstateMember() uint32 {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_ReinstateMember); ok {
@@ -1100,7 +1187,7 @@ type MetaCommand_FinishNodeRemoval struct {
 }
 
 type MetaCommand_SetHold struct {
-	SetHold *HoldRecord `protobuf:"bytes,7,opt,name=set_hold,json=setHold,proto3,oneof"`
+	SetHold *HoldRecord `protobuf:"bytes,7,opt,name=set_hold,json=setHold,proto3,oneof"` // Only in logs of data directory format 1, as is delete_hold.
 }
 
 type MetaCommand_DeleteHold struct {
@@ -1121,6 +1208,10 @@ type MetaCommand_RaiseReadSafePoint struct {
 
 type MetaCommand_ReinstateStore struct {
 	ReinstateStore *NodeRecord `protobuf:"bytes,12,opt,name=reinstate_store,json=reinstateStore,proto3,oneof"` // A replaced store has returned with its data directory.
+}
+
+type MetaCommand_ChangeHold struct {
+	ChangeHold *HoldChange `protobuf:"bytes,13,opt,name=change_hold,json=changeHold,proto3,oneof"`
 }
 
 type MetaCommand_ReinstateMember struct {
@@ -1163,6 +1254,8 @@ func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReinstateStore) isMetaCommand_Command() {}
 
+func (*MetaCommand_ChangeHold) isMetaCommand_Command() {}
+
 func (*MetaCommand_ReinstateMember) isMetaCommand_Command() {}
 
 func (*MetaCommand_FinishDrain) isMetaCommand_Command() {}
@@ -1181,7 +1274,7 @@ type ProbeMemberRequest struct {
 
 func (x *ProbeMemberRequest) Reset() {
 	*x = ProbeMemberRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1286,7 @@ func (x *ProbeMemberRequest) String() string {
 func (*ProbeMemberRequest) ProtoMessage() {}
 
 func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1299,7 @@ func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMemberRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeMemberRequest) GetNodeId() uint32 {
@@ -1243,7 +1336,7 @@ type ProbeMemberResponse struct {
 
 func (x *ProbeMemberResponse) Reset() {
 	*x = ProbeMemberResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1348,7 @@ func (x *ProbeMemberResponse) String() string {
 func (*ProbeMemberResponse) ProtoMessage() {}
 
 func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1361,7 @@ func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMemberResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProbeMemberResponse) GetMember() *NodeRecord {
@@ -1365,7 +1458,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1470,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1483,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinClusterResponse) GetNodeId() uint32 {
@@ -1432,7 +1525,13 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12(\n" +
-	"\x10expiry_uptime_ms\x18\x03 \x01(\x04R\x0eexpiryUptimeMs\"L\n" +
+	"\x10expiry_uptime_ms\x18\x03 \x01(\x04R\x0eexpiryUptimeMs\"n\n" +
+	"\n" +
+	"HoldChange\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_ts\x18\x02 \x01(\x04R\trequestTs\x12-\n" +
+	"\x04hold\x18\x03 \x01(\v2\x19.perkv.cluster.HoldRecordR\x04hold\"L\n" +
 	"\x0fTimestampSample\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x04R\buptimeMs\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"]\n" +
@@ -1444,7 +1543,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xc3\a\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xad\b\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1468,7 +1567,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vfirst_range\x18\x10 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\n" +
 	"firstRange\x125\n" +
 	"\x17is_first_range_reported\x18\x11 \x01(\bR\x14isFirstRangeReported\x126\n" +
-	"\x06layout\x18\x12 \x01(\v2\x1e.perkv.cluster.PlacementLayoutR\x06layout\x12?\n" +
+	"\x06layout\x18\x12 \x01(\v2\x1e.perkv.cluster.PlacementLayoutR\x06layout\x12<\n" +
+	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
+	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
 	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\x8d\x02\n" +
 	"\bMetaTick\x126\n" +
@@ -1481,7 +1582,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xef\x06\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xad\a\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1498,7 +1599,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"set_layout\x18\n" +
 	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
 	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12D\n" +
-	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12+\n" +
+	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12<\n" +
+	"\vchange_hold\x18\r \x01(\v2\x19.perkv.cluster.HoldChangeH\x00R\n" +
+	"changeHold\x12+\n" +
 	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12#\n" +
 	"\ffinish_drain\x183 \x01(\rH\x00R\vfinishDrain\x12I\n" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
@@ -1546,71 +1649,75 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_perkvpb_meta_state_proto_goTypes = []any{
 	(NodePhase)(0),              // 0: perkv.cluster.NodePhase
 	(*NodeRecord)(nil),          // 1: perkv.cluster.NodeRecord
 	(*Genesis)(nil),             // 2: perkv.cluster.Genesis
 	(*HoldRecord)(nil),          // 3: perkv.cluster.HoldRecord
-	(*TimestampSample)(nil),     // 4: perkv.cluster.TimestampSample
-	(*DownStore)(nil),           // 5: perkv.cluster.DownStore
-	(*PlacementGroup)(nil),      // 6: perkv.cluster.PlacementGroup
-	(*PlacementLayer)(nil),      // 7: perkv.cluster.PlacementLayer
-	(*PlacementLayout)(nil),     // 8: perkv.cluster.PlacementLayout
-	(*MetaState)(nil),           // 9: perkv.cluster.MetaState
-	(*MetaTick)(nil),            // 10: perkv.cluster.MetaTick
-	(*NodeRegistration)(nil),    // 11: perkv.cluster.NodeRegistration
-	(*MetaCommand)(nil),         // 12: perkv.cluster.MetaCommand
-	(*ProbeMemberRequest)(nil),  // 13: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil), // 14: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil), // 15: perkv.cluster.JoinClusterResponse
-	(*ClusterSettings)(nil),     // 16: perkv.cluster.ClusterSettings
-	(*Membership)(nil),          // 17: perkv.cluster.Membership
-	(*LogPosition)(nil),         // 18: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),     // 19: perkv.cluster.RangeDescriptor
-	(*FenceRecord)(nil),         // 20: perkv.cluster.FenceRecord
-	(*UpdateFencesRequest)(nil), // 21: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),  // 22: perkv.cluster.GetClusterResponse
+	(*HoldChange)(nil),          // 4: perkv.cluster.HoldChange
+	(*TimestampSample)(nil),     // 5: perkv.cluster.TimestampSample
+	(*DownStore)(nil),           // 6: perkv.cluster.DownStore
+	(*PlacementGroup)(nil),      // 7: perkv.cluster.PlacementGroup
+	(*PlacementLayer)(nil),      // 8: perkv.cluster.PlacementLayer
+	(*PlacementLayout)(nil),     // 9: perkv.cluster.PlacementLayout
+	(*MetaState)(nil),           // 10: perkv.cluster.MetaState
+	(*MetaTick)(nil),            // 11: perkv.cluster.MetaTick
+	(*NodeRegistration)(nil),    // 12: perkv.cluster.NodeRegistration
+	(*MetaCommand)(nil),         // 13: perkv.cluster.MetaCommand
+	(*ProbeMemberRequest)(nil),  // 14: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil), // 15: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil), // 16: perkv.cluster.JoinClusterResponse
+	(*ClusterSettings)(nil),     // 17: perkv.cluster.ClusterSettings
+	(*Membership)(nil),          // 18: perkv.cluster.Membership
+	(*LogPosition)(nil),         // 19: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),     // 20: perkv.cluster.RangeDescriptor
+	(*FenceRecord)(nil),         // 21: perkv.cluster.FenceRecord
+	(*UpdateFencesRequest)(nil), // 22: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),  // 23: perkv.cluster.GetClusterResponse
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	16, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	17, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
-	6,  // 3: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
-	7,  // 4: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	17, // 5: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
-	2,  // 6: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
-	1,  // 7: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	18, // 8: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
-	5,  // 9: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
-	4,  // 10: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
-	3,  // 11: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	19, // 12: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
-	8,  // 13: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	20, // 14: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	4,  // 15: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	18, // 16: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	5,  // 17: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 18: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	10, // 19: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	11, // 20: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 21: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	19, // 22: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	8,  // 23: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	1,  // 24: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	21, // 25: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	1,  // 26: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 27: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	22, // 28: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 29: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	18, // 30: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	9,  // 31: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	2,  // 32: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
+	7,  // 4: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
+	8,  // 5: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
+	18, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	2,  // 7: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
+	1,  // 8: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	19, // 9: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 10: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
+	5,  // 11: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
+	3,  // 12: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
+	20, // 13: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 14: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
+	4,  // 15: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
+	21, // 16: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	5,  // 17: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	19, // 18: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 19: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 20: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	11, // 21: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	12, // 22: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 23: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	20, // 24: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 25: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	1,  // 26: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 27: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	22, // 28: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	1,  // 29: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 30: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	23, // 31: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 32: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	19, // 33: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	10, // 34: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	2,  // 35: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -1621,7 +1728,7 @@ func file_perkvpb_meta_state_proto_init() {
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
 	file_perkvpb_meta_proto_init()
-	file_perkvpb_meta_state_proto_msgTypes[11].OneofWrappers = []any{
+	file_perkvpb_meta_state_proto_msgTypes[12].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),
 		(*MetaCommand_RaiseNextRangeId)(nil),
@@ -1634,6 +1741,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetLayout)(nil),
 		(*MetaCommand_RaiseReadSafePoint)(nil),
 		(*MetaCommand_ReinstateStore)(nil),
+		(*MetaCommand_ChangeHold)(nil),
 		(*MetaCommand_ReinstateMember)(nil),
 		(*MetaCommand_FinishDrain)(nil),
 		(*MetaCommand_UpdateFences)(nil),
@@ -1645,7 +1753,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,6 +55,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		NextRangeId: s.NextRangeId, OracleBound: s.OracleBound, UptimeMs: s.UptimeMs, Positions: s.Positions,
 		DownStores: s.DownStores, ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint,
 		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
+		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
 	}}}
 }
@@ -76,6 +77,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.drainNode(command.DrainNode)
 	case *pb.MetaCommand_FinishNodeRemoval:
 		d.finishRemoval(command.FinishNodeRemoval)
+	case *pb.MetaCommand_ChangeHold:
+		return d.changeHold(command.ChangeHold)
 	case *pb.MetaCommand_SetHold:
 		return d.setHold(command.SetHold)
 	case *pb.MetaCommand_DeleteHold:

@@ -854,7 +854,8 @@ type RegisterStoreResponse struct {
 	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	RecordedPosition *LogPosition           `protobuf:"bytes,2,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"` // The highest position on record for node_id.
 	Settings         *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	WasDrained       bool                   `protobuf:"varint,50,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // RemoveNode has removed the store. Nothing was registered, and the store must exit.
+	WasDrained       bool                   `protobuf:"varint,50,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`            // RemoveNode has removed the store. Nothing was registered, and the store must exit.
+	ReadSafePoint    uint64                 `protobuf:"varint,15,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"` // No store has collected versions above it.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -915,6 +916,13 @@ func (x *RegisterStoreResponse) GetWasDrained() bool {
 		return x.WasDrained
 	}
 	return false
+}
+
+func (x *RegisterStoreResponse) GetReadSafePoint() uint64 {
+	if x != nil {
+		return x.ReadSafePoint
+	}
+	return 0
 }
 
 type HotKey struct {
@@ -2368,13 +2376,14 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12-\n" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
-	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"\xd6\x01\n" +
+	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"\xfe\x01\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
 	"\vwas_drained\x182 \x01(\bR\n" +
-	"wasDrained\"F\n" +
+	"wasDrained\x12&\n" +
+	"\x0fread_safe_point\x18\x0f \x01(\x04R\rreadSafePoint\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\x8a\x01\n" +

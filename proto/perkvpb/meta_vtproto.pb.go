@@ -324,6 +324,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.RecordedPosition = m.RecordedPosition.CloneVT()
 	r.Settings = m.Settings.CloneVT()
 	r.WasDrained = m.WasDrained
+	r.ReadSafePoint = m.ReadSafePoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1268,6 +1269,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 		return false
 	}
 	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
+	if this.ReadSafePoint != that.ReadSafePoint {
 		return false
 	}
 	if this.WasDrained != that.WasDrained {
@@ -2901,6 +2905,11 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ReadSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadSafePoint))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
@@ -4590,6 +4599,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReadSafePoint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadSafePoint))
 	}
 	if m.WasDrained {
 		n += 3
@@ -6981,6 +6993,25 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadSafePoint", wireType)
+			}
+			m.ReadSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WasDrained", wireType)
@@ -12324,6 +12355,25 @@ func (m *RegisterStoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadSafePoint", wireType)
+			}
+			m.ReadSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WasDrained", wireType)

@@ -38,7 +38,10 @@ func (c *requestCharge) chargeBytes(size int) error {
 	return nil
 }
 
-func (c *requestCharge) releaseBytes() { c.inFlightSize.Add(-c.chargedSize) }
+func (c *requestCharge) releaseBytes() {
+	c.inFlightSize.Add(-c.chargedSize)
+	c.chargedSize = 0
+}
 
 func getRequiredRole(procedure string) security.Role {
 	switch procedure {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -13,14 +14,14 @@ const maxCallCount = 128
 
 // ExecuteCalls fails as a whole only before it starts a call (invariant 1).
 func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequest) (*pb.ExecuteCallsResponse, error) {
-	callCount := len(request.Calls)
-	if callCount > maxCallCount {
-		return nil, fmt.Errorf("%w: the request has %d calls: the limit is %d", client.ErrTooLarge, callCount, maxCallCount)
-	}
-	if err := ctx.Value(requestChargeKey{}).(*requestCharge).chargeBytes(callCount * requestOverhead); err != nil {
+	if err := admitCalls(ctx, len(request.Calls)); err != nil {
+		for _, call := range request.Calls { // Invariant 4.
+			s.transactions.abortTransaction(cmp.Or(call.GetBufferMutations().GetTransactionId(),
+				call.GetCommitTransaction().GetTransactionId(), call.GetRollbackTransaction().GetTransactionId()))
+		}
 		return nil, err
 	}
-	results := make([]*pb.CallResult, callCount)
+	results := make([]*pb.CallResult, len(request.Calls))
 	var calls sync.WaitGroup
 	for index, call := range request.Calls {
 		calls.Go(func() {
@@ -35,6 +36,13 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 	response := &pb.ExecuteCallsResponse{Results: results}
 	s.limitCallsResponse(ctx, response)
 	return response, nil
+}
+
+func admitCalls(ctx context.Context, callCount int) error {
+	if callCount > maxCallCount {
+		return fmt.Errorf("%w: the request has %d calls: the limit is %d", client.ErrTooLarge, callCount, maxCallCount)
+	}
+	return ctx.Value(requestChargeKey{}).(*requestCharge).chargeBytes(callCount * requestOverhead)
 }
 
 func newErrorResult(err error) *pb.CallResult_Error {

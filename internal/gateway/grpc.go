@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"path"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/perkv/perkv/client"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -103,10 +105,17 @@ func (s *service) admitStream(
 	defer metered.releaseBytes()
 	caller, _ := peer.FromContext(ctx) // gRPC sets it for every call.
 	role, origins := caller.LocalAddr.(roleAddress).role, metadata.ValueFromIncomingContext(ctx, "origin")
+	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
+	metered.finder = s.newTransactionFinder(info.FullMethod)
 	if err := s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge); err != nil {
+		if metered.finder != nil && errors.Is(err, client.ErrOverloaded) {
+			metered.releaseBytes()
+			defer time.AfterFunc(transferTimeout, ctx.Value(cancelKey{}).(context.CancelFunc)).Stop()
+			_ = metered.finder.receiveMessage(ctx, nil) // The ids in a part of the message count too.
+			metered.finder.abortTransactions()
+		}
 		return convertToStatus(err)
 	}
-	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
 	return next(server, metered)
 }
 
@@ -114,19 +123,28 @@ func (s *service) admitStream(
 type meteredStream struct {
 	grpc.ServerStream
 	requestCharge
-	ctx context.Context
+	ctx    context.Context
+	finder *transactionFinder // Nil if the call changes no open transaction.
 }
 
 func (m *meteredStream) Context() context.Context { return m.ctx }
 
-func (m *meteredStream) RecvMsg(message any) error {
+func (m *meteredStream) RecvMsg(message any) (err error) {
 	received := make(chan struct{})
 	defer close(received)
 	defer time.AfterFunc(slowMessageDelay, func() { m.limitSlowMessage(received) }).Stop()
-	if err := m.ServerStream.RecvMsg(message); err != nil {
-		return err
+	if m.finder == nil {
+		err = m.ServerStream.RecvMsg(message)
+	} else {
+		err = m.finder.receiveMessage(m.ctx, message.(proto.Message))
 	}
-	return convertToStatus(m.chargeBytes(proto.Size(message.(proto.Message))))
+	if err == nil {
+		err = convertToStatus(m.chargeBytes(proto.Size(message.(proto.Message))))
+	}
+	if err != nil && m.finder != nil {
+		m.finder.abortTransactions()
+	}
+	return err
 }
 
 // limitSlowMessage cancels the stream if the budget has no space for the largest message, or after transferTimeout.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -24,7 +26,9 @@ func (s *service) newHTTPServer() *http.Server {
 		Handler: s.newHTTPHandler(), MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: connectionIdleTimeout,
 		WriteTimeout: 2*transferTimeout + s.config.RequestTimeout,
-		ErrorLog:     slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelInfo),
+		// A stream's write deadline has no effect while the connection cannot carry its reset.
+		HTTP2:    &http.HTTP2Config{WriteByteTimeout: transferTimeout},
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelInfo),
 	}
 }
 
@@ -40,14 +44,20 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	return func(writer http.ResponseWriter, request *http.Request) {
-		body := &meteredBody{request.Body, requestCharge{inFlightSize: &s.inFlightSize}}
+		body := &meteredBody{request.Body, request.Body, requestCharge{inFlightSize: &s.inFlightSize}}
 		defer body.releaseBytes()
 		err := s.admitRequest(request.URL.Path, getCallerRole(request), request.Header["Origin"], &body.requestCharge)
+		ctx := context.WithValue(request.Context(), requestChargeKey{}, &body.requestCharge)
+		if finder := s.newTransactionFinder(request.URL.Path); finder != nil && !errors.Is(err, client.ErrPermissionDenied) {
+			body.reader = io.TeeReader(request.Body, finder)
+			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}
+			defer refusal.abortIfRefused() // A gRPC error may consist of headers alone.
+			writer, ctx = refusal, context.WithValue(ctx, refusalWriterKey{}, refusal)
+		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, convertError(err)) // It fails only if the caller has gone.
 			return
 		}
-		ctx := context.WithValue(request.Context(), requestChargeKey{}, &body.requestCharge)
 		if request.URL.Path == pb.GatewayScanRangeProcedure {
 			ctx = context.WithValue(ctx, responseControllerKey{}, http.NewResponseController(writer))
 		}
@@ -67,12 +77,13 @@ func getCallerRole(request *http.Request) security.Role {
 
 // meteredBody charges bytes as they are read, because gRPC requests declare no length.
 type meteredBody struct {
-	io.ReadCloser
+	io.Closer
+	reader io.Reader
 	requestCharge
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
-	size, err := b.ReadCloser.Read(buffer)
+	size, err := b.reader.Read(buffer)
 	if chargeErr := b.chargeBytes(size); chargeErr != nil {
 		return 0, convertError(chargeErr)
 	}
@@ -81,6 +92,9 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 
 func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if refusal, ok := ctx.Value(refusalWriterKey{}).(*refusalWriter); ok {
+			refusal.hasCallStarted = true
+		}
 		ctx, cancel := s.limitTime(ctx)
 		defer cancel()
 		response, err := next(ctx, request)

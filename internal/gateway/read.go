@@ -27,11 +27,11 @@ type readSource struct {
 	transactionID *string
 }
 
-// useReader calls read with the snapshot or transaction that source selects.
+// useReader calls read with the snapshot or transaction that source selects. A transaction is an *openTransaction.
 func (s *service) useReader(ctx context.Context, source readSource, read func(client.Reader) error) error {
 	if source.transactionID != nil {
 		return s.transactions.useTransaction(ctx, *source.transactionID, func(open *openTransaction) error {
-			return read(open.Transaction)
+			return read(open)
 		})
 	}
 	database, err := s.getClient(ctx)
@@ -115,16 +115,28 @@ func (s *service) scanPages(
 				if page.ResumeKey = row.Key; request.Reverse {
 					page.ResumeKey = kv.GetNextKey(row.Key)
 				}
-				if !sendPage(page) {
-					return nil
+				needsNextPage := false
+				err := s.waitForCaller(reader, func() { needsNextPage = sendPage(page) })
+				if err != nil || !needsNextPage {
+					return err
 				}
 				page, size = &pb.ScanResponse{ReadTs: page.ReadTs}, 0
 			}
 			page.Rows, size = append(page.Rows, &pb.KeyValue{Key: row.Key, Value: row.Value}), size+rowSize
 		}
-		sendPage(page)
+		_ = s.waitForCaller(reader, func() { sendPage(page) }) // The scan is complete, even if its transaction has ended.
 		return nil
 	})
+}
+
+// waitForCaller runs send, during which the caller may use the transaction of reader. Its scan has already listed the
+// writes that it shows.
+func (s *service) waitForCaller(reader client.Reader, send func()) error {
+	if open, isTransaction := reader.(*openTransaction); isTransaction {
+		return s.transactions.runWithoutSlot(open, send)
+	}
+	send()
+	return nil
 }
 
 // ScanPage reads one row beyond the page, which yields the resume key.

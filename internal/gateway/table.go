@@ -11,11 +11,18 @@ import (
 	"github.com/perkv/perkv/client"
 )
 
+// A transaction id has transactionIDSize bytes, of which the first idPrefixSize are the same for the whole table.
+const (
+	idPrefixSize      = 8
+	transactionIDSize = 34
+)
+
 // openTransaction is an interactive transaction between calls.
 type openTransaction struct {
 	*client.Transaction
 	id        string
 	idleTimer *time.Timer
+	isAborted atomic.Bool // No further call may use the transaction.
 
 	// slot serializes the calls on the transaction, and guards the fields below it.
 	slot        chan struct{}
@@ -27,6 +34,7 @@ type openTransaction struct {
 // transactionTable holds the open transactions, by unguessable id.
 type transactionTable struct {
 	config       Config
+	idPrefix     string // Random, so that transactionFinder can search for ids.
 	bufferedSize atomic.Int64
 
 	mutex        sync.Mutex
@@ -34,12 +42,13 @@ type transactionTable struct {
 }
 
 func newTransactionTable(config Config) *transactionTable {
-	return &transactionTable{config: config, transactions: map[string]*openTransaction{}}
+	return &transactionTable{config: config, idPrefix: rand.Text()[:idPrefixSize], transactions: map[string]*openTransaction{}}
 }
 
 // addTransaction returns the new entry with its slot taken. The caller calls releaseTransaction.
 func (t *transactionTable) addTransaction(transaction *client.Transaction) (*openTransaction, error) {
-	open := &openTransaction{Transaction: transaction, id: rand.Text(), slot: make(chan struct{}, 1)}
+	id := (t.idPrefix + rand.Text())[:transactionIDSize]
+	open := &openTransaction{Transaction: transaction, id: id, slot: make(chan struct{}, 1)}
 	open.slot <- struct{}{}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -52,11 +61,16 @@ func (t *transactionTable) addTransaction(transaction *client.Transaction) (*ope
 	return open, nil
 }
 
+// findTransaction returns nil if id is not open.
+func (t *transactionTable) findTransaction(id string) *openTransaction {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.transactions[id]
+}
+
 // useTransaction waits for earlier calls on the transaction id, then calls use with its slot taken.
 func (t *transactionTable) useTransaction(ctx context.Context, id string, use func(*openTransaction) error) error {
-	t.mutex.Lock()
-	open := t.transactions[id]
-	t.mutex.Unlock()
+	open := t.findTransaction(id)
 	if open != nil {
 		select {
 		case open.slot <- struct{}{}:
@@ -65,11 +79,50 @@ func (t *transactionTable) useTransaction(ctx context.Context, id string, use fu
 			return fmt.Errorf("wait for another call on the transaction: %w", ctx.Err())
 		}
 	}
-	if open == nil || open.hasEnded {
+	if err := t.checkOpen(id, open); err != nil {
+		return err
+	}
+	return use(open)
+}
+
+// changeTransaction is useTransaction for a call whose failure rolls the transaction back, because a part of its
+// mutations must never commit.
+func (t *transactionTable) changeTransaction(ctx context.Context, id string, use func(*openTransaction) error) error {
+	err := t.useTransaction(ctx, id, func(open *openTransaction) error {
+		err := use(open)
+		if err != nil && !open.hasEnded {
+			t.endTransaction(open)
+		}
+		return err
+	})
+	if err != nil { // The call may not have got the slot.
+		t.abortTransaction(id)
+	}
+	return err
+}
+
+// checkOpen requires the slot of open, unless that is nil.
+func (t *transactionTable) checkOpen(id string, open *openTransaction) error {
+	if open == nil || open.hasEnded || open.isAborted.Load() {
 		return fmt.Errorf("%w: transaction_id=%.64q has ended, was idle for %s or belongs to another gateway: "+
 			"if a commit was sent, call ResolveCommit", errTransactionNotFound, id, t.config.IdleTimeout)
 	}
-	return use(open)
+	return nil
+}
+
+// runWithoutSlot lets other calls use open while wait runs, and fails if one of them ends it. It requires the slot.
+func (t *transactionTable) runWithoutSlot(open *openTransaction, wait func()) error {
+	t.releaseTransaction(open)
+	wait()
+	open.slot <- struct{}{}
+	return t.checkOpen(open.id, open)
+}
+
+// abortTransaction refuses further calls on the transaction id, and ends it after the running one.
+func (t *transactionTable) abortTransaction(id string) {
+	if open := t.findTransaction(id); open != nil && !open.isAborted.Swap(true) {
+		go t.expireTransaction(open)
+	}
 }
 
 func (t *transactionTable) releaseTransaction(open *openTransaction) {
@@ -83,7 +136,8 @@ func (t *transactionTable) releaseTransaction(open *openTransaction) {
 func (t *transactionTable) expireTransaction(open *openTransaction) {
 	open.slot <- struct{}{}
 	defer func() { <-open.slot }()
-	if !open.hasEnded && time.Since(open.releaseTime) >= t.config.IdleTimeout { // Otherwise the timer was reset.
+	isIdle := time.Since(open.releaseTime) >= t.config.IdleTimeout // Otherwise the timer was reset.
+	if !open.hasEnded && (isIdle || open.isAborted.Load()) {
 		t.endTransaction(open)
 	}
 }

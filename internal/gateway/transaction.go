@@ -44,9 +44,8 @@ func (s *service) BufferMutations(
 	ctx context.Context, request *pb.BufferMutationsRequest,
 ) (*pb.BufferMutationsResponse, error) {
 	response := &pb.BufferMutationsResponse{}
-	return response, s.transactions.useTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
+	return response, s.transactions.changeTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
 		if err := s.bufferMutations(open, request.Mutations); err != nil {
-			s.transactions.endTransaction(open) // A part of the mutations must never commit.
 			return err
 		}
 		response.CommitToken = formatCommitToken(open.Transaction)
@@ -58,7 +57,7 @@ func (s *service) CommitTransaction(
 	ctx context.Context, request *pb.CommitTransactionRequest,
 ) (*pb.CommitTransactionResponse, error) {
 	response := &pb.CommitTransactionResponse{}
-	return response, s.transactions.useTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
+	return response, s.transactions.changeTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
 		defer s.transactions.endTransaction(open)
 		if err := s.bufferMutations(open, request.Mutations); err != nil {
 			return err
@@ -72,7 +71,7 @@ func (s *service) CommitTransaction(
 func (s *service) RollbackTransaction(
 	ctx context.Context, request *pb.RollbackTransactionRequest,
 ) (*pb.RollbackTransactionResponse, error) {
-	err := s.transactions.useTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
+	err := s.transactions.changeTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
 		s.transactions.endTransaction(open)
 		return nil
 	})

@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net/http"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+// This file rolls back the transactions of a request that is refused before its call starts (invariant 4).
+
+const receiveChunkSize = 16 << 10
+
+// transactionFinder is an io.Writer that collects the ids of open transactions in an encoded request. It does not decode
+// the request, which may be oversized or malformed.
+type transactionFinder struct {
+	table  *transactionTable
+	ids    map[string]struct{}
+	suffix []byte // Of the written bytes. It may hold the start of an id.
+}
+
+// newTransactionFinder returns nil for a procedure that changes no open transaction.
+func (s *service) newTransactionFinder(procedure string) *transactionFinder {
+	switch procedure {
+	case pb.GatewayBufferMutationsProcedure, pb.GatewayCommitTransactionProcedure,
+		pb.GatewayRollbackTransactionProcedure, pb.GatewayExecuteCallsProcedure:
+		return &transactionFinder{table: s.transactions, ids: map[string]struct{}{}}
+	}
+	return nil
+}
+
+func (f *transactionFinder) Write(data []byte) (int, error) {
+	f.findIDs(append(f.suffix, data[:min(len(data), transactionIDSize)]...))
+	f.findIDs(data)
+	getSuffix := func(data []byte) []byte { return data[max(len(data)-transactionIDSize+1, 0):] }
+	f.suffix = getSuffix(append(f.suffix, getSuffix(data)...))
+	return len(data), nil
+}
+
+func (f *transactionFinder) findIDs(data []byte) {
+	for {
+		index := bytes.Index(data, []byte(f.table.idPrefix))
+		if index < 0 || len(data)-index < transactionIDSize {
+			return
+		}
+		if open := f.table.findTransaction(string(data[index:][:transactionIDSize])); open != nil {
+			f.ids[open.id] = struct{}{}
+		}
+		data = data[index+1:]
+	}
+}
+
+func (f *transactionFinder) abortTransactions() {
+	for id := range f.ids {
+		f.table.abortTransaction(id)
+	}
+}
+
+// refusalWriter aborts the transactions of a request before it writes a response for a call that has not started.
+type refusalWriter struct {
+	http.ResponseWriter
+	finder         *transactionFinder
+	body           *meteredBody // Its reader writes to finder.
+	hasCallStarted bool
+}
+
+// refusalWriterKey is the context key of the *refusalWriter of an HTTP request, if it has one.
+type refusalWriterKey struct{}
+
+func (w *refusalWriter) abortIfRefused() {
+	if !w.hasCallStarted {
+		w.body.releaseBytes()
+		_, _ = io.Copy(io.Discard, w.body.reader) // ReadTimeout ends it. The ids in a part of the body count too.
+		w.finder.abortTransactions()
+	}
+}
+
+func (w *refusalWriter) WriteHeader(statusCode int) {
+	w.abortIfRefused()
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+func (w *refusalWriter) Write(data []byte) (int, error) {
+	w.abortIfRefused()
+	return w.ResponseWriter.Write(data)
+}
+
+func (w *refusalWriter) Flush() {
+	w.abortIfRefused()
+	w.ResponseWriter.(http.Flusher).Flush()
+}
+
+// transportStream is the part of grpc-go's stream that RecvMsg uses. RecvMsg itself hides a message that it refuses.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(size int) (mem.BufferSlice, error)
+}
+
+// receiveMessage is RecvMsg for the grpc-go stream of ctx. It writes the message to f, even if it is oversized. A nil
+// message discards it.
+func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Message) error {
+	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	var header [5]byte
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return status.Errorf(codes.Canceled, "receive the header of the request: %v", err)
+	}
+	isCompressed, size := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
+	var data []byte
+	for offset := 0; offset < size; offset += receiveChunkSize {
+		frames, err := stream.Read(min(size-offset, receiveChunkSize))
+		if err != nil {
+			return status.Errorf(codes.Canceled, "receive a request of %d bytes: %v", size, err)
+		}
+		for _, frame := range frames {
+			_, _ = f.Write(frame.ReadOnlyData()) // It never fails.
+			if message != nil && size <= maxRequestSize {
+				data = append(data, frame.ReadOnlyData()...)
+			}
+		}
+		frames.Free()
+	}
+	switch {
+	case message == nil:
+		return nil
+	case size > maxRequestSize:
+		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes: the limit is %d", size, maxRequestSize)
+	case isCompressed:
+		return status.Error(codes.Unimplemented, "the request is compressed: expected no compression")
+	}
+	if err := proto.Unmarshal(data, message); err != nil {
+		return status.Errorf(codes.InvalidArgument, "decode the request: %v", err)
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/kv"
 )
 
 // A checksummed file is checksum(4) version(4) clusterID(8) content. The checksum covers everything after it.
@@ -31,7 +32,12 @@ func (d *Directory) WriteFile(name string, content []byte) error {
 
 // ReadFile returns what WriteFile wrote. The error wraps fs.ErrNotExist or ErrCorrupt where they apply.
 func (d *Directory) ReadFile(name string) ([]byte, error) {
-	path := d.GetNodePath(name)
+	return d.ReadNodeFile(d.GetIdentity().NodeID, name)
+}
+
+// ReadNodeFile is ReadFile for the subdirectory of nodeID, which may be a former id.
+func (d *Directory) ReadNodeFile(nodeID kv.NodeID, name string) ([]byte, error) {
+	path := d.fs.PathJoin(d.path, formatNodeDirectoryName(nodeID), name)
 	d.writeMutex.Lock() // vfs.MemFS does not make Rename atomic for readers.
 	data, err := d.readWholeFile(path)
 	d.writeMutex.Unlock()

@@ -13,7 +13,9 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -93,6 +95,10 @@ func (s *Server) answerProbe(
 		response.Cluster = &pb.GetClusterResponse{}
 		m.describeCluster(response.Cluster)
 		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
+		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
+		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()
+		joinTime := s.joinTime.Load()
+		response.HasJoinedRecently = joinTime != nil && time.Since(*joinTime) < metaclient.MaxRefreshDelay
 	}
 	return nil
 }
@@ -222,7 +228,11 @@ func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 	// An id without a state file was never used: the process ended while storing it.
 	s.wasInCluster.Store(len(s.directory.GetIdentity().FormerNodeIDs) > 0)
 	for {
-		if nodeID, initial := s.findCluster(ctx); nodeID != 0 {
+		nodeID, initial, err := s.findCluster(ctx)
+		if err != nil {
+			return state.State{}, err
+		}
+		if nodeID != 0 {
 			return initial, s.assignNodeID(nodeID, initial)
 		}
 		select {
@@ -238,38 +248,52 @@ func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 	}
 }
 
-// findCluster returns the id and the first state that the node's peers give it, or 0.
-func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State) {
+// findCluster returns the id and the first state that the node's peers give it, or 0. It fails if the leader refuses
+// the node.
+func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error) {
 	registration := &pb.NodeRegistration{Node: s.newRecord()}
 	registration.Node.NodeId = 0
-	reason := "the cluster is not initialized: run `perkv init`"
+	reason := metaclient.NotInitializedMessage
 	if formerIDs := s.directory.GetIdentity().FormerNodeIDs; len(formerIDs) > 0 {
 		registration.ReplacedNodeId = formerIDs[len(formerIDs)-1]
 		reason = fmt.Sprintf(
-			"the disk of meta member node_id=%d is old or corrupt, and no other member answers: start a "+
+			"meta member node_id=%d was replaced, or its disk is old or corrupt, and no other member answers: start a "+
 				"majority of the members, or restore this member's newest data directory",
 			registration.ReplacedNodeId,
 		)
 	}
-	for _, answer := range s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses)) {
-		if answer.GetGenesis() == nil {
+	answers := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
+	answers = slices.DeleteFunc(answers, func(answer probe) bool { return answer.GetGenesis() == nil })
+	tally := metaclient.ClusterTally{}
+	for _, answer := range answers {
+		tally[answer.Genesis.ClusterId]++
+	}
+	for _, answer := range answers {
+		if answer.Genesis.ClusterId != tally.SelectCluster(0) {
+			reason = "the members of --join belong to different clusters: correct --join or their data directories"
 			continue
 		}
 		initial := state.NewInitialState(answer.Genesis, multiraft.InitialIndex, multiraft.InitialTerm)
 		if founder := initial.FindNode(registration.Node.RegistrationToken); founder != nil {
-			return founder.NodeId, initial
+			return founder.NodeId, initial, nil
 		}
 		err := errors.New("the meta group has no leader")
 		if address := answer.Cluster.GetLeaderAddress(); address != "" {
 			response := &pb.JoinClusterResponse{}
-			if err = s.callMember(ctx, address, methodJoinCluster, registration, response, founderTimeout); err == nil {
-				return response.NodeId, state.State{MetaState: &pb.MetaState{Genesis: response.Genesis}}
+			switch err = s.callMember(ctx, address, methodJoinCluster, registration, response, founderTimeout); {
+			case err == nil:
+				s.joinTime.Store(new(time.Now()))
+				return response.NodeId, state.State{MetaState: &pb.MetaState{Genesis: response.Genesis}}, nil
+			case kv.HasCode(err, pb.Code_CODE_NODE_REMOVED): // An earlier process registered the token, and was replaced.
+				return 0, state.State{}, fmt.Errorf("%w: %v", node.ErrIDRetired, err)
+			case kv.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT):
+				return 0, state.State{}, err
 			}
 		}
 		reason = fmt.Sprintf("waiting to join the cluster of %s: %v", answer.address, err)
 	}
 	s.setIdleReason(reason)
-	return 0, state.State{}
+	return 0, state.State{}, nil
 }
 
 func (s *Server) assignNodeID(nodeID kv.NodeID, initial state.State) error {

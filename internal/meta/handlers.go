@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -117,7 +116,7 @@ func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
 	for record := range current.ListMembers() {
-		if !state.IsRetired(record) {
+		if !current.IsExcludedMember(record.NodeId) {
 			response.Members = append(response.Members, &pb.NodeAddress{NodeId: record.NodeId, Address: record.Address})
 		}
 	}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ type member struct {
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
+	clusterCheck clusterCheck // Only the goroutine of serveRequests uses it.
+	isDiskFull   atomic.Bool
+
 	isStarted       atomic.Bool
 	hasStoreContact atomic.Bool
 	leaderNodeID    atomic.Uint32
@@ -58,6 +62,10 @@ func (s *Server) runMember(ctx context.Context) error {
 		return err
 	}
 	m := &member{server: s, nodeID: s.directory.GetIdentity().NodeID, storePositions: map[kv.NodeID]*pb.LogPosition{}}
+	// A copy of a data directory must exit before a peer or a store can prove that it is old.
+	if err := m.checkRecord(stored.GetNode(m.nodeID), false); err != nil {
+		return err
+	}
 	// The member outlives ctx while it hands over leadership.
 	m.ctx, m.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer m.stop(nil)
@@ -151,7 +159,9 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	}
 	m.isStarted.Store(true)
 	for retry.Sleep(ctx, watchInterval) == nil {
-		if m.leader.Load() == nil {
+		_, isDiskFull := m.server.directory.CheckSpace()
+		m.isDiskFull.Store(isDiskFull)
+		if m.leader.Load() == nil || !m.clusterCheck.isConfirmed {
 			if _, err := m.consultPeers(ctx); err != nil {
 				return err
 			}
@@ -166,11 +176,13 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 // consultPeers returns an error if a peer knows that this member must not serve.
 func (m *member) consultPeers(ctx context.Context) (hasLeader bool, err error) {
 	current := m.machine.getState()
-	err = m.checkRecord(current.GetNode(m.nodeID))
-	for _, answer := range m.server.probeMembers(ctx, m.listPeerAddresses()) {
+	answers := m.server.probeMembers(ctx, m.listPeerAddresses())
+	err = cmp.Or(m.clusterCheck.checkProbes(&m.server.config, answers, m.leaderNodeID.Load() != 0),
+		m.checkRecord(current.GetNode(m.nodeID), current.IsExcludedMember(m.nodeID)))
+	for _, answer := range answers {
 		if err == nil && answer.GetClusterId() == current.Genesis.ClusterId {
 			hasLeader = hasLeader || answer.IsLeader
-			if err = m.checkRecord(answer.Caller); err == nil {
+			if err = m.checkRecord(answer.Caller, answer.IsCallerExcluded); err == nil {
 				err = m.checkPositions(answer.CallerPositions)
 			}
 		}
@@ -178,7 +190,8 @@ func (m *member) consultPeers(ctx context.Context) (hasLeader bool, err error) {
 	return hasLeader, err
 }
 
-func (m *member) checkRecord(record *pb.NodeRecord) error {
+// checkRecord lets a replaced member run until isExcluded, because the group may have no quorum without it.
+func (m *member) checkRecord(record *pb.NodeRecord, isExcluded bool) error {
 	switch {
 	case record == nil:
 		return nil
@@ -186,17 +199,18 @@ func (m *member) checkRecord(record *pb.NodeRecord) error {
 		return kv.NewError(pb.Code_CODE_NODE_REMOVED, "meta member node_id=%d was removed from the cluster: "+
 			"start it with an empty data directory to add it again", m.nodeID)
 	case record.Address != m.server.config.AdvertiseAddress:
-		return fmt.Errorf(
-			"meta member node_id=%d is registered at %s, not at %s: restore that --advertise address, or "+
-				"start with an empty data directory to add a new member",
-			m.nodeID,
-			record.Address,
-			m.server.config.AdvertiseAddress,
-		)
-	case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
-		return fmt.Errorf("%w: meta member node_id=%d was replaced", multiraft.ErrStaleDisk, m.nodeID)
+		return newMemberAddressError(record, m.server.config.AdvertiseAddress)
+	case isExcluded:
+		return fmt.Errorf("%w: meta member node_id=%d was replaced", node.ErrIDRetired, m.nodeID)
 	}
 	return nil
+}
+
+// newMemberAddressError refuses a member at address that has the data directory of record.
+func newMemberAddressError(record *pb.NodeRecord, address string) error {
+	return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+		"meta member node_id=%d is registered at %s, not at %s: restore that --advertise address, or "+
+			"start with an empty data directory to add a new member", record.NodeId, record.Address, address)
 }
 
 // deleteFormerData deletes the data of retired ids once the group has a quorum without them.
@@ -224,13 +238,25 @@ func (m *member) listPeerAddresses() []string {
 	return addresses
 }
 
-// resolveAddress returns "" for a replaced member, whose address now belongs to its successor.
+// resolveAddress returns "" for an excluded member that was replaced, whose address now belongs to its successor.
 func (m *member) resolveAddress(nodeID kv.NodeID) string {
-	record := m.machine.getState().GetNode(nodeID)
-	if record.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED {
+	current := m.machine.getState()
+	record := current.GetNode(nodeID)
+	if record.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED && current.IsExcludedMember(nodeID) {
 		return ""
 	}
 	return record.GetAddress()
+}
+
+// getDiskFault returns the disk_fault of a probe response.
+func (m *member) getDiskFault() string {
+	switch {
+	case m.isDiskFull.Load():
+		return "full"
+	case m.host.IsDiskSlow():
+		return "slow"
+	}
+	return ""
 }
 
 // setLeadership ends the previous term's leader and starts that of a new term. It runs on the event loop.

@@ -2,9 +2,12 @@ package meta
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -26,6 +29,15 @@ func (l *leader) joinCluster(
 			request.Node,
 		)
 	}
+	// A member never changes its address, so the caller would be running on a copy of that member's directory.
+	current := l.getState()
+	for _, record := range []*pb.NodeRecord{
+		current.GetNode(request.ReplacedNodeId), current.FindNode(request.Node.RegistrationToken),
+	} {
+		if record != nil && record.Address != request.Node.Address {
+			return newMemberAddressError(record, request.Node.Address)
+		}
+	}
 	// The registration would replace the member at that address, which would then join again and replace the caller.
 	for _, answer := range l.server.probeMembers(ctx, []string{request.Node.Address}) {
 		if holder := answer.GetMember(); holder != nil && holder.RegistrationToken != request.Node.RegistrationToken {
@@ -33,7 +45,7 @@ func (l *leader) joinCluster(
 				"another meta member is running at %s: give each member its own --advertise address", answer.address)
 		}
 	}
-	response.Genesis = l.getState().Genesis
+	response.Genesis = current.Genesis
 	response.NodeId, err = l.registerNode(ctx, request)
 	return err
 }
@@ -62,15 +74,21 @@ func (l *leader) checkStoreRemoval(_ context.Context, current state.State, nodeI
 	return current.CheckRemainingStores(nodeID, usableCount)
 }
 
-// checkMemberRemoval returns an error unless a majority of the voters that would remain answers.
+// checkMemberRemoval returns an error unless the group keeps a quorum without nodeID and the draining members.
 func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, nodeID kv.NodeID) error {
-	liveMembers := l.listLiveMembers(ctx, current)
+	return checkRemainingVoters(current, l.listLiveMembers(ctx, current), nodeID, false)
+}
+
+// checkRemainingVoters returns an error unless a majority of the voters other than nodeID runs. If nodeID runs too,
+// only voters that have started and have a healthy disk count.
+func checkRemainingVoters(current state.State, answers memberAnswers, nodeID kv.NodeID, includesDraining bool) error {
 	voterCount, upCount := 0, 0
 	for record := range current.ListMembers() {
-		if record.NodeId != nodeID && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
-			isVoter(current.Membership, record.NodeId) {
+		if record.NodeId != nodeID && isVoter(current.Membership, record.NodeId) &&
+			(includesDraining || record.Phase != pb.NodePhase_NODE_PHASE_DRAINING) {
 			voterCount++
-			if liveMembers[record.NodeId] != nil {
+			answer := answers[record.NodeId]
+			if answer != nil && (answers[nodeID] == nil || answer.IsStarted && answer.DiskFault == "") {
 				upCount++
 			}
 		}
@@ -78,8 +96,8 @@ func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, no
 	if upCount <= voterCount/2 {
 		return kv.NewError(
 			pb.Code_CODE_INVALID_ARGUMENT,
-			"removing node_id=%d would leave %d running of %d meta members, "+
-				"which is no majority: start or add a member first, or remove one that is down",
+			"removing node_id=%d would leave %d of %d meta members running on a healthy disk, "+
+				"which is no majority: start or add a member first, or remove one that is down or has a faulty disk",
 			nodeID,
 			upCount,
 			voterCount,
@@ -88,18 +106,22 @@ func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, no
 	return nil
 }
 
+// memberAnswers holds the probe response of each member that runs.
+type memberAnswers map[kv.NodeID]*pb.ProbeMemberResponse
+
 // listLiveMembers returns the members that answer a probe, as they describe themselves.
-func (l *leader) listLiveMembers(ctx context.Context, current state.State) map[kv.NodeID]*pb.NodeRecord {
+func (l *leader) listLiveMembers(ctx context.Context, current state.State) memberAnswers {
 	var addresses []string
 	for record := range current.ListMembers() {
-		if !state.IsRetired(record) {
+		if !current.IsExcludedMember(record.NodeId) {
 			addresses = append(addresses, record.Address)
 		}
 	}
-	liveMembers := map[kv.NodeID]*pb.NodeRecord{l.nodeID: l.server.newRecord()}
+	liveMembers := memberAnswers{l.nodeID: {}}
+	_ = l.server.answerProbe(ctx, &pb.ProbeMemberRequest{}, liveMembers[l.nodeID]) // An empty request cannot fail.
 	for _, answer := range l.server.probeMembers(ctx, addresses) {
 		if answer.GetGenesis() != nil {
-			liveMembers[answer.Member.GetNodeId()] = answer.Member
+			liveMembers[answer.Member.GetNodeId()] = answer.ProbeMemberResponse
 		}
 	}
 	return liveMembers
@@ -115,35 +137,71 @@ func (l *leader) runMembership(ctx context.Context) {
 	}
 }
 
-func (l *leader) reconcileMembership(ctx context.Context) error {
+// reconcileMembership makes one change. If the group refuses a change, it tries the next.
+func (l *leader) reconcileMembership(ctx context.Context) (err error) {
 	current := l.getState()
-	var joiningIDs []kv.NodeID
+	pending := slices.DeleteFunc(slices.Collect(current.ListMembers()), func(record *pb.NodeRecord) bool {
+		return current.IsExcludedMember(record.NodeId) ||
+			record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE && isVoter(current.Membership, record.NodeId)
+	})
+	if len(pending) == 0 {
+		return nil
+	}
+	answers := l.listLiveMembers(ctx, current)
+	for _, record := range pending {
+		switch nodeID := record.NodeId; {
+		case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED && answers[nodeID].GetIsStarted():
+			l.server.logger.Info("reinstating a meta member that has returned with its data", "node_id", nodeID)
+			return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReinstateMember{ReinstateMember: nodeID}})
+		case record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && kv.FindReplica(current.Membership, nodeID) == 0:
+			return l.finishRemoval(ctx, nodeID)
+		}
+	}
+	for _, step := range listMemberChanges(current, pending, answers) {
+		stepError := l.changeMembers(ctx, step.AddNodeID, step.RemoveNodeID)
+		if stepError == nil {
+			return nil
+		}
+		// After any other error than a refusal, the change may yet take effect.
+		if err = errors.Join(err, stepError); !kv.HasCode(stepError, pb.Code_CODE_UNAVAILABLE) {
+			break
+		}
+	}
+	return err
+}
+
+// listMemberChanges returns the changes that the pending members need: first the removals of members that are down,
+// then the additions, and last the removals of running members, which alone can weaken the group.
+func listMemberChanges(current state.State, pending []*pb.NodeRecord, answers memberAnswers) []placement.Step {
+	var downRemovals, additions, liveRemovals []placement.Step
 	var replacedID kv.NodeID
-	for record := range current.ListMembers() {
-		hasReplica := kv.FindReplica(current.Membership, record.NodeId) != 0
-		switch {
-		case record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && hasReplica:
-			return l.changeMembers(ctx, 0, record.NodeId)
-		case record.Phase == pb.NodePhase_NODE_PHASE_DRAINING:
-			return l.finishRemoval(ctx, record.NodeId)
-		case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED && hasReplica:
-			replacedID = record.NodeId
-		case record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE && !isVoter(current.Membership, record.NodeId):
-			joiningIDs = append(joiningIDs, record.NodeId)
-		}
-	}
-	if len(joiningIDs) == 0 && replacedID != 0 {
-		return l.changeMembers(ctx, 0, replacedID)
-	}
-	if len(joiningIDs) > 0 {
-		liveMembers := l.listLiveMembers(ctx, current)
-		for _, nodeID := range joiningIDs {
-			if liveMembers[nodeID] != nil {
-				return l.changeMembers(ctx, nodeID, replacedID)
+	hasJoiningMember := false
+	for _, record := range pending {
+		switch nodeID := record.NodeId; {
+		case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
+			replacedID = nodeID
+		case record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE:
+			if hasJoiningMember = true; answers[nodeID] != nil {
+				additions = append(additions, placement.Step{AddNodeID: nodeID})
 			}
+		case answers[nodeID] == nil:
+			downRemovals = append(downRemovals, placement.Step{RemoveNodeID: nodeID})
+		case checkRemainingVoters(current, answers, nodeID, true) == nil:
+			liveRemovals = append(liveRemovals, placement.Step{RemoveNodeID: nodeID})
 		}
 	}
-	return nil
+	for index := range additions {
+		additions[index].RemoveNodeID = replacedID
+	}
+	if !hasJoiningMember && replacedID != 0 {
+		downRemovals = append(downRemovals, placement.Step{RemoveNodeID: replacedID})
+	}
+	for _, answer := range answers {
+		if answer.HasJoinedRecently {
+			liveRemovals = nil // Idle clients learn the new member's address from the members that they know.
+		}
+	}
+	return slices.Concat(downRemovals, additions, liveRemovals)
 }
 
 func (l *leader) changeMembers(ctx context.Context, addNodeID, removeNodeID kv.NodeID) error {
@@ -155,5 +213,8 @@ func (l *leader) changeMembers(ctx context.Context, addNodeID, removeNodeID kv.N
 
 func (l *leader) finishRemoval(ctx context.Context, nodeID kv.NodeID) error {
 	l.server.logger.Info("removing a node that has no replicas", "node_id", nodeID)
+	if l.getState().GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_DRAINING {
+		return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishDrain{FinishDrain: nodeID}})
+	}
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishNodeRemoval{FinishNodeRemoval: nodeID}})
 }

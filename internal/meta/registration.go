@@ -7,6 +7,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -37,7 +38,13 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 func (l *leader) registerStore(
 	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
 ) (err error) {
+	if response.WasDrained = l.getState().GetNode(request.NodeId).GetWasDrained(); response.WasDrained {
+		return nil
+	}
 	if err := l.waitForDisplacedStores(ctx, request); err != nil {
+		return err
+	}
+	if err := l.probeDisplacedStores(ctx, request); err != nil {
 		return err
 	}
 	response.NodeId, err = l.registerNode(ctx, &pb.NodeRegistration{
@@ -82,6 +89,23 @@ func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.Registe
 			return err
 		}
 	}
+}
+
+// probeDisplacedStores fails if a store that request would displace or replace answers at its registered address. A
+// store sends no heartbeats while it replays its log or waits for its peers.
+func (l *leader) probeDisplacedStores(ctx context.Context, request *pb.RegisterStoreRequest) error {
+	current := l.getState()
+	for _, record := range append(listDisplacedStores(current, request), current.GetNode(request.ReplacedNodeId)) {
+		if record == nil || state.IsRetired(record) {
+			continue
+		}
+		peer, holder := l.server.pool.GetPeer(record.Address, transport.LaneBulk), &pb.NodeRecord{}
+		if peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) == nil &&
+			holder.RegistrationToken == record.RegistrationToken && holder.Address == record.Address {
+			return newAddressError(record, request.Address)
+		}
+	}
+	return ctx.Err()
 }
 
 // listDisplacedStores returns the stores that have the id of request at another address, or its address under another id.

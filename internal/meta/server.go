@@ -35,9 +35,10 @@ type Server struct {
 	listener  *transport.Server
 	pool      *transport.Pool
 
-	member       atomic.Pointer[member] // Nil while the node has no id.
-	idleReason   atomic.Pointer[string] // Why member is nil.
-	wasInCluster atomic.Bool            // The node has had an id, so it never founds a cluster.
+	member       atomic.Pointer[member]    // Nil while the node has no id.
+	idleReason   atomic.Pointer[string]    // Why member is nil.
+	wasInCluster atomic.Bool               // The node has had an id, so it never founds a cluster.
+	joinTime     atomic.Pointer[time.Time] // When this process joined an existing cluster, or nil.
 	// genesisRequests passes a new cluster to waitForCluster, which alone assigns the node's id.
 	genesisRequests chan genesisRequest
 	// formerPeerAddresses extends the join list after the node has retired an id. Only Run's goroutine uses it.
@@ -79,7 +80,7 @@ func NewServer(config node.Config) (*Server, error) {
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
 	err := s.runMember(ctx)
-	for errors.Is(err, multiraft.ErrStaleDisk) && ctx.Err() == nil {
+	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
 		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
 		if err = s.directory.RetireNodeID(); err == nil {
 			err = s.runMember(ctx)

@@ -97,18 +97,21 @@ func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
 	return status
 }
 
-func (b statusBuilder) addMembers(liveMembers map[kv.NodeID]*pb.NodeRecord) {
+func (b statusBuilder) addMembers(liveMembers memberAnswers) {
 	for record := range b.current.ListMembers() {
-		if state.IsRetired(record) && kv.FindReplica(b.current.Membership, record.NodeId) == 0 {
+		if b.current.IsExcludedMember(record.NodeId) {
 			continue
 		}
 		live := liveMembers[record.NodeId]
 		status := newNodeStatus(record, live != nil)
 		if live != nil {
-			status.HttpAddress = live.HttpAddress // A member registers once, and may use another port after a restart.
+			status.HttpAddress = live.Member.HttpAddress // A member registers once, and may change its port in a restart.
 		}
 		b.MetaMembers = append(b.MetaMembers, status)
 		switch {
+		case live.GetDiskFault() != "":
+			b.addProblem("the disk of meta member %d at %s is %s: repair it before you stop or remove another member",
+				record.NodeId, record.Address, live.DiskFault)
 		case record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
 		case live == nil:
 			b.addProblem("meta member %d at %s is down: restart it, or run `perkv node remove %[1]d`",
@@ -148,6 +151,10 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 					"and restart the stores that are down",
 				store.NodeID,
 			)
+		case status.State == "replaced" && b.UnavailableRangeCount > 0 && isStoreNeeded(ranges, stores, store.NodeID):
+			b.addProblem("unavailable ranges need store %d, which was replaced at %s: start a store, at that or another "+
+				"address, on the data directory that contains node-%[1]d, and keep every other directory until they serve",
+				store.NodeID, status.Address)
 		case status.Statistics.IsDiskFull:
 			b.addProblem("the disk of store %d at %s is full: free space or add a store", store.NodeID, status.Address)
 		case status.Statistics.IsDiskSlow:
@@ -160,6 +167,21 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		func(x, y *pb.HotKey) int { return cmp.Compare(y.WritesPerSecond, x.WritesPerSecond) },
 	)
 	b.HottestKeys = b.HottestKeys[:min(len(b.HottestKeys), hottestCount)]
+}
+
+// isStoreNeeded reports whether nodeID is a voter of a range of whose voters no majority is up.
+func isStoreNeeded(ranges *directory.Directory, stores []storeView, nodeID kv.NodeID) bool {
+	isUp := map[kv.NodeID]bool{}
+	for _, store := range stores {
+		isUp[store.NodeID] = store.IsUp
+	}
+	return slices.ContainsFunc(ranges.ListAllRanges(), func(entry *directory.Range) bool {
+		if !slices.Contains(entry.Voters, nodeID) {
+			return false
+		}
+		upVoters := slices.DeleteFunc(slices.Clone(entry.Voters), func(voter kv.NodeID) bool { return !isUp[voter] })
+		return len(upVoters) <= len(entry.Voters)/2
+	})
 }
 
 func describeMissingStores(current state.State, stores []storeView) string {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -132,6 +133,7 @@ type storeView struct {
 func (l *leader) listStores(current state.State) []storeView {
 	uptimeMs := l.clock.readUptimeMs()
 	var views []storeView
+	hasPredecessor := map[string]bool{} // By address: a replaced store with a lower id may return.
 	for record := range current.ListStores() {
 		activity := l.stores.getActivity(record.NodeId)
 		silenceMs, statistics := activity.getSilenceMs(uptimeMs), activity.statistics
@@ -144,6 +146,11 @@ func (l *leader) listStores(current state.State) []storeView {
 			statistics.GetIsStopping()
 		isHealthy := statistics != nil && silenceMs < suspectDelayMs && !store.EvictsLeaders
 		store.AcceptsReplicas, store.AcceptsLeaders = isHealthy, isHealthy && uptimeMs >= activity.leaderUptimeMs
+		if !state.IsRetired(record) {
+			store.IsProvisional = hasPredecessor[record.Address]
+		} else if !slices.Contains(current.LostNodeIds, record.NodeId) {
+			hasPredecessor[record.Address] = true
+		}
 		views = append(views, storeView{store, activity, record})
 	}
 	return views

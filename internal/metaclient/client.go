@@ -11,10 +11,8 @@ package metaclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,10 +28,13 @@ const (
 	callTimeout     = 3 * time.Second
 	probeTimeout    = time.Second
 	probeInterval   = 20 * time.Millisecond // Minimum time between two searches for the leader.
-	refreshInterval = 10 * time.Second      // Period of the member list refresh.
+	refreshInterval = 3 * time.Second       // Period of the member list refresh.
 	initialBackoff  = 2 * time.Millisecond
 	maximumBackoff  = 50 * time.Millisecond
 )
+
+// MaxRefreshDelay bounds the time in which an idle client learns of a new member from the members that it knows.
+const MaxRefreshDelay = refreshInterval + 2*probeTimeout
 
 // ErrClosed is the error of a call on a closed Client, and on the layers that use one.
 var ErrClosed error = kv.NewError(pb.Code_CODE_UNAVAILABLE, "the client is closed")
@@ -61,10 +62,13 @@ type member struct {
 	peer    *transport.Peer
 }
 
-// Connect asks endpoints for the cluster and sets the cluster id of pool. If clusterID is not 0, another cluster yields
-// CODE_WRONG_CLUSTER. It makes one attempt on each endpoint, in parallel, and fails with CODE_UNAVAILABLE or
-// CODE_NOT_INITIALIZED, naming each endpoint's failure. It does not need a leader.
-func Connect(ctx context.Context, pool *transport.Pool, endpoints []string, clusterID uint64) (*Client, error) {
+// Connect asks endpoints for the cluster with clusterID, and sets the cluster id of pool. A clusterID of 0 selects the
+// cluster that most endpoints belong to. It makes one attempt on each endpoint, in parallel, and fails with
+// CODE_UNAVAILABLE, CODE_NOT_INITIALIZED or CODE_WRONG_CLUSTER, naming each endpoint's failure. It needs no leader.
+// Later searches for the leader also ask knownAddresses.
+func Connect(
+	ctx context.Context, pool *transport.Pool, endpoints []string, clusterID uint64, knownAddresses ...string,
+) (*Client, error) {
 	if len(endpoints) == 0 || slices.Contains(endpoints, "") {
 		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 			"endpoints=%q: expected the host:port address of at least one meta member", endpoints)
@@ -74,7 +78,7 @@ func Connect(ctx context.Context, pool *transport.Pool, endpoints []string, clus
 		return nil, err
 	}
 	pool.SetClusterID(cluster.ClusterId)
-	c := &Client{pool: pool, endpoints: slices.Clone(endpoints)}
+	c := &Client{pool: pool, endpoints: slices.Concat(endpoints, knownAddresses)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.cluster.Store(cluster)
 	c.batcher.planner.seed = maphash.MakeSeed()
@@ -84,52 +88,6 @@ func Connect(ctx context.Context, pool *transport.Pool, endpoints []string, clus
 	c.leader.Store(c.newMember(address))
 	c.goroutines.Go(c.runRefreshLoop)
 	return c, nil
-}
-
-// findCluster returns the first endpoint that belongs to an initialized cluster, and its answer.
-func findCluster(
-	ctx context.Context, pool *transport.Pool, endpoints []string, clusterID uint64,
-) (string, *pb.GetClusterResponse, error) {
-	type answer struct {
-		address string
-		cluster *pb.GetClusterResponse
-		err     error
-	}
-	answers := make(chan answer, len(endpoints))
-	for _, address := range endpoints {
-		cluster := &pb.GetClusterResponse{}
-		pool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, &pb.Empty{}, cluster,
-			connectTimeout, func(err error) { answers <- answer{address, cluster, err} })
-	}
-	code := pb.Code_CODE_UNAVAILABLE
-	var failures []string
-	for range endpoints {
-		var next answer
-		select {
-		case next = <-answers:
-		case <-ctx.Done():
-			return "", nil, retry.NewError(ctx, fmt.Sprintf("connect to endpoints %q", endpoints), nil)
-		}
-		switch {
-		case next.err != nil:
-		case next.cluster.ClusterId == 0:
-			next.err = kv.NewError(pb.Code_CODE_NOT_INITIALIZED, "the cluster is not initialized: run `perkv init`")
-		case clusterID != 0 && next.cluster.ClusterId != clusterID:
-			next.err = kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "cluster_id=%016x: expected %016x",
-				next.cluster.ClusterId, clusterID)
-		default:
-			return next.address, next.cluster, nil
-		}
-		failures = append(failures, fmt.Sprintf("%s: %v", next.address, next.err))
-		switch failureCode := kv.ConvertError(next.err).Code; failureCode {
-		case pb.Code_CODE_WRONG_CLUSTER, pb.Code_CODE_PERMISSION_DENIED, pb.Code_CODE_NOT_INITIALIZED:
-			if code != pb.Code_CODE_WRONG_CLUSTER {
-				code = failureCode
-			}
-		}
-	}
-	slices.Sort(failures)
-	return "", nil, kv.NewError(code, "no endpoint is a usable meta member: %s", strings.Join(failures, "; "))
 }
 
 func (c *Client) newMember(address string) *member {
@@ -173,6 +131,9 @@ func (c *Client) CallOnce(ctx context.Context, method transport.Method, request,
 	if err != nil && !errors.Is(err, context.Canceled) {
 		c.handleFailure(leader, err)
 	}
+	if heartbeat, ok := response.(*pb.StoreHeartbeatResponse); ok && err == nil && heartbeat.Cluster != nil {
+		c.cluster.Store(heartbeat.Cluster)
+	}
 	return err
 }
 
@@ -181,6 +142,7 @@ func IsTransient(err error) bool {
 	switch kv.ConvertError(err).Code {
 	case pb.Code_CODE_NOT_SENT, pb.Code_CODE_OUTCOME_UNKNOWN, pb.Code_CODE_NOT_LEADER, pb.Code_CODE_UNAVAILABLE,
 		pb.Code_CODE_OVERLOADED,
+		pb.Code_CODE_WRONG_CLUSTER,   // The member restarted with another cluster's disk.
 		pb.Code_CODE_NOT_INITIALIZED: // The member restarted with an empty disk.
 		return !errors.Is(err, ErrClosed)
 	}

@@ -17,7 +17,7 @@ func (c *Client) handleFailure(failed *member, err error) {
 		if next := c.newMember(coded.LeaderAddress); c.leader.CompareAndSwap(failed, next) {
 			c.requestCluster(next, c.cluster.Store) // The new leader may be a member that this client does not know.
 		}
-	case IsTransient(err), coded.Code == pb.Code_CODE_WRONG_CLUSTER, coded.Code == pb.Code_CODE_INTERNAL:
+	case IsTransient(err), coded.Code == pb.Code_CODE_INTERNAL:
 		c.probeMembers(failed)
 	}
 }
@@ -77,12 +77,31 @@ func (c *Client) runRefreshLoop() {
 			return
 		case <-ticker.C:
 		}
-		for _, address := range c.listAddresses() {
-			c.requestCluster(c.newMember(address), func(cluster *pb.GetClusterResponse) {
-				if cluster.LeaderAddress == address {
+		c.refreshMembers()
+	}
+}
+
+// refreshMembers asks the leader of the last member list for a new one. If that member no longer leads, it asks the
+// leaders that the known members name. Only a leader's own list is accepted, because a follower's may be outdated.
+func (c *Client) refreshMembers() {
+	if address := c.GetCluster().LeaderAddress; address != "" {
+		cluster := &pb.GetClusterResponse{}
+		err := c.newMember(address).peer.Call(c.lifetime, transport.MethodGetCluster, &pb.Empty{}, cluster, probeTimeout)
+		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && cluster.LeaderAddress == address {
+			c.cluster.Store(cluster)
+			return
+		}
+	}
+	for _, address := range c.listAddresses() {
+		c.requestCluster(c.newMember(address), func(answer *pb.GetClusterResponse) {
+			if answer.LeaderAddress == "" {
+				return
+			}
+			c.requestCluster(c.newMember(answer.LeaderAddress), func(cluster *pb.GetClusterResponse) {
+				if cluster.LeaderAddress == answer.LeaderAddress {
 					c.cluster.Store(cluster)
 				}
 			})
-		}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is both added and removed", addNodeID)
 	}
 	var learnerID kv.ReplicaID
+	var requiredIndex uint64
 	watch := copyWatch{reportTime: time.Now().Add(copyReportInterval)}
 	return g.host.pollUntil(ctx, pollInterval, func() (bool, error) {
 		return callOnLoop(ctx, g.loop, func() (bool, error) {
@@ -34,7 +36,8 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE,
 					"a concurrent change removed node_id=%d from group_id=%d", addNodeID, g.id)
 			}
-			isDone, err := g.advanceChange(addNodeID, removeNodeID)
+			requiredIndex = cmp.Or(requiredIndex, g.appliedIndex)
+			isDone, err := g.advanceChange(addNodeID, removeNodeID, requiredIndex)
 			learnerID = kv.FindReplica(g.membership, addNodeID)
 			if learnerID == 0 && addNodeID != 0 && g.leader.changeIndex > g.appliedIndex {
 				learnerID = kv.NewReplicaID(g.membership.NextReplicaNumber, addNodeID) // It has just been proposed.
@@ -48,7 +51,7 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 }
 
 // advanceChange takes the next step of ChangeReplicas, and returns true if none is left.
-func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
+func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID, requiredIndex uint64) (bool, error) {
 	addID, removeID := kv.FindReplica(g.membership, addNodeID), kv.FindReplica(g.membership, removeNodeID)
 	if removeID == g.replicaID {
 		if successor := g.findSuccessor(0, false); successor != nil {
@@ -65,7 +68,7 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
 	if addNodeID != 0 && addID == 0 {
 		addID = kv.NewReplicaID(next.NextReplicaNumber, addNodeID)
 		next.Learners, next.NextReplicaNumber = append(next.Learners, addID), next.NextReplicaNumber+1
-		return false, g.proposeIfLive(next, newChange(raftpb.ConfChangeAddLearnerNode, addID))
+		return false, g.proposeIfLive(next, requiredIndex, newChange(raftpb.ConfChangeAddLearnerNode, addID))
 	}
 	var changes []*raftpb.ConfChangeSingle
 	// Removing a learner is a step of its own, so that a joint change always swaps two voters.
@@ -101,11 +104,12 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID) (bool, error) {
 	if len(changes) > 1 {
 		next.OutgoingVoters = slices.Clone(g.membership.Voters)
 	}
-	return false, g.proposeIfLive(next, changes...)
+	return false, g.proposeIfLive(next, requiredIndex, changes...)
 }
 
 // proposeIfLive returns nil without a proposal while a quorum of next is reachable, but not proven live.
-func (g *Group) proposeIfLive(next *pb.Membership, changes ...*raftpb.ConfChangeSingle) error {
+// A voter must also have synced requiredIndex, because a disk hangs for seconds before its node reports a stall.
+func (g *Group) proposeIfLive(next *pb.Membership, requiredIndex uint64, changes ...*raftpb.ConfChangeSingle) error {
 	if err := validateMembership(next); err != nil {
 		return err
 	}
@@ -113,7 +117,7 @@ func (g *Group) proposeIfLive(next *pb.Membership, changes ...*raftpb.ConfChange
 	if !voters.hasReachableQuorum() {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the change would leave group_id=%d without a live quorum", g.id)
 	}
-	if g.hasFollowerQuorum(voters, (*follower).isProvenLive) {
+	if g.hasFollowerQuorum(voters, func(f *follower) bool { return f.isProvenLive() && f.match >= requiredIndex }) {
 		g.proposeMembership(next, changes...)
 	}
 	return nil

@@ -49,7 +49,7 @@ func TestLongestLogWithAnOutdatedMembershipWinsTheElection(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *testCluster) {
 				leader := c.bootstrapGroup(1, 1, 2, 3)
 				advanceChange := func(g *Group) {
-					if _, err := g.advanceChange(4, test.removedID); err != nil {
+					if _, err := g.advanceChange(4, test.removedID, 0); err != nil {
 						t.Error(err)
 					}
 				}

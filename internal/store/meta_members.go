@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/perkv/perkv/internal/datadir"
@@ -17,13 +18,16 @@ type metaMembers struct {
 	saved     string
 }
 
-// loadMetaAddresses returns nothing if the file is absent or damaged, which leaves --join.
+// loadMetaAddresses returns the list of the newest node id of directory that has an intact one, or nothing, which
+// leaves --join.
 func loadMetaAddresses(directory *datadir.Directory) []string {
-	if directory.GetIdentity().NodeID == 0 {
-		return nil
+	identity := directory.GetIdentity()
+	for _, nodeID := range slices.Backward(append(identity.FormerNodeIDs, identity.NodeID)) {
+		if content, err := directory.ReadNodeFile(nodeID, metaMembersFile); err == nil {
+			return strings.Fields(string(content))
+		}
 	}
-	content, _ := directory.ReadFile(metaMembersFile)
-	return strings.Fields(string(content))
+	return nil
 }
 
 func (m *metaMembers) saveMembers(cluster *pb.GetClusterResponse) error {

@@ -31,9 +31,13 @@ import (
 
 const (
 	joinRetryInterval = 100 * time.Millisecond
-	// removedMarkerFile keeps a store that `node remove` has drained from rejoining when its supervisor restarts it.
+	// removedMarkerFile marks a store that `node remove` drained under data format 1, when meta did not record that.
 	removedMarkerFile = "removed"
 )
+
+// errRegistrationLost means that meta has replaced or removed a running store. Its next registration decides whether it
+// resumes its id, joins under a new one or exits.
+var errRegistrationLost = errors.New("the store is no longer registered")
 
 // Server is one store process. It outlives the node id that it serves, which changes if the disk turns out to be old
 // or corrupt.
@@ -77,7 +81,15 @@ func (s *Server) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if !errors.Is(err, multiraft.ErrStaleDisk) && !errors.Is(err, mvcc.ErrCorrupt) {
+		if errors.Is(err, errRegistrationLost) {
+			s.config.Logger.Warn("registering again", "cause", err)
+			if err := s.openListener(); err != nil {
+				return err
+			}
+			continue
+		}
+		if !errors.Is(err, multiraft.ErrStaleDisk) && !errors.Is(err, mvcc.ErrCorrupt) &&
+			!errors.Is(err, node.ErrIDRetired) {
 			return err
 		}
 		s.config.Logger.Error("rejoining under a new node id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
@@ -111,6 +123,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	s.listener.SetClusterID(s.directory.GetIdentity().ClusterID)
 	transport.Handle(s.listener, transport.MethodGetMetaPositions,
 		transport.Handler[pb.Empty, pb.LogPositions]{Serve: positions.servePositions})
+	transport.HandleFunc(s.listener, transport.MethodProbeStore, s.answerProbe)
 	pool := transport.NewPool(transport.PoolConfig{
 		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger,
 	})
@@ -138,7 +151,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	case <-current.ctx.Done():
 		err := context.Cause(current.ctx)
 		if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
-			err = errors.Join(err, s.directory.WriteFile(removedMarkerFile, nil))
+			err = fmt.Errorf("%w: %v", errRegistrationLost, err)
 		}
 		return err
 	case <-ctx.Done():
@@ -148,11 +161,16 @@ func (s *Server) runNode(ctx context.Context) error {
 	}
 }
 
+func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.NodeRecord) error {
+	response.Address, response.RegistrationToken = s.config.AdvertiseAddress, s.directory.GetIdentity().RegistrationToken
+	return nil
+}
+
 // connectToMeta waits for an initialized cluster.
 func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*metaclient.Client, error) {
 	clusterID, savedAddresses := s.directory.GetIdentity().ClusterID, loadMetaAddresses(s.directory)
 	for attemptCount := 0; ; attemptCount++ {
-		meta, err := metaclient.Connect(ctx, pool, s.config.JoinAddresses, clusterID)
+		meta, err := metaclient.Connect(ctx, pool, s.config.JoinAddresses, clusterID, savedAddresses...)
 		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
 			return nil, fmt.Errorf("data directory %q belongs to another cluster: correct --join or use an empty directory: %w",
 				s.config.DataDirectory, err)
@@ -188,9 +206,11 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 	err := meta.Call(ctx, transport.MethodRegisterStore, request, response)
 	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
 		if _, markerError := s.directory.ReadFile(removedMarkerFile); markerError != nil {
-			// The id was retired while this directory was not in use, so the directory is an old copy.
-			err = fmt.Errorf("%w: %v", multiraft.ErrStaleDisk, err)
+			err = fmt.Errorf("%w: another store has replaced it", node.ErrIDRetired)
 		}
+	} else if err == nil && response.WasDrained {
+		err = kv.NewError(pb.Code_CODE_NODE_REMOVED,
+			"the store was removed from the cluster: start it with an empty data directory to add it again")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("register node_id=%d: %w", identity.NodeID, err)

@@ -7,6 +7,7 @@
 //  2. Each balancing action lowers the sum of the squared store scores, so balancing ends on a steady cluster.
 //  3. A range's voters end up in one group of the layout, which bounds the peers of each store. Only a repair that has
 //     no target in any group leaves the layout.
+//  4. No action makes the quorum of a range depend on provisional stores.
 package placement
 
 import (
@@ -30,6 +31,9 @@ type Store struct {
 	AcceptsReplicas bool
 	AcceptsLeaders  bool
 	EvictsLeaders   bool // The store must hand over the ranges that it leads.
+	// IsProvisional means that the store may be running on an empty directory in place of its predecessor's, whose
+	// return would stop it.
+	IsProvisional bool
 
 	ReplicationLatency time.Duration // Recent mean from a proposal to its application, or 0 if unknown.
 	// LeaderPenalty is added to the store's leader score, as a fraction of the mean score. Executor.RunRound sets it.

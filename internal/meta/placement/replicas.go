@@ -29,6 +29,8 @@ type voterQuery struct {
 	zoneLimit int
 	// isOptional excludes the stores that cannot receive a snapshot now, and other groups that hold many ranges.
 	isOptional bool
+	// provisionalLimit is the number of provisional stores that may be added to current.
+	provisionalLimit int
 }
 
 // selectVoters returns the voter set in nodeIDs with the lowest sum of scores, and that sum, or nil and infinity.
@@ -52,6 +54,11 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 	score := 0.0
 	for _, nodeID := range p.candidates {
 		if p.countInZone(p.selectedNodes, nodeID) < query.zoneLimit {
+			if p.stores[nodeID].IsProvisional && !slices.Contains(query.current, nodeID) {
+				if query.provisionalLimit--; query.provisionalLimit < 0 {
+					continue
+				}
+			}
 			p.selectedNodes, score = append(p.selectedNodes, nodeID), score+getScore(nodeID)
 			if len(p.selectedNodes) == p.replicaCount {
 				return p.selectedNodes, score
@@ -208,6 +215,13 @@ func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 		current:   state.voters,
 		discount:  p.meanReplicaScore * float64(len(p.stores)),
 		zoneLimit: p.zoneLimit,
+
+		provisionalLimit: (min(len(state.voters), p.replicaCount) - 1) / 2,
+	}
+	for _, nodeID := range state.voters {
+		if p.getStore(nodeID).IsProvisional {
+			query.provisionalLimit--
+		}
 	}
 	if len(state.voters) > p.replicaCount {
 		query.current = slices.DeleteFunc(

@@ -96,12 +96,30 @@ func (s State) IsReplacedStore(nodeID kv.NodeID) bool {
 // reinstateStore is registerNode for a store with an id, which becomes active again if it was replaced.
 func (d Draft) reinstateStore(record *pb.NodeRecord) error {
 	if d.IsReplacedStore(record.NodeId) {
-		d.retirePredecessors(record, 0)
-		active := d.GetNode(record.NodeId).CloneVT()
-		active.Phase = pb.NodePhase_NODE_PHASE_ACTIVE
-		d.replaceNode(active)
+		d.reinstateNode(record)
 	}
 	return d.registerNode(&pb.NodeRegistration{Node: record})
+}
+
+// reinstateMember makes the replaced member nodeID active again, unless the membership has excluded it.
+func (d Draft) reinstateMember(nodeID kv.NodeID) {
+	if node := d.GetNode(nodeID); node.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED && !d.IsExcludedMember(nodeID) {
+		d.reinstateNode(node)
+	}
+}
+
+// reinstateNode makes the node of record active, and marks the other nodes at record.Address as replaced.
+func (d Draft) reinstateNode(record *pb.NodeRecord) {
+	d.retirePredecessors(record, 0)
+	active := d.GetNode(record.NodeId).CloneVT()
+	active.Phase = pb.NodePhase_NODE_PHASE_ACTIVE
+	d.replaceNode(active)
+}
+
+// IsExcludedMember reports whether s proves that the meta group never needs the member nodeID again: it is retired, and
+// a committed membership lacks it. A replaced member that is not excluded may still be needed for a quorum.
+func (s State) IsExcludedMember(nodeID kv.NodeID) bool {
+	return s.Membership != nil && IsRetired(s.GetNode(nodeID)) && kv.FindReplica(s.Membership, nodeID) == 0
 }
 
 func (d Draft) drainNode(nodeID kv.NodeID) error {
@@ -148,6 +166,15 @@ func (s State) CheckRemainingStores(nodeID kv.NodeID, remainingCount uint32) err
 func (d Draft) finishRemoval(nodeID kv.NodeID) {
 	if d.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_ACTIVE {
 		d.setPhase(nodeID, pb.NodePhase_NODE_PHASE_REMOVED)
+	}
+}
+
+// finishDrain is finishRemoval for a node whose removal an operator has requested.
+func (d Draft) finishDrain(nodeID kv.NodeID) {
+	if d.finishRemoval(nodeID); d.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED {
+		drained := d.GetNode(nodeID).CloneVT()
+		drained.WasDrained = true
+		d.replaceNode(drained)
 	}
 }
 

@@ -4,7 +4,7 @@
 // Invariants:
 //  1. OracleBound, NextRangeId, UptimeMs, both safe points and each node's position never decrease.
 //  2. GcSafePoint <= ReadSafePoint <= the timestamp of every hold.
-//  3. A node id is never reused, and only a replaced store returns to an earlier phase.
+//  3. A node id is never reused, and only a replaced node returns to an earlier phase.
 //  4. FirstRange is set at most once.
 package state
 
@@ -73,6 +73,10 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.registerNode(command.RegisterNode)
 	case *pb.MetaCommand_ReinstateStore:
 		return d.reinstateStore(command.ReinstateStore)
+	case *pb.MetaCommand_ReinstateMember:
+		d.reinstateMember(command.ReinstateMember)
+	case *pb.MetaCommand_FinishDrain:
+		d.finishDrain(command.FinishDrain)
 	case *pb.MetaCommand_DrainNode:
 		return d.drainNode(command.DrainNode)
 	case *pb.MetaCommand_FinishNodeRemoval:

@@ -1,0 +1,111 @@
+package metaclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// ClusterTally counts, for each cluster id, the addresses that answer with it. It has several ids if one of the addresses
+// runs on the data directory of another cluster.
+type ClusterTally map[uint64]int
+
+// SelectCluster returns the most frequent id, or 0 if pendingCount further answers could give another one as many.
+func (t ClusterTally) SelectCluster(pendingCount int) (selectedID uint64) {
+	highestCount, secondCount := 0, 0
+	for clusterID, count := range t {
+		secondCount = max(secondCount, min(count, highestCount))
+		if count > highestCount {
+			selectedID, highestCount = clusterID, count
+		}
+	}
+	if highestCount <= secondCount+pendingCount {
+		return 0
+	}
+	return selectedID
+}
+
+// NotInitializedMessage describes an empty meta member that has found no cluster. It cannot tell a new cluster from one
+// whose other members are down.
+const NotInitializedMessage = "the meta member is not initialized: if the cluster already exists, start its other " +
+	"members; only for a new cluster, run `perkv init`"
+
+type endpointAnswer struct {
+	address string
+	cluster *pb.GetClusterResponse
+	err     error
+}
+
+// findCluster returns the address and the answer of an endpoint of the cluster with expectedID or, if that is 0, of the
+// cluster that most endpoints belong to.
+func findCluster(
+	ctx context.Context, pool *transport.Pool, endpoints []string, expectedID uint64,
+) (string, *pb.GetClusterResponse, error) {
+	pending := make(chan endpointAnswer, len(endpoints))
+	for _, address := range endpoints {
+		cluster := &pb.GetClusterResponse{}
+		pool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, &pb.Empty{}, cluster,
+			connectTimeout, func(err error) { pending <- endpointAnswer{address, cluster, err} })
+	}
+	var answers []endpointAnswer
+	tally := ClusterTally{}
+	for range endpoints {
+		var next endpointAnswer
+		select {
+		case next = <-pending:
+		case <-ctx.Done():
+			return "", nil, retry.NewError(ctx, fmt.Sprintf("connect to endpoints %q", endpoints), nil)
+		}
+		switch {
+		case next.err != nil:
+		case next.cluster.ClusterId == 0:
+			next.err = kv.NewError(pb.Code_CODE_NOT_INITIALIZED, NotInitializedMessage)
+		case expectedID == 0:
+			tally[next.cluster.ClusterId]++
+		case next.cluster.ClusterId == expectedID:
+			return next.address, next.cluster, nil
+		default:
+			next.err = kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "cluster_id=%016x: expected %016x",
+				next.cluster.ClusterId, expectedID)
+		}
+		answers = append(answers, next)
+		selectedID := tally.SelectCluster(len(endpoints) - len(answers))
+		for _, answer := range answers {
+			if answer.err == nil && answer.cluster.ClusterId == selectedID {
+				return answer.address, answer.cluster, nil
+			}
+		}
+	}
+	return "", nil, newDiscoveryError(answers)
+}
+
+// newDiscoveryError has CODE_WRONG_CLUSTER only if the endpoints disagree, or most of them are of an unexpected cluster.
+func newDiscoveryError(answers []endpointAnswer) error {
+	code, summary, foreignCount := pb.Code_CODE_UNAVAILABLE, "no endpoint is a usable meta member", 0
+	var details []string
+	for _, answer := range answers {
+		if answer.err == nil {
+			summary, foreignCount = "the endpoints belong to different clusters", len(answers)
+			details = append(details, fmt.Sprintf("%s: cluster_id=%016x", answer.address, answer.cluster.ClusterId))
+			continue
+		}
+		details = append(details, fmt.Sprintf("%s: %v", answer.address, answer.err))
+		switch failureCode := kv.ConvertError(answer.err).Code; failureCode {
+		case pb.Code_CODE_WRONG_CLUSTER:
+			foreignCount++
+		case pb.Code_CODE_PERMISSION_DENIED, pb.Code_CODE_NOT_INITIALIZED:
+			code = failureCode
+		}
+	}
+	if 2*foreignCount > len(answers) {
+		code = pb.Code_CODE_WRONG_CLUSTER
+	}
+	slices.Sort(details)
+	return kv.NewError(code, "%s: %s", summary, strings.Join(details, "; "))
+}

@@ -1,0 +1,92 @@
+package scenarios
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func TestCopyOfAMetaDirectoryNeverReplacesItsOriginal(t *testing.T) {
+	for name, isCorrupt := range map[string]bool{"old": false, "corrupt": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				time.Sleep(time.Minute) // The checkpoints now list the stores.
+				_, followers := findMetaRoles(s)
+				nodeID, image := s.FindNodeID(followers[0]), followers[0].CopyDisk()
+				time.Sleep(3 * time.Second)
+				duplicate, err := s.AddNode(testcluster.RoleMeta)
+				s.Require(err)
+				duplicate.RestoreDisk(image)
+				if isCorrupt {
+					_, err := duplicate.FlipBit("/state", rand.New(rand.NewPCG(1, 1)))
+					s.Require(err)
+				}
+				for range 2 {
+					s.Require(duplicate.Start())
+					requireExit(s, duplicate, "is registered at "+followers[0].Address)
+				}
+				requireNodeID(s, followers[0], nodeID)
+				waitForMembers(s, 3)
+			})
+		})
+	}
+}
+
+// registerEmptyStore sends the registration of a process that ran on an empty directory at the address of n.
+func registerEmptyStore(s *scenario.Scenario, n *testcluster.Node) error {
+	request := &pb.RegisterStoreRequest{Address: n.Address, RegistrationToken: 99}
+	return s.Admin.Meta.Call(s.Context, transport.MethodRegisterStore, request, &pb.RegisterStoreResponse{})
+}
+
+// A store sends no heartbeats while it replays its log or waits for its peers.
+func TestRunningStoreWithoutHeartbeatsIsNotDisplaced(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		store := s.ListStores()[0]
+		nodeID := s.FindNodeID(store)
+		s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: from == store.Name && frame.Method == transport.MethodStoreHeartbeat}
+		})
+		time.Sleep(5 * time.Second)
+		s.RequireCode(registerEmptyStore(s, store), pb.Code_CODE_INVALID_ARGUMENT)
+		duplicate, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		duplicate.RestoreDisk(store.CopyDisk())
+		s.Require(duplicate.Start())
+		requireExit(s, duplicate, "is a copy")
+		requireNodeID(s, store, nodeID)
+	})
+}
+
+func TestStoreThatWasReplacedDuringAPartitionResumesItsID(t *testing.T) {
+	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
+		store := s.ListStores()[0]
+		nodeID := s.FindNodeID(store)
+		s.Network.PartitionHosts([]string{store.Name}, []string{s.ListMetaMembers()[0].Name})
+		s.Require(registerEmptyStore(s, store))
+		s.Network.HealPartitions()
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+			return !store.IsRunning() || len(status.Stores) == 3 && len(status.Problems) == 0
+		})
+		requireNodeID(s, store, nodeID)
+	})
+}
+
+func TestStoreThatMissedItsRemovalDoesNotRejoin(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
+		removed := s.FindLeader("a")
+		s.Require(removed.Stop())
+		removeNode(s, removed)
+		for range 2 {
+			s.Require(removed.Start())
+			s.RequireCode(waitForExit(s, removed), pb.Code_CODE_NODE_REMOVED)
+		}
+		removed.WipeDisk()
+		s.Require(removed.Start())
+	})
+}

@@ -4,6 +4,9 @@
 - **Symptom:** a store that was stopped right after `node remove --wait`, or was down during it, logged that its disk was "corrupt or
   older" at its next start, and joined under a new id.
 - **Cause:** only a file that the store wrote after its last heartbeat told a removal from a replacement.
-- **Fix:** meta records that it drained the id, and says so at registration. A store whose id was replaced reports that cause.
+- **Failed attempt:** recording the removal when it ends. A draining node still rejoined if its disk turned out to be old or corrupt,
+  and a start without its mount cancelled the removal.
+- **Fix:** meta records the request when it accepts it, and applies it to the id and to a successor from the same directory. A
+  store whose id was replaced reports that cause.
 - **Cost:** one new meta command. Stores that the first release removed still depend on their file.
-- **Test:** `TestStoreThatMissedItsRemovalDoesNotRejoin`.
+- **Tests:** `TestStoreThatMissedItsRemovalDoesNotRejoin`, `TestDiskFaultDoesNotCancelTheRemovalOfAStore`.

@@ -281,6 +281,8 @@ func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error
 		if address := answer.Cluster.GetLeaderAddress(); address != "" {
 			response := &pb.JoinClusterResponse{}
 			switch err = s.callMember(ctx, address, methodJoinCluster, registration, response, founderTimeout); {
+			case err == nil && response.WasDrained:
+				return 0, state.State{}, newRemovedError(registration.ReplacedNodeId)
 			case err == nil:
 				s.joinTime.Store(new(time.Now()))
 				return response.NodeId, state.State{MetaState: &pb.MetaState{Genesis: response.Genesis}}, nil

@@ -196,14 +196,18 @@ func (m *member) checkRecord(record *pb.NodeRecord, isExcluded bool) error {
 	case record == nil:
 		return nil
 	case record.Phase == pb.NodePhase_NODE_PHASE_REMOVED:
-		return kv.NewError(pb.Code_CODE_NODE_REMOVED, "meta member node_id=%d was removed from the cluster: "+
-			"start it with an empty data directory to add it again", m.nodeID)
+		return newRemovedError(m.nodeID)
 	case record.Address != m.server.config.AdvertiseAddress:
 		return newMemberAddressError(record, m.server.config.AdvertiseAddress)
 	case isExcluded:
 		return fmt.Errorf("%w: meta member node_id=%d was replaced", node.ErrIDRetired, m.nodeID)
 	}
 	return nil
+}
+
+func newRemovedError(nodeID kv.NodeID) error {
+	return kv.NewError(pb.Code_CODE_NODE_REMOVED, "meta member node_id=%d was removed from the cluster: "+
+		"start it with an empty data directory to add it again", nodeID)
 }
 
 // newMemberAddressError refuses a member at address that has the data directory of record.

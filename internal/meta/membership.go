@@ -38,6 +38,9 @@ func (l *leader) joinCluster(
 			return newMemberAddressError(record, request.Node.Address)
 		}
 	}
+	if response.WasDrained = current.GetNode(request.ReplacedNodeId).GetWasDrained(); response.WasDrained {
+		return nil
+	}
 	// The registration would replace the member at that address, which would then join again and replace the caller.
 	for _, answer := range l.server.probeMembers(ctx, []string{request.Node.Address}) {
 		if holder := answer.GetMember(); holder != nil && holder.RegistrationToken != request.Node.RegistrationToken {
@@ -61,7 +64,7 @@ func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, 
 			return err
 		}
 	}
-	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_DrainNode{DrainNode: request.NodeId}})
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: request.NodeId}})
 }
 
 func (l *leader) checkStoreRemoval(_ context.Context, current state.State, nodeID kv.NodeID) error {
@@ -213,8 +216,5 @@ func (l *leader) changeMembers(ctx context.Context, addNodeID, removeNodeID kv.N
 
 func (l *leader) finishRemoval(ctx context.Context, nodeID kv.NodeID) error {
 	l.server.logger.Info("removing a node that has no replicas", "node_id", nodeID)
-	if l.getState().GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_DRAINING {
-		return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishDrain{FinishDrain: nodeID}})
-	}
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishNodeRemoval{FinishNodeRemoval: nodeID}})
 }

@@ -38,7 +38,8 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 func (l *leader) registerStore(
 	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
 ) (err error) {
-	if response.WasDrained = l.getState().GetNode(request.NodeId).GetWasDrained(); response.WasDrained {
+	if l.getState().GetNode(cmp.Or(request.NodeId, request.ReplacedNodeId)).GetWasDrained() {
+		response.WasDrained = true
 		return nil
 	}
 	if err := l.waitForDisplacedStores(ctx, request); err != nil {

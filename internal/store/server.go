@@ -210,7 +210,8 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 		}
 	} else if err == nil && response.WasDrained {
 		err = kv.NewError(pb.Code_CODE_NODE_REMOVED,
-			"the store was removed from the cluster: start it with an empty data directory to add it again")
+			"the store was removed from the cluster: keep its data directory while `perkv status` lists it, "+
+				"and use an empty one to add it again")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("register node_id=%d: %w", identity.NodeID, err)

@@ -87,7 +87,7 @@ type NodeRecord struct {
 	RegistrationToken uint64                 `protobuf:"fixed64,5,opt,name=registration_token,json=registrationToken,proto3" json:"registration_token,omitempty"`
 	IsMeta            bool                   `protobuf:"varint,6,opt,name=is_meta,json=isMeta,proto3" json:"is_meta,omitempty"`
 	Phase             NodePhase              `protobuf:"varint,7,opt,name=phase,proto3,enum=perkv.cluster.NodePhase" json:"phase,omitempty"`
-	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // RemoveNode removed the node, so its data directory must not join again.
+	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // RemoveNode was accepted, so the node's data directory must not join again.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -960,7 +960,7 @@ type MetaCommand struct {
 	//	*MetaCommand_ReinstateStore
 	//	*MetaCommand_ChangeHold
 	//	*MetaCommand_ReinstateMember
-	//	*MetaCommand_FinishDrain
+	//	*MetaCommand_RequestRemoval
 	//	*MetaCommand_UpdateFences
 	//	*MetaCommand_DeclareNodeLost
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
@@ -1131,10 +1131,10 @@ func (x *MetaCommand) GetReinstateMember() uint32 {
 	return 0
 }
 
-func (x *MetaCommand) GetFinishDrain() uint32 {
+func (x *MetaCommand) GetRequestRemoval() uint32 {
 	if x != nil {
-		if x, ok := x.Command.(*MetaCommand_FinishDrain); ok {
-			return x.FinishDrain
+		if x, ok := x.Command.(*MetaCommand_RequestRemoval); ok {
+			return x.RequestRemoval
 		}
 	}
 	return 0
@@ -1218,8 +1218,8 @@ type MetaCommand_ReinstateMember struct {
 	ReinstateMember uint32 `protobuf:"varint,50,opt,name=reinstate_member,json=reinstateMember,proto3,oneof"` // A replaced meta member runs, and the membership still includes it.
 }
 
-type MetaCommand_FinishDrain struct {
-	FinishDrain uint32 `protobuf:"varint,51,opt,name=finish_drain,json=finishDrain,proto3,oneof"` // finish_node_removal for a draining node. It also sets was_drained.
+type MetaCommand_RequestRemoval struct {
+	RequestRemoval uint32 `protobuf:"varint,52,opt,name=request_removal,json=requestRemoval,proto3,oneof"` // drain_node that also sets was_drained.
 }
 
 type MetaCommand_UpdateFences struct {
@@ -1258,7 +1258,7 @@ func (*MetaCommand_ChangeHold) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReinstateMember) isMetaCommand_Command() {}
 
-func (*MetaCommand_FinishDrain) isMetaCommand_Command() {}
+func (*MetaCommand_RequestRemoval) isMetaCommand_Command() {}
 
 func (*MetaCommand_UpdateFences) isMetaCommand_Command() {}
 
@@ -1452,6 +1452,7 @@ type JoinClusterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Genesis       *Genesis               `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	WasDrained    bool                   `protobuf:"varint,3,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // As in RegisterStoreResponse.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1499,13 @@ func (x *JoinClusterResponse) GetGenesis() *Genesis {
 		return x.Genesis
 	}
 	return nil
+}
+
+func (x *JoinClusterResponse) GetWasDrained() bool {
+	if x != nil {
+		return x.WasDrained
+	}
+	return false
 }
 
 var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
@@ -1582,7 +1590,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xad\a\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xb3\a\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1602,8 +1610,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12<\n" +
 	"\vchange_hold\x18\r \x01(\v2\x19.perkv.cluster.HoldChangeH\x00R\n" +
 	"changeHold\x12+\n" +
-	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12#\n" +
-	"\ffinish_drain\x183 \x01(\rH\x00R\vfinishDrain\x12I\n" +
+	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12)\n" +
+	"\x0frequest_removal\x184 \x01(\rH\x00R\x0erequestRemoval\x12I\n" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
 	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLostB\t\n" +
 	"\acommand\"[\n" +
@@ -1626,10 +1634,12 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"disk_fault\x18\n" +
 	" \x01(\tR\tdiskFault\x12.\n" +
 	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12;\n" +
-	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\"`\n" +
+	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
-	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis*l\n" +
+	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
+	"\vwas_drained\x18\x03 \x01(\bR\n" +
+	"wasDrained*l\n" +
 	"\tNodePhase\x12\x15\n" +
 	"\x11NODE_PHASE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_PHASE_DRAINING\x10\x01\x12\x17\n" +
@@ -1743,7 +1753,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_ReinstateStore)(nil),
 		(*MetaCommand_ChangeHold)(nil),
 		(*MetaCommand_ReinstateMember)(nil),
-		(*MetaCommand_FinishDrain)(nil),
+		(*MetaCommand_RequestRemoval)(nil),
 		(*MetaCommand_UpdateFences)(nil),
 		(*MetaCommand_DeclareNodeLost)(nil),
 	}

@@ -491,12 +491,12 @@ func (m *MetaCommand_ReinstateMember) CloneVT() isMetaCommand_Command {
 	return r
 }
 
-func (m *MetaCommand_FinishDrain) CloneVT() isMetaCommand_Command {
+func (m *MetaCommand_RequestRemoval) CloneVT() isMetaCommand_Command {
 	if m == nil {
-		return (*MetaCommand_FinishDrain)(nil)
+		return (*MetaCommand_RequestRemoval)(nil)
 	}
-	r := new(MetaCommand_FinishDrain)
-	r.FinishDrain = m.FinishDrain
+	r := new(MetaCommand_RequestRemoval)
+	r.RequestRemoval = m.RequestRemoval
 	return r
 }
 
@@ -577,6 +577,7 @@ func (m *JoinClusterResponse) CloneVT() *JoinClusterResponse {
 	r := new(JoinClusterResponse)
 	r.NodeId = m.NodeId
 	r.Genesis = m.Genesis.CloneVT()
+	r.WasDrained = m.WasDrained
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1483,8 +1484,8 @@ func (this *MetaCommand_ReinstateMember) EqualVT(thatIface isMetaCommand_Command
 	return true
 }
 
-func (this *MetaCommand_FinishDrain) EqualVT(thatIface isMetaCommand_Command) bool {
-	that, ok := thatIface.(*MetaCommand_FinishDrain)
+func (this *MetaCommand_RequestRemoval) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_RequestRemoval)
 	if !ok {
 		return false
 	}
@@ -1494,7 +1495,7 @@ func (this *MetaCommand_FinishDrain) EqualVT(thatIface isMetaCommand_Command) bo
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.FinishDrain != that.FinishDrain {
+	if this.RequestRemoval != that.RequestRemoval {
 		return false
 	}
 	return true
@@ -1598,6 +1599,9 @@ func (this *JoinClusterResponse) EqualVT(that *JoinClusterResponse) bool {
 		return false
 	}
 	if !this.Genesis.EqualVT(that.Genesis) {
+		return false
+	}
+	if this.WasDrained != that.WasDrained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2769,18 +2773,18 @@ func (m *MetaCommand_ReinstateMember) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
-func (m *MetaCommand_FinishDrain) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MetaCommand_RequestRemoval) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MetaCommand_FinishDrain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MetaCommand_RequestRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishDrain))
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestRemoval))
 	i--
 	dAtA[i] = 0x3
 	i--
-	dAtA[i] = 0x98
+	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
 func (m *ProbeMemberRequest) MarshalVT() (dAtA []byte, err error) {
@@ -3012,6 +3016,16 @@ func (m *JoinClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasDrained {
+		i--
+		if m.WasDrained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Genesis != nil {
 		size, err := m.Genesis.MarshalToSizedBufferVT(dAtA[:i])
@@ -3549,13 +3563,13 @@ func (m *MetaCommand_ReinstateMember) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ReinstateMember))
 	return n
 }
-func (m *MetaCommand_FinishDrain) SizeVT() (n int) {
+func (m *MetaCommand_RequestRemoval) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishDrain))
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestRemoval))
 	return n
 }
 func (m *ProbeMemberRequest) SizeVT() (n int) {
@@ -3641,6 +3655,9 @@ func (m *JoinClusterResponse) SizeVT() (n int) {
 	if m.Genesis != nil {
 		l = m.Genesis.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WasDrained {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6275,9 +6292,9 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_ReinstateMember{ReinstateMember: v}
-		case 51:
+		case 52:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishDrain", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestRemoval", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -6294,7 +6311,7 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Command = &MetaCommand_FinishDrain{FinishDrain: v}
+			m.Command = &MetaCommand_RequestRemoval{RequestRemoval: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6878,6 +6895,26 @@ func (m *JoinClusterResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDrained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasDrained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9553,9 +9590,9 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_ReinstateMember{ReinstateMember: v}
-		case 51:
+		case 52:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishDrain", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestRemoval", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -9572,7 +9609,7 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Command = &MetaCommand_FinishDrain{FinishDrain: v}
+			m.Command = &MetaCommand_RequestRemoval{RequestRemoval: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10160,6 +10197,26 @@ func (m *JoinClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDrained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasDrained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

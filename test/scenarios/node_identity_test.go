@@ -90,3 +90,31 @@ func TestStoreThatMissedItsRemovalDoesNotRejoin(t *testing.T) {
 		s.Require(removed.Start())
 	})
 }
+
+func TestDiskFaultDoesNotCancelTheRemovalOfAStore(t *testing.T) {
+	for name, hasOldDisk := range map[string]bool{"old disk": true, "failed mount": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
+				removed := s.FindLeader("a")
+				oldDisk := removed.CopyDisk()
+				s.SetValues("old", "a")
+				time.Sleep(3 * time.Second)
+				s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+					return simnet.Action{Drop: frame.Method == transport.MethodChangeReplicas}
+				})
+				s.Require(s.RemoveNode(s.Context, s.FindNodeID(removed)))
+				if hasOldDisk {
+					removed.RestoreDisk(oldDisk)
+					s.Require(removed.Start())
+				} else {
+					restoreDisks := startOnEmptyDisks(s, removed)
+					time.Sleep(5 * time.Second)
+					restoreDisks()
+				}
+				time.Sleep(5 * time.Second)
+				s.Network.SetFilter(nil)
+				s.RequireCode(waitForExit(s, removed), pb.Code_CODE_NODE_REMOVED)
+			})
+		})
+	}
+}

@@ -68,7 +68,7 @@ func (d Draft) registerNode(registration *pb.NodeRegistration) error {
 			return err
 		}
 		previous := d.GetNode(node.NodeId)
-		node.RegistrationToken, node.Phase = previous.RegistrationToken, previous.Phase
+		node.RegistrationToken, node.Phase, node.WasDrained = previous.RegistrationToken, previous.Phase, previous.WasDrained
 		d.replaceNode(node)
 		return nil
 	}
@@ -108,11 +108,14 @@ func (d Draft) reinstateMember(nodeID kv.NodeID) {
 	}
 }
 
-// reinstateNode makes the node of record active, and marks the other nodes at record.Address as replaced.
+// reinstateNode reverts the replacement of record, and marks the other nodes at record.Address as replaced.
 func (d Draft) reinstateNode(record *pb.NodeRecord) {
 	d.retirePredecessors(record, 0)
 	active := d.GetNode(record.NodeId).CloneVT()
 	active.Phase = pb.NodePhase_NODE_PHASE_ACTIVE
+	if active.WasDrained {
+		active.Phase = pb.NodePhase_NODE_PHASE_DRAINING
+	}
 	d.replaceNode(active)
 }
 
@@ -169,13 +172,15 @@ func (d Draft) finishRemoval(nodeID kv.NodeID) {
 	}
 }
 
-// finishDrain is finishRemoval for a node whose removal an operator has requested.
-func (d Draft) finishDrain(nodeID kv.NodeID) {
-	if d.finishRemoval(nodeID); d.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED {
+// requestRemoval is drainNode with a record of the request that outlasts a replacement and the removal of nodeID.
+func (d Draft) requestRemoval(nodeID kv.NodeID) error {
+	err := d.drainNode(nodeID)
+	if d.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_DRAINING {
 		drained := d.GetNode(nodeID).CloneVT()
 		drained.WasDrained = true
 		d.replaceNode(drained)
 	}
+	return err
 }
 
 func (d Draft) setPhase(nodeID kv.NodeID, phase pb.NodePhase) {

@@ -75,8 +75,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.reinstateStore(command.ReinstateStore)
 	case *pb.MetaCommand_ReinstateMember:
 		d.reinstateMember(command.ReinstateMember)
-	case *pb.MetaCommand_FinishDrain:
-		d.finishDrain(command.FinishDrain)
+	case *pb.MetaCommand_RequestRemoval:
+		return d.requestRemoval(command.RequestRemoval)
 	case *pb.MetaCommand_DrainNode:
 		return d.drainNode(command.DrainNode)
 	case *pb.MetaCommand_FinishNodeRemoval:

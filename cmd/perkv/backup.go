@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"github.com/perkv/perkv/internal/admin"
@@ -39,7 +38,7 @@ func (f *bulkFlags) runJob(directory, verb string, run func(backup.Options) (bac
 	process.AdviseHugePages(bulkHeapSize)
 	progress, startTime := newProgressPrinter(), time.Now()
 	summary, err := run(backup.Options{
-		FS: vfs.Default, Directory: directory, Concurrency: f.Concurrency, RetryTimeout: f.RetryTimeout,
+		FS: backup.NewDiskFS(), Directory: directory, Concurrency: f.Concurrency, RetryTimeout: f.RetryTimeout,
 		ReportProgress: func(phase string, completedSize, totalSize int64) {
 			totalMB := totalSize/1e6 + 1
 			completedMB := int64(float64(completedSize) / float64(max(totalSize, 1)) * float64(totalMB))

@@ -404,7 +404,7 @@ func TestReplacedRestoreKeepsTheLaterHistory(t *testing.T) {
 	})
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		var laterTS client.Timestamp
-		// The first run pauses after its only file, so no check of its ownership follows.
+		// The first run pauses after its only file, so it has nothing left to load.
 		_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
 			_, restoreErr := backup.RestoreBackup(t.Context(), session, options)
 			result, writeErr := session.Client.ExecuteBatch(t.Context(), client.SetValue(formatKey(0, 1), nil))
@@ -412,7 +412,7 @@ func TestReplacedRestoreKeepsTheLaterHistory(t *testing.T) {
 				t.Error(errors.Join(restoreErr, writeErr))
 			}
 		}))
-		requireSuccess(t, err)
+		requireError(t, err, "another process has taken over")
 		requireSuccess(t, session.Client.CreateHold(t.Context(), "report", laterTS, time.Hour))
 	})
 }

@@ -27,6 +27,7 @@ const (
 	PhaseBackup  = "back up"
 	PhaseVerify  = "verify"
 	PhaseRestore = "restore"
+	PhaseCompare = "compare"
 )
 
 // Options configures a backup, a verification or a restore.

@@ -5,7 +5,7 @@
 //  2. The manifest holds a checksum of itself and of each file. No byte is used before its checksum is verified.
 //  3. The files are in key order and do not overlap.
 //  4. A cluster holds MarkerKey from before the first restored row until after the last.
-//  5. The marker is deleted only after the GC safe point has passed the last restored row.
+//  5. The marker is deleted only after a snapshot has equalled the backup, and the GC safe point has passed its rows.
 package backup
 
 import (

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -85,6 +84,9 @@ func RestoreBackup(ctx context.Context, session *admin.Session, options Options)
 	err = job.runTransaction(ctx, job.claimCluster)
 	if err == nil {
 		err = job.loadFiles(ctx, int64(status.Settings.RangeSizeBytes))
+	}
+	if err == nil {
+		err = job.compareCluster(ctx)
 	}
 	if err == nil {
 		err = job.finishRestore(ctx)
@@ -254,35 +256,12 @@ func (j *restoreJob) loadFile(ctx context.Context, reader *fileReader, index int
 	return err
 }
 
-// skipLoadedRows returns the rows of the file at index that an earlier run has not loaded. A file is loaded in order,
-// so anything but a prefix of rows, up to the next file, was written by another program.
+// skipLoadedRows returns the rows of the file at index that an earlier run has not loaded.
 func (j *restoreJob) skipLoadedRows(ctx context.Context, index int, rows []client.KeyValue) ([]client.KeyValue, error) {
-	var startKey, endKey []byte
-	if index > 0 {
-		startKey = rows[0].Key
-	}
-	if index+1 < len(j.manifest.Files) {
-		endKey = j.manifest.Files[index+1].FirstKey
-	}
-	var snapshot *client.Snapshot
-	err := j.retryStep(ctx, func(ctx context.Context) (err error) {
-		snapshot, err = j.session.Client.OpenSnapshot(ctx)
-		return err
-	})
+	snapshot, err := j.openOwnedSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
-	err = j.scanSpan(ctx, snapshot, startKey, endKey, func(row client.KeyValue) error {
-		if string(row.Key) == MarkerKey {
-			return nil
-		}
-		if len(rows) == 0 || !bytes.Equal(row.Key, rows[0].Key) || !bytes.Equal(row.Value, rows[0].Value) {
-			return fmt.Errorf("%w: the data at or before key %.64q differs from the backup: restore into a new cluster",
-				ErrNotEmpty, row.Key)
-		}
-		rows = rows[1:]
-		return nil
-	})
-	return rows, err
+	return j.listMissingRows(ctx, snapshot, index, rows)
 }

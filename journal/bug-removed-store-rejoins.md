@@ -9,4 +9,5 @@
 - **Fix:** meta records the request when it accepts it, and applies it to the id and to a successor from the same directory. A
   store whose id was replaced reports that cause.
 - **Cost:** one new meta command. Stores that the first release removed still depend on their file.
-- **Tests:** `TestStoreThatMissedItsRemovalDoesNotRejoin`, `TestDiskFaultDoesNotCancelTheRemovalOfAStore`.
+- **Tests:** `TestStoreThatMissedItsRemovalDoesNotRejoin`, `TestDiskFaultDoesNotCancelTheRemovalOfAStore`, and
+  `TestDrainingStoreServesAfterARestart`, because one version of the fix also refused a store that was still draining.

@@ -38,7 +38,9 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 func (l *leader) registerStore(
 	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
 ) (err error) {
-	if l.getState().GetNode(cmp.Or(request.NodeId, request.ReplacedNodeId)).GetWasDrained() {
+	// A draining store serves until it is removed, but has no successor.
+	record := l.getState().GetNode(cmp.Or(request.NodeId, request.ReplacedNodeId))
+	if record.GetWasDrained() && (request.NodeId == 0 || record.Phase == pb.NodePhase_NODE_PHASE_REMOVED) {
 		response.WasDrained = true
 		return nil
 	}

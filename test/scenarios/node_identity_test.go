@@ -118,3 +118,16 @@ func TestDiskFaultDoesNotCancelTheRemovalOfAStore(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainingStoreServesAfterARestart(t *testing.T) {
+	config := testcluster.Config{StoreCount: 2, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		draining := s.FindLeader("a")
+		draining.Kill()
+		s.Require(s.RemoveNode(s.Context, s.FindNodeID(draining)))
+		s.Require(draining.Start())
+		s.RequireCode(waitForExit(s, draining), pb.Code_CODE_NODE_REMOVED)
+		s.CheckValues()
+	})
+}

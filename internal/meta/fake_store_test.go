@@ -185,6 +185,11 @@ func (s *fakeStore) sendHeartbeat(pool *transport.Pool, addresses []string) {
 			continue
 		}
 		request.Statistics.LeaderCount++
+		hasReplica := func(nodeID kv.NodeID) bool { return kv.FindReplica(r.Range.Membership, nodeID) != 0 }
+		if check := s.response.GetRemovalCheck(); check != nil && !slices.ContainsFunc(check.NodeIds, hasReplica) {
+			request.RemovalCheckId = check.Id
+			request.VacatedSpans = append(request.VacatedSpans, &pb.KeySpan{StartKey: r.Range.StartKey, EndKey: r.Range.EndKey})
+		}
 		if s.reported[r.Range.RangeId] != r.RangeReport {
 			request.Ranges = append(request.Ranges, r.RangeReport)
 		}

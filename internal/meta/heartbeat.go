@@ -40,6 +40,7 @@ func (l *leader) receiveHeartbeat(
 
 	response.DirectoryTerm, response.MetaPositions = l.term, l.listMemberPositions()
 	response.ReadSafePoint, response.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
+	response.RemovalCheck = l.removalCheck.recordHeartbeat(request)
 	if l.needsFirstRange(current, request) {
 		response.FirstRange = current.FirstRange
 	}

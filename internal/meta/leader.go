@@ -37,6 +37,7 @@ type leader struct {
 	directory    directory.Directory
 	stores       storeTable
 	gcRound      gcRound
+	removalCheck removalCheck
 	executor     *placement.Executor
 	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
 	// hasRangeReport is set once the leader of any range has reported.

@@ -45,14 +45,18 @@ func (l *leader) runPlacementRound(ctx context.Context) (hasWork bool, err error
 	current := l.getState()
 	views, replicaCount := l.listStores(current), int(current.GetSettings().ReplicaCount)
 	stores := make([]placement.Store, len(views))
+	var unusedRecords []*pb.NodeRecord
 	for index, view := range views {
 		stores[index] = view.Store
 		isUnused := view.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE && (current.FirstRange == nil ||
 			!l.executor.IsCopyingTo(view.NodeID) && l.isDirectoryLoaded(views) &&
 				l.directory.IsStoreUnused(view.NodeID))
 		if isUnused {
-			return true, l.finishRemoval(ctx, view.NodeID)
+			unusedRecords = append(unusedRecords, view.record)
 		}
+	}
+	if l.removalCheck.checkStores(unusedRecords) || current.FirstRange == nil && len(unusedRecords) > 0 {
+		return true, l.finishStoreRemovals(ctx, unusedRecords)
 	}
 	if current.FirstRange == nil {
 		voters := placement.SelectFirstVoters(stores, replicaCount)
@@ -83,6 +87,19 @@ func (l *leader) runPlacementRound(ctx context.Context) (hasWork bool, err error
 		}
 	}
 	return l.executor.RunRound(ctx, stores, layout, replicaCount), nil
+}
+
+// finishStoreRemovals skips a store whose record has changed since its removal check began.
+func (l *leader) finishStoreRemovals(ctx context.Context, records []*pb.NodeRecord) error {
+	for _, record := range records {
+		if l.getState().GetNode(record.NodeId) != record {
+			continue
+		}
+		if err := l.finishRemoval(ctx, record.NodeId); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isDirectoryLoaded reports whether every store that is up has reported its ranges in this term, or has had time to.

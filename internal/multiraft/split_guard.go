@@ -10,6 +10,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // A replica that has acknowledged a split may hold the last copy of the new groups' data, even if it never learnt of
@@ -131,4 +132,9 @@ func (l *loop) answerSplitQuery(query *message) {
 		reply.kind, reply.from, reply.to = msgSplitCommitted, query.to, query.from
 		l.sendMessage(&reply)
 	}
+}
+
+// ExcludesReplica reports whether replicaID left its group before membership took effect. A later split is void for it.
+func ExcludesReplica(membership *pb.Membership, replicaID kv.ReplicaID) bool {
+	return isRemovedFrom(membership, replicaID)
 }

@@ -29,10 +29,12 @@ type reporter struct {
 	wake            chan struct{}
 	unansweredSince atomic.Pointer[time.Time] // When the first heartbeat without an answer was sent, or nil.
 
-	mutex        sync.Mutex
-	changed      map[*replica]struct{}
-	settledTS    kv.Timestamp
-	settledSpans []*pb.KeySpan
+	mutex   sync.Mutex
+	changed map[*replica]struct{}
+
+	settledSpans spanReport // For a read safe point.
+	vacatedSpans spanReport // For the id of removalCheck.
+	removalCheck atomic.Pointer[pb.RemovalCheck]
 
 	// Owned by sendHeartbeats.
 	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
@@ -72,17 +74,20 @@ func (r *reporter) markChanged(changed *replica) {
 	r.requestHeartbeat()
 }
 
-func (r *reporter) setSettledSpans(settledTS kv.Timestamp, spans []*pb.KeySpan) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.settledTS, r.settledSpans = settledTS, spans
+// takeSpans moves one page of each spanReport into request.
+func (r *reporter) takeSpans(request *pb.StoreHeartbeatRequest) {
+	var hasMoreSettled, hasMoreVacated bool
+	request.SettledTs, request.SettledSpans, hasMoreSettled = r.settledSpans.takePage()
+	request.RemovalCheckId, request.VacatedSpans, hasMoreVacated = r.vacatedSpans.takePage()
+	if hasMoreSettled || hasMoreVacated {
+		r.requestHeartbeat()
+	}
 }
 
 // takeReports moves pending reports into request, and returns their replicas.
 func (r *reporter) takeReports(request *pb.StoreHeartbeatRequest) (reported []*replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	request.SettledTs, request.SettledSpans, r.settledSpans = r.settledTS, r.settledSpans, nil
 	request.DirectoryTerm = r.directoryTerm
 	keySize := 0
 	for changed := range r.changed {
@@ -131,6 +136,7 @@ func (s *store) sendHeartbeat() error {
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
+	s.reporter.takeSpans(request)
 	response := new(pb.StoreHeartbeatResponse)
 	s.reporter.unansweredSince.CompareAndSwap(nil, new(time.Now()))
 	err := s.meta.Call(s.getCallContext(), transport.MethodStoreHeartbeat, request, response)
@@ -152,6 +158,7 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
+	statistics.IsCatchingUp = !s.host.HasCaughtUp()
 	if time.Since(s.reporter.scanTime) >= s.getScanInterval() {
 		request.LeaderlessRanges = s.scanReplicas()
 	}
@@ -188,6 +195,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 		s.reporter.requestHeartbeat()
 	}
 	s.metaPositions.mergePositions(response.MetaPositions)
+	s.reporter.removalCheck.Store(response.RemovalCheck)
 	for _, descriptor := range response.NewerRanges {
 		if view := s.replicas.findSameRange(descriptor); view != nil {
 			view.group.RemoveIfExcluded(descriptor.Membership)

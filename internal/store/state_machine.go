@@ -35,6 +35,14 @@ func (v *rangeView) appendCommandHeader(buffer []byte, kind byte) []byte {
 	return binary.AppendUvarint(append(buffer, kind), v.descriptor.Version)
 }
 
+func decodeCommand(data []byte) (kind byte, version uint64, payload []byte, hasHeader bool) {
+	version, versionSize := binary.Uvarint(data[min(1, len(data)):])
+	if versionSize <= 0 {
+		return 0, 0, nil, false
+	}
+	return data[0], version, data[1+versionSize:], true
+}
+
 func (v *rangeView) proposeMessage(kind byte, payload transport.Message) error {
 	size := payload.SizeVT()
 	command := v.newCommand(kind, size)
@@ -53,16 +61,14 @@ func (r *replica) ApplyCommands(index, term uint64, commands []multiraft.Command
 	r.appliedIndex, r.appliedTerm = index, term
 	writtenBytes := 0
 	for i := range commands {
-		data := commands[i].Data
-		version, versionSize := binary.Uvarint(data[min(1, len(data)):])
-		if versionSize <= 0 {
+		kind, version, payload, hasHeader := decodeCommand(commands[i].Data)
+		if !hasHeader {
 			return fmt.Errorf("command at index=%d has no header", index)
 		}
 		if version != r.view.Load().descriptor.Version {
 			commands[i].Result = errViewChanged
 			continue
 		}
-		kind, payload := data[0], data[1+versionSize:]
 		if kind == commandEffects {
 			r.effects = append(r.effects, payload)
 			writtenBytes += len(payload)

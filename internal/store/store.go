@@ -12,6 +12,7 @@ import (
 
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/multiraft"
@@ -105,8 +106,9 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		return fmt.Errorf("%w: %w", multiraft.ErrStaleDisk, err)
 	}
 	var ranges []*mvcc.Range
+	engineFS := &fsutil.ReadMonitor{FS: s.config.FS}
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
-		FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
+		FS: engineFS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
 		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
 		WasOverloaded: s.listener.WasOverloaded,
 	})
@@ -122,6 +124,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
+		GetReadDelay:      engineFS.GetReadDelay, DecodeSplit: s.decodeSplit,
 	})
 	if err != nil {
 		return err
@@ -148,6 +151,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.runReplicaScans(sweepInterval, s.sweepExpiredLocks)
 	s.runReplicaScans(safePointInterval, s.settleOldLocks)
 	s.runReplicaScans(safePointInterval, s.collectGarbage)
+	s.runReplicaScans(safePointInterval, s.answerRemovalCheck)
 	s.runReplicaScans(loadInterval, s.measureRanges)
 	s.logger.Info("store is serving", "address", s.config.AdvertiseAddress, "replica_count", len(ranges))
 	return nil
@@ -296,7 +300,7 @@ func (s *store) checkHealth() error {
 	case s.isDiskFull.Load():
 		return s.newDiskFullError()
 	case s.host.IsDiskSlow():
-		return errors.New("log syncs are slow: the store refuses leadership")
+		return errors.New("log syncs or table reads are slow: the store refuses leadership")
 	case !s.host.HasCaughtUp():
 		return errors.New("store has restarted, and its replicas are catching up with their leaders")
 	}

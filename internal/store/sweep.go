@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
@@ -67,31 +64,14 @@ func (s *store) settleOldLocks() {
 		return
 	}
 	isOld := func(lock *mvcc.Lock) bool { return lock.StartTS < safePoint }
-	var mutex sync.Mutex
-	var spans []*pb.KeySpan
-	var ranges errgroup.Group
-	ranges.SetLimit(maxParallelRanges)
-	for view := range s.replicas.listViews() {
-		if !view.isReady() {
-			continue
-		}
-		ranges.Go(func() error {
-			if err := view.confirmLeadership(); err != nil {
-				return err
-			}
-			err := view.settleSelectedLocks(isOld, statusQuery{isForced: true})
-			if len(view.columns.ListLocks(1, isOld)) == 0 && view.isCurrent() {
-				mutex.Lock()
-				spans = append(spans, &pb.KeySpan{StartKey: view.descriptor.StartKey, EndKey: view.descriptor.EndKey})
-				mutex.Unlock()
-			}
-			return err
-		})
-	}
-	if err := ranges.Wait(); err != nil {
+	spans, err := s.listConfirmedSpans(func(view *rangeView) (bool, error) {
+		err := view.settleSelectedLocks(isOld, statusQuery{isForced: true})
+		return len(view.columns.ListLocks(1, isOld)) == 0, err
+	})
+	if err != nil {
 		s.logger.Debug("some old locks are not settled", "safe_point", safePoint, "error", err)
 	}
-	s.reporter.setSettledSpans(safePoint, mergeSpans(spans))
+	s.reporter.settledSpans.setSpans(safePoint, spans)
 }
 
 // mergeSpans joins those of the disjoint spans that are adjacent.

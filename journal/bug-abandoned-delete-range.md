@@ -12,6 +12,8 @@
 - **Failed attempt:** telling a newer version from a lock record by the conflict's timestamp. A hot key always had a version
   above the start timestamp, and the test with steady writes took 13 to 20 s instead of 2. The store now reports
   `has_newer_version`.
+- **Second failed attempt:** shrinking the transaction at every conflict. Concurrent attempts then advanced a few keys at a time:
+  15 rounds of 20,000 rows took 133 to 195 s instead of 25. It now shrinks only if the conflicting key still exists.
 - **Other retried requests:** prewrites, commits, rollbacks, heartbeats and status checks name their transaction, and a split
   changes no row. The gateway's `BufferMutations` is not safe to repeat after a lost reply, which docs/gateway.md now says.
 - **Remaining:** a hand-built request without an epoch is bounded by its arrival. A client that does not reload its region

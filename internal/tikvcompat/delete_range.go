@@ -50,7 +50,7 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 	}
 	deletion := spanDeletion{
 		Config: &s.Config, startKey: request.StartKey, endKey: request.EndKey,
-		boundTS: request.Context.GetRegionEpoch().GetVersion(),
+		boundTS: request.Context.GetRegionEpoch().GetVersion(), keyLimit: deleteKeyCount,
 	}
 	switch {
 	case deletion.boundTS > arrivalTS:
@@ -73,51 +73,70 @@ type spanDeletion struct {
 	startKey, endKey  []byte
 	boundTS           kv.Timestamp
 	isBoundWithinCall bool // Otherwise a newer row ends the deletion with errStaleEpoch.
+
+	keyLimit       int    // Of the next transaction. It shrinks while keys are overwritten.
+	overwrittenKey []byte // The last key that was found to have a version above boundTS.
 }
 
 func (d *spanDeletion) deleteRows(ctx context.Context) error {
-	for keyLimit, backoff, progressTime := deleteKeyCount, routing.NewBackoff(), time.Now(); ; {
-		startTS, err := d.fetchTimestamp(ctx, d.RequestTimeout)
-		if err != nil {
-			return err
-		}
-		keys, err := d.listKeys(ctx, startTS, keyLimit)
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		err = d.deleteKeys(ctx, startTS, keys)
-		isOverwritten := err != nil && kv.ConvertError(err).HasNewerVersion
+	for backoff, progressTime := routing.NewBackoff(), time.Now(); ; {
+		isFinished, err := d.deleteFirstKeys(ctx)
 		switch {
-		case isOverwritten && !d.isBoundWithinCall, kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD):
+		case err == nil && isFinished:
+			return nil
+		case err == nil:
+			backoff, progressTime = routing.NewBackoff(), time.Now()
+		case kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD):
 			return errStaleEpoch
-		case err == nil, isOverwritten && len(keys) == 1:
-			if len(keys) < keyLimit {
-				return nil
-			}
-			d.startKey = kv.GetNextKey(keys[len(keys)-1])
-			keyLimit, backoff, progressTime = min(2*keyLimit, deleteKeyCount), routing.NewBackoff(), time.Now()
-		case isOverwritten: // The next transaction ends before that key, or has only that key.
-			index, _ := slices.BinarySearchFunc(keys, kv.ConvertError(err).Key, bytes.Compare)
-			keyLimit = max(index, 1)
 		case kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT), kv.HasCode(err, pb.Code_CODE_KEY_LOCKED),
 			kv.HasCode(err, pb.Code_CODE_ROLLED_BACK):
+			if conflict := kv.ConvertError(err); conflict.HasNewerVersion { // That key needs no deletion any more.
+				d.overwrittenKey, progressTime = conflict.Key, time.Now()
+			}
 			if time.Since(progressTime) > d.RequestTimeout {
 				return kv.NewError(pb.Code_CODE_OVERLOADED, "the deletion has conflicted for %s: %v", d.RequestTimeout, err)
 			}
 			if err := backoff.Wait(ctx); err != nil {
 				return err
 			}
-			keyLimit = max(keyLimit/2, 1)
 		default:
 			return err
 		}
 	}
 }
 
+// deleteFirstKeys advances startKey past overwrittenKey or up to keyLimit keys, with at most one transaction.
+func (d *spanDeletion) deleteFirstKeys(ctx context.Context) (isFinished bool, err error) {
+	startTS, err := d.fetchTimestamp(ctx, d.RequestTimeout)
+	if err != nil {
+		return false, err
+	}
+	keys, err := d.listKeys(ctx, startTS)
+	if err != nil || len(keys) == 0 {
+		return true, err
+	}
+	d.startKey, isFinished = keys[0], len(keys) < d.keyLimit
+	lastKey, nextKeyLimit := keys[len(keys)-1], min(2*d.keyLimit, deleteKeyCount)
+	// If the newer version is a delete, as that of a concurrent attempt, the key is no longer listed.
+	if index, isFound := slices.BinarySearchFunc(keys, d.overwrittenKey, bytes.Compare); isFound {
+		if !d.isBoundWithinCall {
+			return false, errStaleEpoch
+		}
+		keys, lastKey, nextKeyLimit, isFinished = keys[:index], keys[index], max(d.keyLimit/2, 1), false
+	}
+	if len(keys) > 0 {
+		if err := d.deleteKeys(ctx, startTS, keys); err != nil {
+			return false, err
+		}
+	}
+	d.startKey, d.keyLimit = kv.GetNextKey(lastKey), nextKeyLimit
+	return isFinished, nil
+}
+
 // listKeys returns the first keyLimit keys that remain at readTS.
-func (d *spanDeletion) listKeys(ctx context.Context, readTS kv.Timestamp, keyLimit int) (keys [][]byte, err error) {
+func (d *spanDeletion) listKeys(ctx context.Context, readTS kv.Timestamp) (keys [][]byte, err error) {
 	scan := coordinator.Scan{
-		ReadTS: readTS, StartKey: d.startKey, EndKey: d.endKey, Limit: keyLimit, IsKeyOnly: true,
+		ReadTS: readTS, StartKey: d.startKey, EndKey: d.endKey, Limit: d.keyLimit, IsKeyOnly: true,
 		PageTimeout: d.RequestTimeout,
 	}
 	for page, err := range d.Cluster.Coordinator.ScanPages(ctx, scan) {

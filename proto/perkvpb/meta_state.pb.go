@@ -820,6 +820,7 @@ type MetaTick struct {
 	DownStores           []*DownStore           `protobuf:"bytes,3,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
 	SettledTs            uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
 	IsFirstRangeReported bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
+	RestartsRetention    bool                   `protobuf:"varint,70,opt,name=restarts_retention,json=restartsRetention,proto3" json:"restarts_retention,omitempty"` // The GC round is stalled: the next one starts a full retention after this tick.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -885,6 +886,13 @@ func (x *MetaTick) GetSettledTs() uint64 {
 func (x *MetaTick) GetIsFirstRangeReported() bool {
 	if x != nil {
 		return x.IsFirstRangeReported
+	}
+	return false
+}
+
+func (x *MetaTick) GetRestartsRetention() bool {
+	if x != nil {
+		return x.RestartsRetention
 	}
 	return false
 }
@@ -957,6 +965,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetFirstRange
 	//	*MetaCommand_SetLayout
 	//	*MetaCommand_RaiseReadSafePoint
+	//	*MetaCommand_LowerOracleBound
 	//	*MetaCommand_ReinstateStore
 	//	*MetaCommand_ChangeHold
 	//	*MetaCommand_ReinstateMember
@@ -1104,6 +1113,15 @@ func (x *MetaCommand) GetRaiseReadSafePoint() uint64 {
 	return 0
 }
 
+func (x *MetaCommand) GetLowerOracleBound() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_LowerOracleBound); ok {
+			return x.LowerOracleBound
+		}
+	}
+	return 0
+}
+
 func (x *MetaCommand) GetReinstateStore() *NodeRecord {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_ReinstateStore); ok {
@@ -1206,6 +1224,10 @@ type MetaCommand_RaiseReadSafePoint struct {
 	RaiseReadSafePoint uint64 `protobuf:"varint,11,opt,name=raise_read_safe_point,json=raiseReadSafePoint,proto3,oneof"`
 }
 
+type MetaCommand_LowerOracleBound struct {
+	LowerOracleBound uint64 `protobuf:"varint,70,opt,name=lower_oracle_bound,json=lowerOracleBound,proto3,oneof"` // The last timestamp of a term whose oracle has stopped.
+}
+
 type MetaCommand_ReinstateStore struct {
 	ReinstateStore *NodeRecord `protobuf:"bytes,12,opt,name=reinstate_store,json=reinstateStore,proto3,oneof"` // A replaced store has returned with its data directory.
 }
@@ -1251,6 +1273,8 @@ func (*MetaCommand_SetFirstRange) isMetaCommand_Command() {}
 func (*MetaCommand_SetLayout) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
+
+func (*MetaCommand_LowerOracleBound) isMetaCommand_Command() {}
 
 func (*MetaCommand_ReinstateStore) isMetaCommand_Command() {}
 
@@ -1579,7 +1603,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
-	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\x8d\x02\n" +
+	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\xbc\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1587,10 +1611,11 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"downStores\x12\x1d\n" +
 	"\n" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
-	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\"k\n" +
+	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12-\n" +
+	"\x12restarts_retention\x18F \x01(\bR\x11restartsRetention\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xb3\a\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xe3\a\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1606,7 +1631,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"set_layout\x18\n" +
 	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
-	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12D\n" +
+	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12.\n" +
+	"\x12lower_oracle_bound\x18F \x01(\x04H\x00R\x10lowerOracleBound\x12D\n" +
 	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12<\n" +
 	"\vchange_hold\x18\r \x01(\v2\x19.perkv.cluster.HoldChangeH\x00R\n" +
 	"changeHold\x12+\n" +
@@ -1750,6 +1776,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetFirstRange)(nil),
 		(*MetaCommand_SetLayout)(nil),
 		(*MetaCommand_RaiseReadSafePoint)(nil),
+		(*MetaCommand_LowerOracleBound)(nil),
 		(*MetaCommand_ReinstateStore)(nil),
 		(*MetaCommand_ChangeHold)(nil),
 		(*MetaCommand_ReinstateMember)(nil),

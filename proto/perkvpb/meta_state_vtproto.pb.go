@@ -303,6 +303,7 @@ func (m *MetaTick) CloneVT() *MetaTick {
 	r.Sample = m.Sample.CloneVT()
 	r.SettledTs = m.SettledTs
 	r.IsFirstRangeReported = m.IsFirstRangeReported
+	r.RestartsRetention = m.RestartsRetention
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -461,6 +462,15 @@ func (m *MetaCommand_RaiseReadSafePoint) CloneVT() isMetaCommand_Command {
 	}
 	r := new(MetaCommand_RaiseReadSafePoint)
 	r.RaiseReadSafePoint = m.RaiseReadSafePoint
+	return r
+}
+
+func (m *MetaCommand_LowerOracleBound) CloneVT() isMetaCommand_Command {
+	if m == nil {
+		return (*MetaCommand_LowerOracleBound)(nil)
+	}
+	r := new(MetaCommand_LowerOracleBound)
+	r.LowerOracleBound = m.LowerOracleBound
 	return r
 }
 
@@ -1088,6 +1098,9 @@ func (this *MetaTick) EqualVT(that *MetaTick) bool {
 	if this.IsFirstRangeReported != that.IsFirstRangeReported {
 		return false
 	}
+	if this.RestartsRetention != that.RestartsRetention {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1496,6 +1509,23 @@ func (this *MetaCommand_RequestRemoval) EqualVT(thatIface isMetaCommand_Command)
 		return false
 	}
 	if this.RequestRemoval != that.RequestRemoval {
+		return false
+	}
+	return true
+}
+
+func (this *MetaCommand_LowerOracleBound) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_LowerOracleBound)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.LowerOracleBound != that.LowerOracleBound {
 		return false
 	}
 	return true
@@ -2375,6 +2405,18 @@ func (m *MetaTick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestartsRetention {
+		i--
+		if m.RestartsRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsFirstRangeReported {
 		i--
 		if m.IsFirstRangeReported {
@@ -2785,6 +2827,20 @@ func (m *MetaCommand_RequestRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
+func (m *MetaCommand_LowerOracleBound) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_LowerOracleBound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowerOracleBound))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb0
 	return len(dAtA) - i, nil
 }
 func (m *ProbeMemberRequest) MarshalVT() (dAtA []byte, err error) {
@@ -3360,6 +3416,9 @@ func (m *MetaTick) SizeVT() (n int) {
 	if m.IsFirstRangeReported {
 		n += 2
 	}
+	if m.RestartsRetention {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3570,6 +3629,15 @@ func (m *MetaCommand_RequestRemoval) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestRemoval))
+	return n
+}
+func (m *MetaCommand_LowerOracleBound) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.LowerOracleBound))
 	return n
 }
 func (m *ProbeMemberRequest) SizeVT() (n int) {
@@ -5635,6 +5703,26 @@ func (m *MetaTick) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFirstRangeReported = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartsRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartsRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6312,6 +6400,26 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_RequestRemoval{RequestRemoval: v}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowerOracleBound", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_LowerOracleBound{LowerOracleBound: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8929,6 +9037,26 @@ func (m *MetaTick) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFirstRangeReported = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartsRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestartsRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9610,6 +9738,26 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_RequestRemoval{RequestRemoval: v}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowerOracleBound", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_LowerOracleBound{LowerOracleBound: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -964,6 +964,7 @@ type CheckStatusRequest struct {
 	ReadTs           uint64                 `protobuf:"varint,3,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`                                 // If not 0, a live transaction is forced to commit after read_ts.
 	RollbackIfAbsent bool                   `protobuf:"varint,4,opt,name=rollback_if_absent,json=rollbackIfAbsent,proto3" json:"rollback_if_absent,omitempty"` // Write a rollback record if the primary has no trace of the transaction.
 	ForceRollback    bool                   `protobuf:"varint,5,opt,name=force_rollback,json=forceRollback,proto3" json:"force_rollback,omitempty"`            // Roll back any undecided transaction, whatever its TTL.
+	CommitFloorTs    uint64                 `protobuf:"varint,70,opt,name=commit_floor_ts,json=commitFloorTs,proto3" json:"commit_floor_ts,omitempty"`         // If not 0, any commit timestamp of the transaction exceeds it.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1033,13 +1034,20 @@ func (x *CheckStatusRequest) GetForceRollback() bool {
 	return false
 }
 
+func (x *CheckStatusRequest) GetCommitFloorTs() uint64 {
+	if x != nil {
+		return x.CommitFloorTs
+	}
+	return 0
+}
+
 type CheckStatusResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	State          TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=perkv.cluster.TransactionState" json:"state,omitempty"`
 	CommitTs       uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	MinCommitTs    uint64                 `protobuf:"varint,3,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`          // If LOCKED.
 	RemainingTtlMs uint32                 `protobuf:"varint,4,opt,name=remaining_ttl_ms,json=remainingTtlMs,proto3" json:"remaining_ttl_ms,omitempty"` // If LOCKED.
-	// With ROLLED_BACK: start_ts is below the safe point, so a commit record may have been collected.
+	// With ROLLED_BACK: start_ts and commit_floor_ts are below the safe point, so a commit record may have been collected.
 	// Remaining locks may be rolled back, but the outcome must not be reported to a user.
 	IsBelowSafePoint bool              `protobuf:"varint,5,opt,name=is_below_safe_point,json=isBelowSafePoint,proto3" json:"is_below_safe_point,omitempty"`
 	ReplacedState    *TransactionState `protobuf:"varint,6,opt,name=replaced_state,json=replacedState,proto3,enum=perkv.cluster.TransactionState,oneof" json:"replaced_state,omitempty"` // ABSENT or LOCKED, if this request has rolled the transaction back.
@@ -1891,14 +1899,15 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\"V\n" +
 	"\x13ResolveLocksRequest\x12?\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\"\xbe\x01\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\"\xe6\x01\n" +
 	"\x12CheckStatusRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x17\n" +
 	"\aread_ts\x18\x03 \x01(\x04R\x06readTs\x12,\n" +
 	"\x12rollback_if_absent\x18\x04 \x01(\bR\x10rollbackIfAbsent\x12%\n" +
-	"\x0eforce_rollback\x18\x05 \x01(\bR\rforceRollback\"\xc6\x02\n" +
+	"\x0eforce_rollback\x18\x05 \x01(\bR\rforceRollback\x12&\n" +
+	"\x0fcommit_floor_ts\x18F \x01(\x04R\rcommitFloorTs\"\xc6\x02\n" +
 	"\x13CheckStatusResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.perkv.cluster.TransactionStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +

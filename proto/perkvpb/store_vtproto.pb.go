@@ -373,6 +373,7 @@ func (m *CheckStatusRequest) CloneVT() *CheckStatusRequest {
 	r.ReadTs = m.ReadTs
 	r.RollbackIfAbsent = m.RollbackIfAbsent
 	r.ForceRollback = m.ForceRollback
+	r.CommitFloorTs = m.CommitFloorTs
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1130,6 +1131,9 @@ func (this *CheckStatusRequest) EqualVT(that *CheckStatusRequest) bool {
 		return false
 	}
 	if this.ForceRollback != that.ForceRollback {
+		return false
+	}
+	if this.CommitFloorTs != that.CommitFloorTs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2277,6 +2281,13 @@ func (m *CheckStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitFloorTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitFloorTs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ForceRollback {
 		i--
 		if m.ForceRollback {
@@ -3315,6 +3326,9 @@ func (m *CheckStatusRequest) SizeVT() (n int) {
 	}
 	if m.ForceRollback {
 		n += 2
+	}
+	if m.CommitFloorTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitFloorTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5546,6 +5560,25 @@ func (m *CheckStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForceRollback = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitFloorTs", wireType)
+			}
+			m.CommitFloorTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitFloorTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9038,6 +9071,25 @@ func (m *CheckStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ForceRollback = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitFloorTs", wireType)
+			}
+			m.CommitFloorTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitFloorTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,9 +44,17 @@ func (l *leader) receiveHeartbeat(
 	if l.needsFirstRange(current, request) {
 		response.FirstRange = current.FirstRange
 	}
+	response.Cluster = &pb.GetClusterResponse{}
+	l.describeCluster(response.Cluster)
 	response.ReleasedNodeIds = slices.DeleteFunc(slices.Clone(request.FormerNodeIds), func(nodeID kv.NodeID) bool {
 		return current.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_REMOVED
 	})
+	// No range includes a removed id, but its outdated data may be all that is left of an unavailable range.
+	if len(response.ReleasedNodeIds) > 0 {
+		if summary := l.getSummary(); !summary.IsComplete || summary.UnavailableCount > 0 {
+			response.ReleasedNodeIds = nil
+		}
+	}
 	return nil
 }
 

@@ -67,6 +67,12 @@ type Config struct {
 	WasOverloaded func() bool
 }
 
+func (c *Config) setDefaults() {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
 // Engine is the storage of one store. It is safe for concurrent use.
 type Engine struct {
 	config  Config
@@ -96,6 +102,7 @@ type Engine struct {
 	lastSnapshotNumber atomic.Uint64
 	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
 	isMeasuring        atomic.Bool // A background goroutine measures a range.
+	hasQuarantine      atomic.Bool
 	collectedCount     atomic.Uint64
 
 	collectors []prometheus.Collector
@@ -113,9 +120,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	if err := checkManifest(config.FS, config.Directory); err != nil {
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
+	config.setDefaults()
 	slotCount := getPowerOfTwo(config.MemoryLimit>>11, 1<<12, 1<<19)
 	e := &Engine{
 		config:            config,
@@ -160,6 +165,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 }
 
 func (e *Engine) recoverState() ([]*Range, error) {
+	if err := e.checkTableSizes(); err != nil {
+		return nil, err
+	}
 	if err := e.checkIdentity(); err != nil {
 		return nil, err
 	}
@@ -176,6 +184,9 @@ func (e *Engine) recoverState() ([]*Range, error) {
 	if values != nil {
 		e.persistedSafePoint = values[0]
 		e.safePoint.Store(values[0])
+	}
+	if err := e.applyLossRecords(); err != nil {
+		return nil, err
 	}
 	return e.loadRanges()
 }

@@ -131,7 +131,7 @@ func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
 		meta: meta, id: holdID{transport.GetClientHoldName(ownerSecret), ownerSecret}, interval: maximumHoldInterval,
 		updateSlot: make(chan struct{}, 1),
 	}
-	if retention := time.Duration(meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond; retention > 0 {
+	if retention := h.getRetention(); retention > 0 {
 		h.interval = min(max(retention/holdChecksPerRetention, minimumHoldInterval), maximumHoldInterval)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -149,6 +149,23 @@ func (h *snapshotHolder) addEntry(entry *holdEntry, ts kv.Timestamp) {
 		entry.next.previous = entry
 	}
 	shard.first = entry
+}
+
+// extendAgedEntry holds the timestamp of entry for one more GC retention, if entry has outlived an interval. The token
+// of a long transaction may be much older than its commit.
+func (h *snapshotHolder) extendAgedEntry(entry *holdEntry) {
+	entry.shard.mutex.Lock()
+	isAged := entry.isAged
+	entry.shard.mutex.Unlock()
+	if isAged {
+		extension := &holdEntry{isInPast: true}
+		h.addEntry(extension, entry.ts)
+		time.AfterFunc(h.getRetention(), extension.releaseHold)
+	}
+}
+
+func (h *snapshotHolder) getRetention() time.Duration {
+	return time.Duration(h.meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond
 }
 
 // releaseHold ends the entry. Further calls have no effect.

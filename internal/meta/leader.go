@@ -61,6 +61,12 @@ func startLeader(m *member, term uint64) *leader {
 	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
 	var ctx context.Context
 	ctx, l.stop = context.WithCancel(m.ctx)
+	if delay := l.oracle.PauseRequests(); delay > 0 {
+		m.goroutines.Go(func() {
+			_ = retry.Sleep(ctx, delay) // If the term has ended, the queued requests fail their confirmation.
+			l.oracle.ResumeRequests()
+		})
+	}
 	for _, run := range []func(context.Context){l.runTicks, l.runDirectives, l.runPlacement, l.runMembership} {
 		m.goroutines.Go(func() { run(ctx) })
 	}
@@ -80,6 +86,15 @@ func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
 			done(err)
 		},
 	)
+}
+
+// stopOracle ends the allocation of timestamps and releases the unused part of the bound, so that the next leader need
+// not wait for the clock. If the command fails, that leader waits.
+func (l *leader) stopOracle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tickInterval)
+	defer cancel()
+	lastTS := l.oracle.StopAllocation(multiraft.ErrNotLeader)
+	_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_LowerOracleBound{LowerOracleBound: lastTS}})
 }
 
 // ConfirmLeadership implements oracle.Group.
@@ -124,6 +139,7 @@ func (l *leader) runTicks(ctx context.Context) {
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint
 		}
+		tick.RestartsRetention = current.IsGCRoundStalled()
 		// The next tick repeats whatever a failed one held.
 		_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}})
 		if retry.Sleep(ctx, tickInterval) != nil {

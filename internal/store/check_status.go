@@ -13,12 +13,8 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 	if isAnswered, err := s.checkUncommitted(ctx, request, response); isAnswered || err != nil {
 		return err
 	}
-	if request.ReadTs != 0 { // A push past the oracle would prevent the commit.
-		if err := s.meta.ValidateTimestamp(s.getCallContext(), request.ReadTs); kv.HasCode(err, pb.Code_CODE_FUTURE_TIMESTAMP) {
-			return err
-		} else if err != nil {
-			return s.newInterruptedError()
-		}
+	if err := s.validateTimestamp(request.ReadTs); err != nil { // A push past the oracle would prevent the commit.
+		return err
 	}
 	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, func(view *rangeView, effects *mvcc.Effects) error {
 		response.Reset()
@@ -26,7 +22,7 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 		return view.columns.EvaluateStatus(effects, request, pushTS, response)
 	})
 	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
-		request.StartTs < s.getSafePoint()
+		max(request.StartTs, request.CommitFloorTs) < s.getSafePoint()
 	return err
 }
 

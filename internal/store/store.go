@@ -47,8 +47,11 @@ type store struct {
 	pool      *transport.Pool
 	meta      *metaclient.Client
 	router    *routing.Router
-	engine    *mvcc.Engine
-	host      *multiraft.Host
+
+	isOracleUnavailable atomic.Bool // The last fetchTimestamp failed.
+
+	engine *mvcc.Engine
+	host   *multiraft.Host
 
 	ctx         context.Context // Ends when the store stops. Its cause is the failure, if any.
 	stop        context.CancelCauseFunc
@@ -149,6 +152,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		}
 	})
 	s.runReplicaScans(sweepInterval, s.sweepExpiredLocks)
+	s.runReplicaScans(time.Second, s.fillRouteCache)
 	s.runReplicaScans(safePointInterval, s.settleOldLocks)
 	s.runReplicaScans(safePointInterval, s.collectGarbage)
 	s.runReplicaScans(safePointInterval, s.answerRemovalCheck)

@@ -13,7 +13,15 @@ const (
 	samplesPerRetention = 32
 	roundsPerRetention  = 4
 	minRoundIntervalMs  = 1000
+	minStallDurationMs  = 10_000
 )
+
+// IsGCRoundStalled reports whether the current GC round is overdue, as during the outage of a range. Commit tokens
+// cannot be resolved there, so that time must not count towards their retention.
+func (s State) IsGCRoundStalled() bool {
+	return s.GcSafePoint < s.ReadSafePoint &&
+		s.UptimeMs-s.GcRoundUptimeMs >= max(s.GetSettings().GcRetentionMs/roundsPerRetention, minStallDurationMs)
+}
 
 // advanceSafePoints expires holds, ends the current GC round if its locks are settled, and starts the next if it is
 // due. A round raises ReadSafePoint to the newest timestamp that was issued at least the retention time ago.
@@ -23,6 +31,9 @@ func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
 		d.Holds = slices.DeleteFunc(slices.Clone(d.Holds), isExpired)
 	}
 	retentionMs := d.GetSettings().GcRetentionMs
+	if tick.RestartsRetention {
+		d.Samples = nil
+	}
 	if len(d.Samples) == 0 || d.UptimeMs-d.Samples[len(d.Samples)-1].UptimeMs >= retentionMs/samplesPerRetention {
 		d.Samples = append(slices.Clip(d.Samples), tick.Sample)
 	}

@@ -29,7 +29,10 @@ type connectionFlags struct {
 }
 
 // loadTLS checks the flags and returns the caller's credentials, or nil for plaintext.
-func (f *connectionFlags) loadTLS() (*tls.Config, error) {
+func (f *connectionFlags) loadTLS() (*tls.Config, error) { return f.loadRoleTLS(security.RoleNone) }
+
+// loadRoleTLS is loadTLS with the certificate of role. RoleNone selects one by the keys in the directory.
+func (f *connectionFlags) loadRoleTLS(role security.Role) (*tls.Config, error) {
 	if f.Timeout <= 0 {
 		return nil, fmt.Errorf("--timeout is %s: expected a positive duration", f.Timeout)
 	}
@@ -39,7 +42,7 @@ func (f *connectionFlags) loadTLS() (*tls.Config, error) {
 	if err := validateAddresses("--endpoints", f.Endpoints...); err != nil || f.CertsDirectory == "" {
 		return nil, err
 	}
-	return security.LoadClientConfig(f.CertsDirectory, security.RoleNone)
+	return security.LoadClientConfig(f.CertsDirectory, role)
 }
 
 // limitTime returns a context that ends after --timeout.

@@ -46,7 +46,7 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	environment := serviceEnvironment{
 		logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})),
 	}
-	if environment.clientTLS, err = f.loadTLS(); err != nil {
+	if environment.clientTLS, err = f.loadRoleTLS(security.RoleNode); err != nil {
 		return err
 	}
 	if f.CertsDirectory != "" {

@@ -193,6 +193,10 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 	}
 	switch {
 	case action == percolator.ActionRollback:
+		response.ReplacedState = pb.TransactionState_TRANSACTION_STATE_ABSENT.Enum()
+		if state.HasOwnLock() {
+			*response.ReplacedState = pb.TransactionState_TRANSACTION_STATE_LOCKED
+		}
 		appendKeyEffect(effects, operationRollback, key, startTS, startTS)
 	case action == percolator.ActionPush && pushTS <= request.ReadTs:
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "cannot push start_ts=%d to %d: expected more than read_ts=%d",

@@ -23,7 +23,8 @@ type Lock struct {
 	longValueSize uint32
 	ttlMS         uint32 // As prewritten. Keep-alives are local to a replica.
 	storedKind    recordKind
-	isReleased    bool // Apply has queued the removal. Only Apply accesses it.
+	isReleased    bool          // Apply has queued the removal. Only Apply accesses it.
+	pushAgeMS     atomic.Uint32 // Age before which readers wait instead of pushing. Local to a replica.
 
 	appliedAt    time.Time
 	keptAliveAt  atomic.Int64 // Nanoseconds after appliedAt.
@@ -51,12 +52,24 @@ func (l *Lock) KeepAlive(ttl time.Duration) {
 	raiseAtomic(&l.keepAliveTTL, int64(ttl))
 }
 
+// DelayPushes asks readers not to push l during delay, and keeps l alive meanwhile.
+func (l *Lock) DelayPushes(delay time.Duration) {
+	l.KeepAlive(delay)
+	l.pushAgeMS.Store(uint32((l.GetAge() + delay).Milliseconds()))
+}
+
+// GetPushDelay returns the remainder of the last DelayPushes. It is not positive after that.
+func (l *Lock) GetPushDelay() time.Duration {
+	return time.Duration(l.pushAgeMS.Load())*time.Millisecond - l.GetAge()
+}
+
 // clone returns a copy of l that is in no table.
 func (l *Lock) clone() *Lock {
 	cloned := &Lock{Lock: l.Lock, shortValue: l.shortValue, keyHash: l.keyHash, longValueSize: l.longValueSize,
 		ttlMS: l.ttlMS, storedKind: l.storedKind, appliedAt: l.appliedAt}
 	cloned.keptAliveAt.Store(l.keptAliveAt.Load())
 	cloned.keepAliveTTL.Store(l.keepAliveTTL.Load())
+	cloned.pushAgeMS.Store(l.pushAgeMS.Load())
 	cloned.commitTS.Store(l.commitTS.Load())
 	return cloned
 }

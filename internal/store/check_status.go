@@ -19,6 +19,7 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 		} else if err != nil {
 			return s.newInterruptedError()
 		}
+		s.waitForCommitRetry(ctx, request)
 	}
 	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, func(view *rangeView, effects *mvcc.Effects) error {
 		response.Reset()
@@ -28,6 +29,19 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
 		request.StartTs < s.getSafePoint()
 	return err
+}
+
+// waitForCommitRetry delays a push while the coordinator replaces a commit timestamp that an earlier push invalidated.
+// Steady readers would otherwise invalidate every replacement.
+func (s *store) waitForCommitRetry(ctx context.Context, request *pb.CheckStatusRequest) {
+	view := s.replicas.findByKey(request.PrimaryKey)
+	if request.ForceRollback || view == nil || !view.isReady() {
+		return
+	}
+	lock := view.columns.GetLock(request.PrimaryKey)
+	if lock != nil && lock.StartTS == request.StartTs && lock.MinCommitTS <= request.ReadTs {
+		view.waitForRelease(ctx, lock, lock.GetPushDelay())
+	}
 }
 
 // checkUncommitted answers a reader without a latch or a push, if the transaction is live, leader-timed, and cannot

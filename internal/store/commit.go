@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// maxPushDelay bounds the time for which a reader waits for an external coordinator to replace its commit timestamp.
+const maxPushDelay = time.Second
 
 func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, response *pb.CommitResponse) error {
 	sample := s.statistics.commits.startSample()
@@ -27,6 +31,8 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 				"commit_ts=%d: start_ts=%d belongs to another coordinator, whose commit timestamp the leader selects",
 				commitTS, request.StartTs)
 		case hasOwnLock && request.IsExternal && commitTS < lock.MinCommitTS:
+			// The coordinator needs two round trips to retry, and the age of the lock includes those of its last attempt.
+			lock.DelayPushes(min(2*lock.GetAge(), maxPushDelay))
 			response.MinCommitTs = lock.MinCommitTS
 			return nil
 		case hasOwnLock && (lock.IsLeaderTimed || commitTS < lock.MinCommitTS):

@@ -33,7 +33,7 @@ func (s *storeService) executeCommand(callCtx context.Context, request *commandR
 	case *tikvpb.BatchCommandsRequest_Request_BatchGet:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_BatchGet{BatchGet: s.getValues(ctx, command.BatchGet)}
 	case *tikvpb.BatchCommandsRequest_Request_Scan:
-		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Scan{Scan: s.scanRange(ctx, command.Scan)}
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Scan{Scan: s.scanRange(callCtx, command.Scan)}
 	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Prewrite{
 			Prewrite: s.prewriteKeys(ctx, command.Prewrite),
@@ -103,7 +103,7 @@ func refuseCommand(request *commandRequest) (*commandResponse, error) {
 	listErrors := func(feature string) []*kvrpcpb.KeyError {
 		return []*kvrpcpb.KeyError{newAbortError(newUnsupportedError(feature))}
 	}
-	rawError := newUnsupportedError("the raw key-value API")
+	rawError := newRawAPIError()
 	switch request.GetCmd().(type) {
 	case *tikvpb.BatchCommandsRequest_Request_PessimisticLock:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_PessimisticLock{

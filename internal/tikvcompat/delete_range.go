@@ -37,7 +37,7 @@ func (s *storeService) deleteRange(
 			RegionError: &errorpb.Error{Message: err.Error(), EpochNotMatch: &errorpb.EpochNotMatch{}},
 		}
 	}
-	regionError, keyError := convertError(err)
+	regionError, keyError := convertError(request.Context, err)
 	return &kvrpcpb.DeleteRangeResponse{RegionError: regionError, Error: keyError.GetAbort()}
 }
 

@@ -1,12 +1,17 @@
 package tikvcompat
 
 import (
+	"context"
+	"errors"
+	"fmt"
+
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -24,14 +29,28 @@ func newAbortError(err error) *kvrpcpb.KeyError { return &kvrpcpb.KeyError{Abort
 
 // convertError returns a region error if the client should repeat the request, a key error if it should not, and
 // neither if err is nil. It must not be used for a commit (invariant 2).
-func convertError(err error) (*errorpb.Error, *kvrpcpb.KeyError) {
+//
+// client-go limits only the time that it sleeps between attempts, and hardly that after ServerIsBusy. The front end
+// therefore ends a request to an unavailable range itself, when a retry times out.
+func convertError(options *kvrpcpb.Context, err error) (*errorpb.Error, *kvrpcpb.KeyError) {
 	switch {
 	case err == nil:
 		return nil, nil
-	case routing.IsTransient(err):
+	case !routing.IsTransient(err):
+		return nil, newAbortError(err)
+	case isOverload(err), errors.Is(err, context.Canceled): // A full stream cancels its oldest commands.
 		return &errorpb.Error{Message: err.Error(), ServerIsBusy: &errorpb.ServerIsBusy{Reason: err.Error()}}, nil
+	case options.GetIsRetryRequest() && errors.Is(err, context.DeadlineExceeded):
+		return nil, newAbortError(fmt.Errorf("the region is unavailable: %w", err))
 	}
-	return nil, newAbortError(err)
+	return &errorpb.Error{Message: err.Error(), RegionNotInitialized: &errorpb.RegionNotInitialized{RegionId: regionID}}, nil
+}
+
+func isOverload(err error) bool {
+	if timeout, ok := errors.AsType[*retry.Error](err); ok {
+		err = timeout.Cause
+	}
+	return kv.HasCode(err, pb.Code_CODE_OVERLOADED)
 }
 
 // newFinalRegionError refuses a request whose response has no other error field that clients read. RaftEntryTooLarge
@@ -57,7 +76,7 @@ func convertPrewriteError(request *kvrpcpb.PrewriteRequest, err error) (*errorpb
 	case pb.Code_CODE_KEY_EXISTS:
 		return nil, &kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: coded.Key}}
 	default:
-		return convertError(err)
+		return convertError(request.Context, err)
 	}
 	return nil, &kvrpcpb.KeyError{Conflict: conflict}
 }

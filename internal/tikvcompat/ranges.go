@@ -17,7 +17,7 @@ func (s *storeService) SplitRegion(
 	if err == nil {
 		err = s.Cluster.Coordinator.SplitRanges(ctx, request.SplitKeys)
 	}
-	regionError, keyError := convertError(err)
+	regionError, keyError := convertError(request.Context, err)
 	if keyError != nil {
 		regionError = newFinalRegionError(err)
 	}

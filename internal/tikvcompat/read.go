@@ -3,7 +3,9 @@ package tikvcompat
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -14,6 +16,8 @@ import (
 
 // latestTimestamp reads the newest data. In CheckTxnStatus, it forces a rollback or asks for no push.
 const latestTimestamp = math.MaxUint64
+
+const maxScanTimeoutMS = 600_000 // Also the timeout of a scan request that states none.
 
 // readRequest is a get, batch get or scan.
 type readRequest interface {
@@ -48,7 +52,7 @@ func (s *storeService) getValue(ctx context.Context, request *kvrpcpb.GetRequest
 		err = checkValue(request.Key, response.Value)
 	}
 	response.NotFound = err == nil && !isFound
-	response.RegionError, response.Error = convertError(err)
+	response.RegionError, response.Error = convertError(request.Context, err)
 	return response
 }
 
@@ -96,16 +100,26 @@ func (s *storeService) getValues(ctx context.Context, request *kvrpcpb.BatchGetR
 	for _, row := range response.Pairs {
 		err = cmp.Or(err, checkValue(row.Key, row.Value))
 	}
-	if response.RegionError, response.Error = convertError(err); err != nil {
+	if response.RegionError, response.Error = convertError(request.Context, err); err != nil {
 		response.Pairs = nil
 	}
 	return response
 }
 
+// scanRange applies RequestTimeout to each page. It fails shortly before the client's own timeout, after which the
+// client would start the same scan again.
 func (s *storeService) scanRange(ctx context.Context, request *kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+	timeoutMS := min(cmp.Or(request.Context.GetMaxExecutionDurationMs(), maxScanTimeoutMS), maxScanTimeoutMS)
+	timeout := time.Duration(timeoutMS) * time.Millisecond / 20 * 19
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	rows, err := s.collectRows(ctx, request)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = kv.NewError(pb.Code_CODE_TOO_LARGE, "the scan found neither limit=%d rows nor its end within %s: "+
+			"use a narrower span or the native client: %v", request.Limit, timeout, err)
+	}
 	response := &kvrpcpb.ScanResponse{Pairs: rows}
-	response.RegionError, response.Error = convertError(err)
+	response.RegionError, response.Error = convertError(request.Context, err)
 	return response
 }
 
@@ -114,13 +128,15 @@ func (s *storeService) collectRows(ctx context.Context, request *kvrpcpb.ScanReq
 	if request.SampleStep != 0 {
 		return nil, newUnsupportedError("sample_step")
 	}
-	readTS, err := s.resolveReadTS(ctx, request)
+	timestampCtx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
+	defer cancel()
+	readTS, err := s.resolveReadTS(timestampCtx, request)
 	if err != nil || request.Limit == 0 {
 		return nil, err
 	}
 	scan := coordinator.Scan{
 		ReadTS: readTS, StartKey: request.StartKey, EndKey: request.EndKey, Limit: int(request.Limit),
-		IsReverse: request.Reverse, IsKeyOnly: request.KeyOnly,
+		IsReverse: request.Reverse, IsKeyOnly: request.KeyOnly, PageTimeout: s.RequestTimeout,
 	}
 	if request.Reverse { // TiKV's start_key is then the exclusive upper bound.
 		scan.StartKey, scan.EndKey = request.EndKey, request.StartKey

@@ -59,6 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodec(messageCodec{}), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(config.interceptUnaryCall),
+		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement also affects the gateway.
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.InitialWindowSize(windowSize), grpc.InitialConnWindowSize(windowSize),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

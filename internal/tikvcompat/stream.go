@@ -1,10 +1,12 @@
 package tikvcompat
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/semaphore"
@@ -17,6 +19,11 @@ const (
 	// plus commandOverhead, which stands for its goroutine and bounds their number to 4,096.
 	maxPendingSize  = 128 << 20
 	commandOverhead = 32 << 10
+	// A full stream cancels up to evictionCount commands that have run for minEvictionAge, oldest first. The protocol has
+	// no cancellation, so abandoned commands for an unavailable range would otherwise block all other ranges.
+	evictionCount    = 256
+	minEvictionAge   = 250 * time.Millisecond
+	evictionInterval = 25 * time.Millisecond
 
 	maxResponseCount = 128     // Of one message.
 	maxResponseSize  = 1 << 20 // A message takes no further response beyond this size.
@@ -28,6 +35,9 @@ type streamCommand struct {
 	size     int64
 	request  *commandRequest
 	response *commandResponse
+
+	startTime time.Time
+	cancel    context.CancelFunc
 }
 
 // commandStream runs the commands of one stream concurrently, and answers them in the order in which they finish.
@@ -40,8 +50,9 @@ type commandStream struct {
 	capacity *semaphore.Weighted
 	finished chan *streamCommand // A send never blocks, because capacity bounds the unanswered commands.
 
-	mutex   sync.Mutex // Orders the start of a worker with the end of the stream.
-	workers sync.WaitGroup
+	mutex     sync.Mutex // Orders the start of a worker with the end of the stream.
+	workers   sync.WaitGroup
+	evictable list.List // Of running *streamCommand, oldest first. Guarded by mutex.
 }
 
 // BatchCommands ends at the first command without an answer. The client then repeats its pending commands, which are
@@ -79,7 +90,7 @@ func (c *commandStream) receiveCommands() error {
 		}
 		for index, request := range message.Requests {
 			size := int64(min(request.Size()+commandOverhead, maxPendingSize))
-			if err := c.capacity.Acquire(c.ctx, size); err != nil {
+			if err := c.acquireCapacity(size); err != nil {
 				return err
 			}
 			c.startCommand(&streamCommand{id: message.RequestIds[index], size: size, request: request})
@@ -87,19 +98,58 @@ func (c *commandStream) receiveCommands() error {
 	}
 }
 
+func (c *commandStream) acquireCapacity(size int64) error {
+	for !c.capacity.TryAcquire(size) {
+		c.evictCommands()
+		ctx, cancel := context.WithTimeout(c.ctx, evictionInterval)
+		err := c.capacity.Acquire(ctx, size)
+		if cancel(); err == nil || c.ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// evictCommands spares a stream that a few large commands have filled.
+func (c *commandStream) evictCommands() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for range min(evictionCount, c.evictable.Len()-evictionCount) {
+		oldest := c.evictable.Front()
+		if time.Since(oldest.Value.(*streamCommand).startTime) < minEvictionAge {
+			return
+		}
+		c.evictable.Remove(oldest).(*streamCommand).cancel()
+	}
+}
+
 func (c *commandStream) startCommand(command *streamCommand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.ctx.Err() == nil {
-		c.workers.Go(func() {
-			var err error
-			if command.response, err = c.service.executeCommand(c.ctx, command.request); err != nil {
-				c.fail(err)
-			} else {
-				c.finished <- command
-			}
-		})
+	if c.ctx.Err() != nil {
+		return
 	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	command.startTime, command.cancel = time.Now(), cancel
+	var element *list.Element
+	if command.request.GetCommit() == nil { // A cancelled commit would fail the stream (invariant 2).
+		element = c.evictable.PushBack(command)
+	}
+	c.workers.Go(func() {
+		defer cancel()
+		var err error
+		command.response, err = c.service.executeCommand(ctx, command.request)
+		if element != nil {
+			c.mutex.Lock()
+			c.evictable.Remove(element)
+			c.mutex.Unlock()
+		}
+		if err != nil {
+			c.fail(err)
+		} else {
+			c.finished <- command
+		}
+	})
 }
 
 // sendResponses puts the commands that have finished during one send into the next message.

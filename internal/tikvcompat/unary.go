@@ -7,7 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 )
 
-// These methods serve the clients that do not use BatchCommands. The others yield the gRPC code Unimplemented.
+// These methods serve the clients that do not use BatchCommands.
 
 // executeUnary runs request as a command, and extracts its response with getResponse.
 func executeUnary[Response any](

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -47,13 +48,19 @@ func (s *storeService) convertLockTTL(startTS kv.Timestamp, ttlMS uint64) time.D
 	return max(time.Duration(ttlMS)*time.Millisecond-age, minimumLockTTL)
 }
 
+// convertRemainingTTL is the inverse of convertLockTTL. The result is never 0, which would mean that there is no lock.
+func (s *storeService) convertRemainingTTL(startTS kv.Timestamp, remainingMS uint32) uint64 {
+	return uint64(s.getTransactionAge(startTS).Milliseconds()) + uint64(max(remainingMS, 1))
+}
+
 // prewriteKeys declines async commit and one-phase commit by leaving their timestamps 0.
 func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteResponse {
 	mutations, err := convertMutations(request)
 	if err == nil {
 		err = s.admitWrite(ctx, request.Context, request.StartVersion)
 	}
-	if err == nil {
+	isAdmitted := err == nil
+	if isAdmitted {
 		_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, coordinator.Prewrite{
 			StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock,
 			LockTTL: s.convertLockTTL(request.StartVersion, request.LockTtl),
@@ -66,6 +73,13 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 	if regionError != nil {
 		return &kvrpcpb.PrewriteResponse{RegionError: regionError}
 	}
+	if isAdmitted && request.TryOnePc { // The client assumes that the request locked nothing, and sends no rollback.
+		keys := make([][]byte, len(mutations))
+		for index, mutation := range mutations {
+			keys[index] = mutation.Key
+		}
+		_ = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, keys) // Remaining locks expire.
+	}
 	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}
 }
 
@@ -76,6 +90,10 @@ func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) 
 	}
 	if len(request.TxnFileChunks) > 0 {
 		return nil, newUnsupportedError("file-based transactions")
+	}
+	if request.TxnSize > kv.MaxTransactionKeyCount && request.TxnSize != math.MaxUint64 { // MaxUint64 means unknown.
+		return nil, kv.NewError(pb.Code_CODE_TOO_LARGE, "transaction has %d keys: the limit is %d keys",
+			request.TxnSize, kv.MaxTransactionKeyCount)
 	}
 	mutations := make([]*pb.Mutation, len(request.Mutations))
 	for index, source := range request.Mutations {
@@ -144,10 +162,12 @@ func (s *storeService) rollBackKeys(
 ) *kvrpcpb.BatchRollbackResponse {
 	err := s.admitWrite(ctx, request.Context, request.StartVersion)
 	if err == nil {
-		err = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, request.Keys)
+		// An invalid key has no lock, and must not prevent the rollback of the others.
+		keys := slices.DeleteFunc(request.Keys, func(key []byte) bool { return kv.ValidateKey(key) != nil })
+		err = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, keys)
 	}
 	response := &kvrpcpb.BatchRollbackResponse{}
-	response.RegionError, response.Error = convertError(err)
+	response.RegionError, response.Error = convertError(request.Context, err)
 	return response
 }
 
@@ -159,18 +179,40 @@ func (s *storeService) keepLockAlive(
 	ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest,
 ) *kvrpcpb.TxnHeartBeatResponse {
 	err := s.admitWrite(ctx, request.Context, request.StartVersion)
+	ttlMS, status := uint32(s.convertLockTTL(request.StartVersion, request.AdviseLockTtl).Milliseconds()), &pb.CheckStatusResponse{}
 	if err == nil {
 		err = s.Cluster.Router.CallKey(ctx, request.PrimaryLock, transport.MethodKeepAlive, &pb.KeepAliveRequest{
-			PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion,
-			LockTtlMs: uint32(s.convertLockTTL(request.StartVersion, request.AdviseLockTtl).Milliseconds()),
+			PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion, LockTtlMs: ttlMS,
 		}, &pb.Empty{})
+	}
+	if err == nil {
+		status, err = s.fetchStatus(ctx, &pb.CheckStatusRequest{PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion})
 	}
 	if kv.HasCode(err, pb.Code_CODE_NOT_FOUND) {
 		return &kvrpcpb.TxnHeartBeatResponse{Error: newTransactionNotFoundError(request.StartVersion, request.PrimaryLock)}
 	}
 	response := &kvrpcpb.TxnHeartBeatResponse{LockTtl: request.AdviseLockTtl}
-	response.RegionError, response.Error = convertError(err)
+	if status.RemainingTtlMs > ttlMS { // A heartbeat never shortens a TTL.
+		response.LockTtl = s.convertRemainingTTL(request.StartVersion, status.RemainingTtlMs)
+	}
+	response.RegionError, response.Error = convertError(request.Context, err)
 	return response
+}
+
+func (s *storeService) fetchStatus(ctx context.Context, query *pb.CheckStatusRequest) (*pb.CheckStatusResponse, error) {
+	status := &pb.CheckStatusResponse{}
+	return status, s.Cluster.Router.CallKey(ctx, query.PrimaryKey, transport.MethodCheckStatus, query, status)
+}
+
+// getRollbackAction returns the rollback that the request for status has made, or Action_NoAction.
+func getRollbackAction(status *pb.CheckStatusResponse) kvrpcpb.Action {
+	switch {
+	case status.ReplacedState == nil:
+		return kvrpcpb.Action_NoAction
+	case *status.ReplacedState == pb.TransactionState_TRANSACTION_STATE_LOCKED:
+		return kvrpcpb.Action_TTLExpireRollback
+	}
+	return kvrpcpb.Action_LockNotExistRollback
 }
 
 // checkStatus lets an application learn an unknown outcome. The store's clock decides expiry, not request.CurrentTs.
@@ -178,8 +220,8 @@ func (s *storeService) checkStatus(
 	ctx context.Context, request *kvrpcpb.CheckTxnStatusRequest,
 ) *kvrpcpb.CheckTxnStatusResponse {
 	query := &pb.CheckStatusRequest{
-		PrimaryKey: request.PrimaryKey, StartTs: request.LockTs,
-		RollbackIfAbsent: request.RollbackIfNotExist, ForceRollback: request.CurrentTs == latestTimestamp,
+		PrimaryKey: request.PrimaryKey, StartTs: request.LockTs, RollbackIfAbsent: request.RollbackIfNotExist,
+		ForceRollback: request.CurrentTs == latestTimestamp,
 	}
 	if request.CallerStartTs != latestTimestamp {
 		query.ReadTs = request.CallerStartTs
@@ -187,7 +229,7 @@ func (s *storeService) checkStatus(
 	status, response := &pb.CheckStatusResponse{}, &kvrpcpb.CheckTxnStatusResponse{}
 	err := s.admitWrite(ctx, request.Context, max(query.StartTs, query.ReadTs))
 	if err == nil {
-		err = s.Cluster.Router.CallKey(ctx, request.PrimaryKey, transport.MethodCheckStatus, query, status)
+		status, err = s.fetchStatus(ctx, query)
 	}
 	if err == nil && status.IsBelowSafePoint {
 		err = kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
@@ -195,15 +237,17 @@ func (s *storeService) checkStatus(
 	}
 	switch {
 	case err != nil:
-		response.RegionError, response.Error = convertError(err)
+		response.RegionError, response.Error = convertError(request.Context, err)
 	case status.State == pb.TransactionState_TRANSACTION_STATE_ABSENT:
 		response.Error = newTransactionNotFoundError(request.LockTs, request.PrimaryKey)
 	case status.State == pb.TransactionState_TRANSACTION_STATE_LOCKED:
-		response.LockTtl = uint64(s.getTransactionAge(request.LockTs).Milliseconds()) + uint64(max(status.RemainingTtlMs, 1))
+		response.LockTtl = s.convertRemainingTTL(request.LockTs, status.RemainingTtlMs)
 		if query.ReadTs != 0 {
 			response.Action = kvrpcpb.Action_MinCommitTSPushed
 		}
-	default: // Without a TTL, a commit_version of 0 means rolled back.
+	case status.State == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK: // It has neither a TTL nor a commit_version.
+		response.Action = getRollbackAction(status)
+	default:
 		response.CommitVersion = status.CommitTs
 	}
 	return response

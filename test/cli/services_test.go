@@ -1,0 +1,41 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
+
+	"github.com/perkv/perkv/internal/security"
+)
+
+func TestGatewayWritesAlthoughItsDirectoryHasReadOnlyKey(t *testing.T) {
+	t.Parallel()
+	s, certsDirectory := newShell(t), t.TempDir()
+	s.runCommand("certs", "create", "--directory", certsDirectory)
+	cluster := s.startCluster("--meta-count", "1", "--no-gateway", "--certs-directory", certsDirectory)
+	_, clientTLS := issueCredentials(t, security.RoleClient, certsDirectory, certsDirectory)
+	for _, name := range []string{"admin.key", "client.key"} {
+		requireSuccess(t, os.Remove(filepath.Join(certsDirectory, name)))
+	}
+	cluster.GatewayAddress = findFreeAddress(t)
+	s.startCommand("gateway", "--listen", cluster.GatewayAddress, "--certs-directory", certsDirectory)
+	waitUntil(t, "the gateway listens", func() bool { return isListening(cluster.GatewayAddress) })
+	requireSuccess(t, writeThroughGateway(t.Context(), newGatewayClient(t, cluster, clientTLS), "k", "1"))
+}
+
+// The front end is a separate process here, because client-go registers gzip for its whole process.
+func TestTiKVFrontEndAcceptsGzipRequests(t *testing.T) {
+	t.Parallel()
+	address := newShell(t).startCluster("--meta-count", "1", "--no-gateway", "--tikv").TiKVEndpoints[0]
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	requireSuccess(t, err)
+	defer connection.Close()
+	_, err = pdpb.NewPDClient(connection).GetMembers(t.Context(), &pdpb.GetMembersRequest{Header: &pdpb.RequestHeader{}},
+		grpc.UseCompressor(gzip.Name), grpc.WaitForReady(true))
+	requireSuccess(t, err)
+}

@@ -1,0 +1,158 @@
+package tikv
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/tikvcompat"
+)
+
+func TestCallsOnAnUnavailableRangeFail(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t, testcluster.Config{})
+	f.startFrontEnd(tikvcompat.Config{RequestTimeout: 500 * time.Millisecond})
+	f.tikv = f.newClient()
+	for _, store := range f.cluster.ListStores()[:2] {
+		store.Kill()
+	}
+	snapshot := f.tikv.GetSnapshot(f.getTimestamp())
+	_, err := snapshot.Get(f.ctx, []byte("a"))
+	f.requireError(err, "is unavailable")
+	_, err = snapshot.Iter([]byte("a"), nil) // It takes no context.
+	f.requireError(err, "is unavailable")
+	f.requireError(f.beginTransaction("1", "a").Commit(f.ctx), "is unavailable")
+}
+
+func (f *fixture) requireUnlocked(key string) {
+	f.Helper()
+	f.requireSuccess(f.beginTransaction("later", key).Commit(f.ctx))
+}
+
+func TestFailedOnePhaseCommitLeavesNoLock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{}, "m")
+	f.prewriteKeys(longLockTTLMS, "1", "z") // The request waits for this lock, and locks its other key meanwhile.
+	response, err := f.connectStore().KvPrewrite(f.ctx, &kvrpcpb.PrewriteRequest{
+		StartVersion: f.getTimestamp(), PrimaryLock: []byte("a"), LockTtl: longLockTTLMS, TryOnePc: true,
+		Mutations: []*kvrpcpb.Mutation{{Key: []byte("a")}, {Key: []byte("z")}},
+	})
+	f.requireError(errors.New(fmt.Sprint(response, err)), "conflict")
+	f.requireUnlocked("a")
+}
+
+func TestRollbackWithInvalidKeyLeavesNoLock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	f.requireSuccess(f.prewriteKeys(longLockTTLMS, "1", "a").rollBackKeys("", "a", strings.Repeat("k", 5000)))
+	f.requireUnlocked("a")
+}
+
+func TestUnaryCallsAreRefusedInTheirResponse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	store, fragment := f.connectStore(), "perkv does not support"
+	requireRefusal := func(response fmt.Stringer, err error) {
+		t.Helper()
+		f.requireSuccess(err)
+		f.requireError(errors.New(response.String()), fragment)
+	}
+	requireRefusal(store.RawCompareAndSwap(f.ctx, &kvrpcpb.RawCASRequest{}))
+	requireRefusal(store.RawGetKeyTTL(f.ctx, &kvrpcpb.RawGetKeyTTLRequest{}))
+	requireRefusal(store.RawChecksum(f.ctx, &kvrpcpb.RawChecksumRequest{}))
+	requireRefusal(store.RawPut(f.ctx, &kvrpcpb.RawPutRequest{}))
+	requireRefusal(store.KvPessimisticLock(f.ctx, &kvrpcpb.PessimisticLockRequest{}))
+}
+
+func TestTransactionAboveKeyLimitIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	response, err := f.connectStore().KvPrewrite(f.ctx, &kvrpcpb.PrewriteRequest{
+		StartVersion: f.getTimestamp(), PrimaryLock: []byte("a"), Mutations: []*kvrpcpb.Mutation{{Key: []byte("a")}},
+		TxnSize: 500_001,
+	})
+	f.requireError(errors.New(fmt.Sprint(response, err)), "the limit is 500000 keys")
+}
+
+func TestCommandsForUnavailableRangeDoNotBlockTheirStream(t *testing.T) {
+	t.Parallel()
+	const blockedCount = 4500
+	f := newClusterFixture(t, testcluster.Config{})
+	f.startFrontEnd(tikvcompat.Config{RequestTimeout: time.Hour})
+	for _, store := range f.cluster.ListStores() {
+		store.Kill()
+	}
+	get := &tikvpb.BatchCommandsRequest_Request_Get{Get: &kvrpcpb.GetRequest{Key: []byte("a"), Version: math.MaxUint64}}
+	empty := &tikvpb.BatchCommandsRequest_Request_Empty{Empty: &tikvpb.BatchCommandsEmptyRequest{}}
+	stream, err := f.connectStore().BatchCommands(f.ctx)
+	f.requireSuccess(err)
+	f.requireSuccess(stream.Send(&tikvpb.BatchCommandsRequest{
+		Requests: append(slices.Repeat([]*tikvpb.BatchCommandsRequest_Request{{Cmd: get}}, blockedCount),
+			&tikvpb.BatchCommandsRequest_Request{Cmd: empty}),
+		RequestIds: append(make([]uint64, blockedCount), 1),
+	}))
+	for isAnswered := false; !isAnswered; {
+		response, err := stream.Recv()
+		f.requireSuccess(err)
+		isAnswered = slices.Contains(response.RequestIds, 1)
+	}
+}
+
+func TestLockResponsesDescribeTheLock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	m := f.prewriteKeys(longLockTTLMS, "1", "a")
+	heartbeat, err := m.store.KvTxnHeartBeat(f.ctx,
+		&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: m.primaryKey, StartVersion: m.startTS, AdviseLockTtl: 1000})
+	if err != nil || heartbeat.LockTtl < longLockTTLMS/2 {
+		t.Fatalf("the heartbeat gave %v, error %v: expected a TTL of about %d ms", heartbeat, err, longLockTTLMS)
+	}
+	absent := &kvrpcpb.CheckTxnStatusRequest{PrimaryKey: []byte("b"), LockTs: f.getTimestamp(), RollbackIfNotExist: true}
+	locked := &kvrpcpb.CheckTxnStatusRequest{PrimaryKey: m.primaryKey, LockTs: m.startTS, CurrentTs: math.MaxUint64}
+	for request, action := range map[*kvrpcpb.CheckTxnStatusRequest]kvrpcpb.Action{
+		absent: kvrpcpb.Action_LockNotExistRollback, locked: kvrpcpb.Action_TTLExpireRollback,
+	} {
+		for _, expected := range []kvrpcpb.Action{action, kvrpcpb.Action_NoAction} {
+			response, err := m.store.KvCheckTxnStatus(f.ctx, request)
+			if getKeyError(response, err) != nil || response.Action != expected || response.LockTtl != 0 {
+				t.Fatalf("request %v gave %v, error %v: expected a rolled back transaction and %s", request, response, err, expected)
+			}
+		}
+	}
+}
+
+func TestCommitSucceedsAlthoughEachAttemptFollowsAReader(t *testing.T) {
+	t.Parallel()
+	const maxAttemptCount, networkDelay = 20, 100 * time.Millisecond
+	f := newFixture(t, testcluster.Config{}, "m")
+	m := f.prewriteKeys(longLockTTLMS, "1", "a", "z")
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for range maxAttemptCount {
+		commitTS := f.getTimestamp()
+		request := &kvrpcpb.GetRequest{Key: []byte("z"), Version: f.getTimestamp()}
+		var response *kvrpcpb.GetResponse
+		var readErr error
+		readers.Go(func() { response, readErr = m.store.KvGet(f.ctx, request) })
+		time.Sleep(networkDelay)
+		err := m.commitKeys(commitTS, "a")
+		readers.Wait()
+		if f.requireSuccess(getKeyError(response, readErr)); response.NotFound != (err != nil) {
+			t.Fatalf("the read gave %v and the commit gave %v: expected a value exactly after a commit", response, err)
+		}
+		if err == nil {
+			return
+		}
+		f.requireError(err, "commit_ts_expired")
+	}
+	t.Fatalf("readers invalidated %d commit timestamps: expected a commit", maxAttemptCount)
+}

@@ -6,4 +6,4 @@
 - **Fix:** it limits each page. Shortly before the client's own timeout of 60 s, the scan fails with an error that names the
   cause.
 - **Cost:** an abandoned scan may run for 57 s.
-- **Test:** none in the repository yet.
+- **Test:** `TestScanOutlastsTheRequestTimeout`.

@@ -15,11 +15,16 @@ import (
 // This file holds the checks and limits that apply to a request on either server.
 
 const (
-	maxRequestSize = 8 << 20 // Holds the largest value in base64.
+	maxRequestSize    = 8 << 20 // Holds the largest value in base64.
+	messageHeaderSize = 5       // Precedes a message of gRPC.
 	// A request counts as requestOverhead bytes plus its body, so at most 8,192 are in flight.
 	maxInFlightSize = 512 << 20
 	requestOverhead = 64 << 10
+
+	reflectionPrefix = "/grpc.reflection." // Of the procedures of gRPC reflection.
 )
+
+var errRequestTooLarge = fmt.Errorf("%w: the request exceeds %d bytes", client.ErrTooLarge, maxRequestSize)
 
 // requestCharge is one request's part of the bytes in flight. Its owner calls releaseBytes, also after a failure.
 type requestCharge struct {
@@ -48,7 +53,7 @@ func getRequiredRole(procedure string) security.Role {
 	case pb.GatewayGetValuesProcedure, pb.GatewayScanRangeProcedure, pb.GatewayScanPageProcedure:
 		return security.RoleReadOnly
 	}
-	if strings.HasPrefix(procedure, "/grpc.reflection.") {
+	if strings.HasPrefix(procedure, reflectionPrefix) {
 		return security.RoleReadOnly
 	}
 	return security.RoleClient

@@ -61,9 +61,7 @@ func TestBatchesAndSnapshotReads(t *testing.T) {
 		_, err = h.executeOperations(slices.Repeat([]*pb.Operation{newSetOperation("a", "1")}, 1025)...)
 		requireReason(t, err, pb.Reason_REASON_TOO_LARGE)
 		_, err = h.executeOperations(newSetOperation("a", largestValue), newSetOperation("b", largestValue))
-		if connect.CodeOf(err) != connect.CodeResourceExhausted {
-			t.Fatalf("a request above 8 MiB yields %v: expected resource_exhausted", err)
-		}
+		requireReason(t, err, pb.Reason_REASON_TOO_LARGE)
 		h.requireValue(&pb.GetValuesRequest{}, "a", "absent")
 
 		_, err = h.GetValues(t.Context(), &pb.GetValuesRequest{Keys: slices.Repeat([][]byte{[]byte("large")}, 5)})

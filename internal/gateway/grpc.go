@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -133,7 +134,7 @@ func (m *meteredStream) RecvMsg(message any) (err error) {
 	received := make(chan struct{})
 	defer close(received)
 	defer time.AfterFunc(slowMessageDelay, func() { m.limitSlowMessage(received) }).Stop()
-	if m.finder == nil {
+	if method, _ := grpc.Method(m.ctx); strings.HasPrefix(method, reflectionPrefix) {
 		err = m.ServerStream.RecvMsg(message)
 	} else {
 		err = m.finder.receiveMessage(m.ctx, message.(proto.Message))

@@ -34,8 +34,7 @@ func (s *service) newHTTPServer() *http.Server {
 
 func (s *service) newHTTPHandler() http.HandlerFunc {
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestSize),
-		connect.WithCompression("gzip", nil, nil), // The byte limits then apply to what a request really holds.
+		connect.WithCompression("gzip", nil, nil),                  // The byte limits then apply to what a request really holds.
 		connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 	)
 	reflector, errorWriter := grpcreflect.NewStaticReflector(pb.GatewayName), connect.NewErrorWriter(options)
@@ -44,7 +43,7 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	return func(writer http.ResponseWriter, request *http.Request) {
-		body := &meteredBody{request.Body, request.Body, requestCharge{inFlightSize: &s.inFlightSize}}
+		body := &meteredBody{Closer: request.Body, reader: request.Body, requestCharge: requestCharge{inFlightSize: &s.inFlightSize}}
 		defer body.releaseBytes()
 		err := s.admitRequest(request.URL.Path, getCallerRole(request), request.Header["Origin"], &body.requestCharge)
 		ctx := context.WithValue(request.Context(), requestChargeKey{}, &body.requestCharge)
@@ -75,15 +74,20 @@ func getCallerRole(request *http.Request) security.Role {
 	return address.role
 }
 
-// meteredBody charges bytes as they are read, because gRPC requests declare no length.
+// meteredBody charges bytes as they are read, because gRPC requests declare no length. It also enforces maxRequestSize,
+// because the error of connect.WithReadMaxBytes has no pb.ErrorDetail.
 type meteredBody struct {
 	io.Closer
-	reader io.Reader
+	reader   io.Reader
+	readSize int
 	requestCharge
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
 	size, err := b.reader.Read(buffer)
+	if b.readSize += size; b.readSize > maxRequestSize+messageHeaderSize {
+		return 0, convertError(errRequestTooLarge)
+	}
 	if chargeErr := b.chargeBytes(size); chargeErr != nil {
 		return 0, convertError(chargeErr)
 	}

@@ -105,11 +105,11 @@ type transportStream interface {
 	Read(size int) (mem.BufferSlice, error)
 }
 
-// receiveMessage is RecvMsg for the grpc-go stream of ctx. It writes the message to f, even if it is oversized. A nil
-// message discards it.
+// receiveMessage is RecvMsg for the grpc-go stream of ctx. It writes the message to f, unless f is nil, even if the
+// message is oversized. A nil message discards it.
 func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Message) error {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	var header [5]byte
+	var header [messageHeaderSize]byte
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
 		return status.Errorf(codes.Canceled, "receive the header of the request: %v", err)
 	}
@@ -121,7 +121,9 @@ func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Me
 			return status.Errorf(codes.Canceled, "receive a request of %d bytes: %v", size, err)
 		}
 		for _, frame := range frames {
-			_, _ = f.Write(frame.ReadOnlyData()) // It never fails.
+			if f != nil {
+				_, _ = f.Write(frame.ReadOnlyData()) // It never fails.
+			}
 			if message != nil && size <= maxRequestSize {
 				data = append(data, frame.ReadOnlyData()...)
 			}
@@ -132,7 +134,7 @@ func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Me
 	case message == nil:
 		return nil
 	case size > maxRequestSize:
-		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes: the limit is %d", size, maxRequestSize)
+		return convertToStatus(errRequestTooLarge)
 	case isCompressed:
 		return status.Error(codes.Unimplemented, "the request is compressed: expected no compression")
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/internal/gateway"
@@ -36,6 +37,8 @@ func (h *harness) listInvokers() map[string]func(proto.Message) error {
 				_, err = caller.BufferMutations(h.t.Context(), request)
 			case *pb.CommitTransactionRequest:
 				_, err = caller.CommitTransaction(h.t.Context(), request)
+			case *pb.ExecuteBatchRequest:
+				_, err = caller.ExecuteBatch(h.t.Context(), request)
 			case *pb.ExecuteCallsRequest:
 				_, err = caller.ExecuteCalls(h.t.Context(), request)
 			}
@@ -144,9 +147,47 @@ func TestMalformedOrBlockedRequestRollsBackItsTransaction(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err = h.BufferMutations(ctx, &pb.BufferMutationsRequest{TransactionId: begun.TransactionId})
-		requireReason(t, err, pb.Reason_REASON_UNAVAILABLE)
+		requireReason(t, err, pb.Reason_REASON_TRANSACTION_NOT_FOUND)
 		h.cluster.Network.HealPartitions()
 		h.requireRolledBack("a call that waited for a read", begun.TransactionId)
+	})
+}
+
+func TestCallBehindARunningCommitAsksForNoRetry(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		begun := h.beginWithMutations(newSetMutation("a", "1"))
+		h.cluster.Network.PauseHost("gateway")
+		commitErrs := make(chan error, 1)
+		go func() { commitErrs <- h.commitWithMutations(begun.TransactionId) }()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := h.CommitTransaction(ctx, &pb.CommitTransactionRequest{TransactionId: begun.TransactionId})
+		requireReason(t, err, pb.Reason_REASON_TRANSACTION_NOT_FOUND)
+		h.cluster.Network.ResumeHost("gateway")
+		requireSuccess(t, <-commitErrs)
+		h.requireOutcome(begun.CommitToken, true)
+	})
+}
+
+func TestOversizedRequestIsTooLarge(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		value := strings.Repeat("v", 3<<20)
+		for protocol, invoke := range h.listInvokers() {
+			for _, request := range []proto.Message{
+				&pb.BufferMutationsRequest{Mutations: slices.Repeat([]*pb.Mutation{newSetMutation("a", value)}, 3)},
+				&pb.ExecuteBatchRequest{Operations: slices.Repeat([]*pb.Operation{newSetOperation("a", value)}, 3)},
+			} {
+				err := invoke(request)
+				reason := getDetail(err).GetReason()
+				for _, detail := range status.Convert(err).Details() {
+					reason = detail.(*pb.ErrorDetail).Reason
+				}
+				if reason != pb.Reason_REASON_TOO_LARGE {
+					t.Errorf("%T over %s returned %v: expected REASON_TOO_LARGE", request, protocol, err)
+				}
+			}
+		}
 	})
 }
 

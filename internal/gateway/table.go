@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ const (
 	idPrefixSize      = 8
 	transactionIDSize = 34
 )
+
+var errTransactionBusy = errors.New("wait for another call on the transaction")
 
 // openTransaction is an interactive transaction between calls.
 type openTransaction struct {
@@ -76,7 +79,7 @@ func (t *transactionTable) useTransaction(ctx context.Context, id string, use fu
 		case open.slot <- struct{}{}:
 			defer t.releaseTransaction(open)
 		case <-ctx.Done():
-			return fmt.Errorf("wait for another call on the transaction: %w", ctx.Err())
+			return fmt.Errorf("%w: %w", errTransactionBusy, ctx.Err())
 		}
 	}
 	if err := t.checkOpen(id, open); err != nil {
@@ -95,8 +98,11 @@ func (t *transactionTable) changeTransaction(ctx context.Context, id string, use
 		}
 		return err
 	})
-	if err != nil { // The call may not have got the slot.
+	if errors.Is(err, errTransactionBusy) {
 		t.abortTransaction(id)
+		// The running call may be a commit, so the error must not ask for a retry.
+		return fmt.Errorf("%w: transaction_id=%q ends with an earlier call that is still running: "+
+			"if a commit was sent, call ResolveCommit", errTransactionNotFound, id)
 	}
 	return err
 }

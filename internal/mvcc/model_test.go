@@ -321,6 +321,9 @@ func (m *modelMachine) checkStatus(t *rapid.T) {
 		expected.State = pb.TransactionState_TRANSACTION_STATE_COMMITTED
 	case request.RollbackIfAbsent || slices.Contains(primary.rollbacks, request.StartTs):
 		expected.State = pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK
+		if !slices.Contains(primary.rollbacks, request.StartTs) {
+			expected.ReplacedState = pb.TransactionState_TRANSACTION_STATE_ABSENT.Enum()
+		}
 		primary.resolve(request.StartTs, 0)
 	}
 	var effects Effects

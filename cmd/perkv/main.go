@@ -70,7 +70,10 @@ func main() {
 	err := runCommandLine(ctx, os.Args[1:])
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "perkv:", err)
+		fmt.Fprintf(errorOutput, "perkv: %.65536s\n", err) // The queue drops a line that exceeds its size.
+	}
+	errorOutput.Flush(logFlushTimeout)
+	if err != nil {
 		os.Exit(getExitCode(err))
 	}
 }

@@ -42,6 +42,7 @@ type metaCommand struct {
 func (c *metaCommand) Run(ctx context.Context) error {
 	return runServer(ctx, &c.serverFlags, c.Listen, c.Join, 4, func(config node.Config) (*meta.Server, error) {
 		config.MaxOracleRequestRate = int(c.MaxOracleRequestRate)
+		config.MaxConnectionCount += config.MaxOpenTableCount // A member has no tables.
 		return meta.NewServer(config)
 	})
 }
@@ -86,6 +87,11 @@ func runServer[Server server](
 	if config.MemoryLimit, err = flags.configureRuntime(memoryDivisor); err != nil {
 		return err
 	}
+	descriptors, err := process.GetDescriptorBudget()
+	if err != nil {
+		return err
+	}
+	config.MaxConnectionCount, config.MaxOpenTableCount = descriptors.ConnectionCount, descriptors.TableCount
 	if flags.CertsDirectory != "" {
 		advertisedHost, _, _ := net.SplitHostPort(config.AdvertiseAddress) // resolveAddresses has validated it.
 		if config.ServerTLS, err = security.LoadServerConfig(flags.CertsDirectory, advertisedHost); err != nil {
@@ -109,15 +115,17 @@ func runServer[Server server](
 	defer httpListener.Close()
 	config.HTTPAddress = getAdvertisedAddress(httpListener.Addr().(*net.TCPAddr), config.AdvertiseAddress)
 	registry := nodehttp.NewRegistry()
+	registry.MustRegister(newLogCollector())
 	config.FS, config.Network, config.GetWallTime = vfs.Default, transport.TCPNetwork{}, time.Now
 	config.DataDirectory, config.Zone, config.Metrics = flags.DataDirectory, flags.Zone, registry
-	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: flags.LogLevel}))
+	config.Logger = startServerLog(flags.LogLevel)
 	server, err := newServer(config)
 	if err != nil {
 		return err
 	}
 	httpConfig := nodehttp.Config{
 		TLS: config.ServerTLS, Metrics: registry, CheckHealth: server.CheckHealth, Logger: config.Logger,
+		MaxConnectionCount: descriptors.HTTPConnectionCount,
 	}
 	if _, isMeta := any(server).(*meta.Server); isMeta {
 		source := dashboard.NewSource(config.AdvertiseAddress, config.ClientTLS)
@@ -182,8 +190,12 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 		}
 		memoryLimit /= memoryDivisor
 	}
+	source := "--memory-limit"
+	if runtimeLimit := debug.SetMemoryLimit(-1); runtimeLimit < memoryLimit {
+		source, memoryLimit = "GOMEMLIMIT", runtimeLimit
+	}
 	if memoryLimit < minMemoryLimit {
-		return 0, fmt.Errorf("--memory-limit is %d bytes: expected at least %s", memoryLimit, humanize.IBytes(minMemoryLimit))
+		return 0, fmt.Errorf("%s is %d bytes: expected at least %s", source, memoryLimit, humanize.IBytes(minMemoryLimit))
 	}
 	if err := f.setMaxProcs(); err != nil {
 		return 0, err

@@ -9,6 +9,8 @@ import (
 	"os"
 	"runtime"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/security"
 )
@@ -43,9 +45,7 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	}
 	process.AdviseHugePages(serviceHugePageSize)
 	process.SetHeapHeadroom(serviceHeapHeadroom)
-	environment := serviceEnvironment{
-		logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})),
-	}
+	environment := serviceEnvironment{logger: startServerLog(f.LogLevel)}
 	if environment.clientTLS, err = f.loadRoleTLS(security.RoleNode); err != nil {
 		return err
 	}
@@ -54,9 +54,15 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 			return err
 		}
 	}
-	if environment.listener, err = net.Listen("tcp", listenAddress); err != nil {
+	descriptors, err := process.GetDescriptorBudget()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", listenAddress)
+	if err != nil {
 		return fmt.Errorf("%w: choose another --listen", err)
 	}
+	environment.listener = netutil.LimitListener(listener, descriptors.ServiceConnectionCount)
 	defer environment.listener.Close()
 	if f.PIDFile != "" {
 		pidFile, err := process.LockPIDFile(f.PIDFile, pidFileTimeout)

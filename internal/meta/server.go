@@ -64,12 +64,14 @@ func NewServer(config node.Config) (*Server, error) {
 	s.wasInCluster.Store(identity.ClusterID != 0)
 	s.listener, err = transport.NewServer(transport.ServerConfig{
 		Network: config.Network, Address: config.ListenAddress, TLS: config.ServerTLS, Logger: s.logger,
-		MemoryLimit: config.MemoryLimit,
+		MemoryLimit: config.MemoryLimit, MaxConnectionCount: config.MaxConnectionCount,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.directory.Close())
 	}
-	s.pool = transport.NewPool(transport.PoolConfig{Network: config.Network, TLS: config.ClientTLS, Logger: s.logger})
+	s.pool = transport.NewPool(transport.PoolConfig{
+		Network: config.Network, TLS: config.ClientTLS, Logger: s.logger, IsNode: true,
+	})
 	s.setClusterID(identity.ClusterID)
 	s.metrics = newMetrics(s)
 	s.registerHandlers()

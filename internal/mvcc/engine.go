@@ -11,6 +11,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,8 @@ type Config struct {
 	IsBusy func() bool
 	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
 	WasOverloaded func() bool
+	// MaxOpenTableCount bounds the file descriptors of the tables that no read or compaction uses. 0 selects a default.
+	MaxOpenTableCount int
 }
 
 // Engine is the storage of one store. It is safe for concurrent use.
@@ -130,6 +133,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.health = newHealthMonitor(e.lifetime, config)
 	e.tableFS = newBufferedFS(config.FS)
 	e.options = newPebbleOptions(config.MemoryLimit, e.tableFS, e.health)
+	e.options.MaxOpenFiles = cmp.Or(config.MaxOpenTableCount, e.options.MaxOpenFiles)
 	e.memTableFilter.initialize(int64(e.options.MemTableSize))
 	e.options.AddEventListener(pebble.EventListener{FlushEnd: e.memTableFilter.handleFlushEnd})
 	blocks := newBlockCache(e.options.CacheSize, int64(e.options.MemTableSize))

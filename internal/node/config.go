@@ -29,6 +29,8 @@ type Config struct {
 	ClientTLS        *tls.Config
 	Logger           *slog.Logger
 	Metrics          prometheus.Registerer
+	// The shares of process.DescriptorBudget. Zero selects the default of the transport or of the storage engine.
+	MaxConnectionCount, MaxOpenTableCount int
 	// MaxOracleRequestRate is the number of timestamp requests per second above which a meta leader paces its callers
 	// and then directs them to relays. Zero selects a rate that follows GOMAXPROCS.
 	MaxOracleRequestRate int

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"github.com/perkv/perkv/internal/security"
 )
@@ -27,6 +28,8 @@ type Config struct {
 	CheckHealth func() error
 	Dashboard   http.Handler // Serves every other path. Nil on a store.
 	Logger      *slog.Logger
+	// MaxConnectionCount is positive. Further connections wait in the kernel's backlog, where they take no descriptor.
+	MaxConnectionCount int
 }
 
 // Health is the body of /health, whose status code is 200 if IsHealthy and 503 otherwise.
@@ -69,9 +72,11 @@ func StartServer(listener net.Listener, config Config) *http.Server {
 		mux.Handle("/debug/pprof/"+name, security.RequireRole(security.RoleAdmin, handler))
 	}
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: mux, ReadTimeout: 3 * time.Second, WriteTimeout: time.Minute, // pprof extends the latter.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
+	server.SetKeepAlivesEnabled(false) // Idle connections would keep health checks from being accepted.
+	listener = netutil.LimitListener(listener, config.MaxConnectionCount)
 	if config.TLS != nil {
 		listener = tls.NewListener(listener, config.TLS)
 	}

@@ -29,16 +29,18 @@ func readCgroupMemoryLimit(root fs.FS) int64 {
 		if len(fields) != 3 {
 			continue
 		}
-		mountPoint, fileName := "sys/fs/cgroup", "memory.max"
+		mountPoint, fileNames := "sys/fs/cgroup", []string{"memory.max", "memory.high"}
 		if fields[1] == "memory" {
-			mountPoint, fileName = "sys/fs/cgroup/memory", "memory.limit_in_bytes"
+			mountPoint, fileNames = "sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}
 		} else if fields[1] != "" {
 			continue
 		}
 		for group := path.Join("/", fields[2]); ; group = path.Dir(group) {
-			content, _ := fs.ReadFile(root, path.Join(mountPoint, group, fileName))
-			if value, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
-				limit = min(limit, value)
+			for _, fileName := range fileNames {
+				content, _ := fs.ReadFile(root, path.Join(mountPoint, group, fileName))
+				if value, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+					limit = min(limit, value)
+				}
 			}
 			if group == "/" {
 				break

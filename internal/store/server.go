@@ -67,7 +67,7 @@ func NewServer(config node.Config) (*Server, error) {
 func (s *Server) openListener() (err error) {
 	s.listener, err = transport.NewServer(transport.ServerConfig{
 		Network: s.config.Network, Address: s.config.ListenAddress, TLS: s.config.ServerTLS, Logger: s.config.Logger,
-		MemoryLimit: s.config.MemoryLimit,
+		MemoryLimit: s.config.MemoryLimit, MaxConnectionCount: s.config.MaxConnectionCount,
 	})
 	return err
 }
@@ -125,7 +125,7 @@ func (s *Server) runNode(ctx context.Context) error {
 		transport.Handler[pb.Empty, pb.LogPositions]{Serve: positions.servePositions})
 	transport.HandleFunc(s.listener, transport.MethodProbeStore, s.answerProbe)
 	pool := transport.NewPool(transport.PoolConfig{
-		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger,
+		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger, IsNode: true,
 	})
 	defer pool.Close()
 	meta, err := s.connectToMeta(ctx, pool)

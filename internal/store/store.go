@@ -110,7 +110,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		FS: engineFS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
 		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
-		WasOverloaded: s.listener.WasOverloaded,
+		WasOverloaded: s.listener.WasOverloaded, MaxOpenTableCount: s.config.MaxOpenTableCount,
 	})
 	if err != nil {
 		return err

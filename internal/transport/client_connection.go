@@ -120,7 +120,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	pacing := detectPacing(socket)
 	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
-	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID)
+	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID, pool.config.IsNode)
 	if err != nil {
 		return err
 	}

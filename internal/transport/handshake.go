@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
@@ -24,6 +25,8 @@ const (
 
 	WireVersion     = 3
 	flagRequiresTLS = 1 // Sent in plaintext by a TLS server to a plaintext caller.
+	flagIsNode      = 2 // Sent by a store or a meta member.
+	flagIsFull      = 4 // Sent by a server that has no connection left for the caller.
 	tlsRecordPrefix = "\x16\x03"
 )
 
@@ -55,6 +58,8 @@ func checkHello(hello []byte, localClusterID uint64) (uint64, error) {
 		return 0, fmt.Errorf("peer uses wire format version %d: this process supports version %d", version, WireVersion)
 	case flags&flagRequiresTLS != 0:
 		return 0, newTLSMismatchError("TLS", "plaintext")
+	case flags&flagIsFull != 0:
+		return 0, errTooManyConnections
 	}
 	clusterID := binary.LittleEndian.Uint64(hello[8:])
 	return clusterID, checkClusterID(clusterID, localClusterID)
@@ -96,7 +101,9 @@ func explainTLSError(err error) error {
 }
 
 // runClientHandshake returns the stream that carries the frames of socket, which is connected to address.
-func runClientHandshake(socket net.Conn, address string, config *tls.Config, clusterID uint64) (net.Conn, error) {
+func runClientHandshake(
+	socket net.Conn, address string, config *tls.Config, clusterID uint64, isNode bool,
+) (net.Conn, error) {
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	stream := socket
 	if config != nil {
@@ -105,7 +112,11 @@ func runClientHandshake(socket net.Conn, address string, config *tls.Config, clu
 			return nil, explainTLSError(err)
 		}
 	}
-	if err := writeHello(stream, 0, clusterID); err != nil {
+	var flags uint16
+	if isNode {
+		flags = flagIsNode
+	}
+	if err := writeHello(stream, flags, clusterID); err != nil {
 		return nil, err
 	}
 	hello, err := readHello(stream)
@@ -131,8 +142,8 @@ func startClientTLS(socket net.Conn, address string, config *tls.Config) (net.Co
 	return stream, security.VerifyNode(stream.ConnectionState(), config.ServerName)
 }
 
-// runHandshake sets c.stream, c.role and c.clusterID.
-func (c *serverConnection) runHandshake(config *tls.Config) error {
+// runHandshake sets c.stream, c.role and c.clusterID. accepted is the connection that c.socket wraps.
+func (c *serverConnection) runHandshake(accepted net.Conn, config *tls.Config) error {
 	_ = c.socket.SetDeadline(time.Now().Add(serverHandshakeTimeout))
 	c.stream, c.role = c.socket, security.RoleNode
 	if config != nil {
@@ -150,10 +161,13 @@ func (c *serverConnection) runHandshake(config *tls.Config) error {
 		return err
 	}
 	localClusterID := c.server.clusterID.Load()
-	if err := writeHello(c.stream, 0, localClusterID); err != nil {
-		return err
+	c.clusterID, err = checkHello(hello, localClusterID)
+	isNode := c.role == security.RoleNode && binary.LittleEndian.Uint16(hello[6:])&flagIsNode != 0
+	var flags uint16
+	if err == nil && !c.server.connections.admitCaller(accepted, isNode) {
+		flags, err = flagIsFull, errTooManyConnections
 	}
-	if c.clusterID, err = checkHello(hello, localClusterID); err != nil {
+	if err := cmp.Or(writeHello(c.stream, flags, localClusterID), err); err != nil {
 		return err
 	}
 	return c.socket.SetDeadline(time.Time{})

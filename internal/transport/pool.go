@@ -16,6 +16,7 @@ type PoolConfig struct {
 	Network Network     // Nil selects TCPNetwork.
 	TLS     *tls.Config // Nil selects plaintext.
 	Logger  *slog.Logger
+	IsNode  bool // The process is a store or a meta member, for which servers reserve connections.
 }
 
 type peerKey struct {

@@ -28,22 +28,24 @@ type ServerConfig struct {
 	Logger  *slog.Logger
 	// MemoryLimit is that of the process, in bytes. It sizes the budgets of pending requests. 0 selects a default.
 	MemoryLimit int64
+	// MaxConnectionCount, if not 0, lowers the number of connections at which clients are refused.
+	MaxConnectionCount int
 }
 
 // Server dispatches incoming frames. Handlers may be registered or replaced at any time; a method without one
 // answers CODE_UNAVAILABLE, and its one-way messages are discarded.
 type Server struct {
-	config          ServerConfig
-	listener        net.Listener
-	clusterID       atomic.Uint64
-	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
-	receivers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
-	workers         workerPool
-	admission       admissionControl
-	connectionCount atomic.Int64
-	replySize       atomic.Int64 // Of the large replies that wait for a write.
-	maxReplySize    int64
-	warnings        *rate.Limiter
+	config       ServerConfig
+	listener     net.Listener
+	clusterID    atomic.Uint64
+	handlers     [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
+	receivers    [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
+	workers      workerPool
+	admission    admissionControl
+	connections  *connectionLimit
+	replySize    atomic.Int64 // Of the large replies that wait for a write.
+	maxReplySize int64
+	warnings     *rate.Limiter
 
 	ctx        context.Context // Ends at Close.
 	cancel     context.CancelFunc
@@ -62,6 +64,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
 	server.maxReplySize = max(cmp.Or(config.MemoryLimit, defaultMemoryLimit)/16, maxReplyQueueBytes/2)
+	server.connections = newConnectionLimit(min(cmp.Or(config.MaxConnectionCount, maxConnections), maxConnections))
 	server.workers.initialize(server.ctx, &server.goroutines, budget)
 	server.admission.initialize(budget.handlerCount/2, config.Address)
 	server.goroutines.Go(server.acceptConnections)
@@ -111,13 +114,12 @@ func (s *Server) acceptConnections() {
 			if retry.Sleep(s.ctx, acceptRetryInterval) != nil {
 				return
 			}
-		case s.connectionCount.Load() >= maxConnections:
-			s.logWarning("connection refused: too many connections", "limit", maxConnections)
+		case !s.connections.addSocket(socket):
+			s.logWarning("connection refused", "error", errTooManyConnections, "limit", s.connections.clientLimit)
 			_ = socket.Close()
 		default:
-			s.connectionCount.Add(1)
 			s.goroutines.Go(func() {
-				defer s.connectionCount.Add(-1)
+				defer s.connections.closeSocket(socket)
 				s.serveConnection(socket, s.config.TLS)
 			})
 		}

@@ -48,7 +48,7 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 		c.queue.close()
 	})
 
-	err := c.runHandshake(tlsConfig)
+	err := c.runHandshake(socket, tlsConfig)
 	isEstablished := err == nil
 	if isEstablished {
 		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })

@@ -5,7 +5,6 @@ fields are already in `proto/`, unused.
 
 | Commit | Fixes | Result on real processes, one run each | What blocks it |
 | --- | --- | --- | --- |
-| 6086798 | Votes with an old disk or a damaged last frame | 8 of 9 scenarios held on an earlier base; one had no verdict | `TestStoreWithALostDiskNeitherVotesNorLosesACommit/empty` and `TestHolderOfAnOverwrittenCommitStopsWithoutRetiring` fail. `listMemberPositions` must include replaced members that still vote. |
 | 5de47a6 | A damaged table retires a store; a rebuild fills the disk | 5 of 6 held; one had no verdict | `TestFullDiskReleasesTheDataOfARetiredID` times out. A store that waits for its proof answers no position query. |
 | 7448291 | Timestamps ahead of the clock, early expiry of tokens, lock cycles, reads and loads without meta | Not run | `TestTS1CallersDiscardTimestampsOfADeposedLeader` fails. The history driver no longer exercises retries. |
 

@@ -99,6 +99,11 @@ func FindNode(nodes []Node, name string) (Node, error) {
 	return matches[0], nil
 }
 
+// DeclareNodeLost lets restarted stores vote without an answer from the store nodeID, which must be down.
+func (s *Session) DeclareNodeLost(ctx context.Context, nodeID kv.NodeID) error {
+	return s.Meta.Call(ctx, transport.MethodDeclareNodeLost, &pb.DeclareNodeLostRequest{NodeId: nodeID}, &pb.Empty{})
+}
+
 // RemoveNode starts to drain and remove a store, or removes a meta member.
 func (s *Session) RemoveNode(ctx context.Context, nodeID kv.NodeID) error {
 	return s.Meta.Call(ctx, transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: nodeID}, &pb.Empty{})

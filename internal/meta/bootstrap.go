@@ -57,6 +57,9 @@ func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
 	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))),
 		func(address string) bool { return address == s.config.AdvertiseAddress })
 	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID}
+	if m := s.member.Load(); m != nil {
+		request.NeedsLoggedState = !m.isStarted.Load()
+	}
 	probes := make([]probe, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
@@ -94,6 +97,9 @@ func (s *Server) answerProbe(
 		response.Genesis, response.IsLeader = current.Genesis, m.leader.Load() != nil
 		response.Cluster = &pb.GetClusterResponse{}
 		m.describeCluster(response.Cluster)
+		if request.NeedsLoggedState {
+			response.LoggedState = m.describeLoggedState()
+		}
 		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
 		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
 		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()

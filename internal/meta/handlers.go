@@ -28,18 +28,20 @@ func (s *Server) registerHandlers() {
 		})
 	transport.Handle(s.listener, transport.MethodAttestTerm,
 		transport.Handler[pb.AttestTermRequest, pb.Empty]{ServeInline: s.attestTerm})
-	transport.HandleFunc(s.listener, methodJoinCluster, requireLeader(s, (*leader).joinCluster))
-	transport.HandleFunc(s.listener, transport.MethodAdvanceOracle, requireLeader(s, (*leader).advanceOracle))
+	transport.HandleFunc(s.listener, methodJoinCluster, requireWitnesses(s, (*leader).joinCluster))
+	transport.HandleFunc(s.listener, transport.MethodAdvanceOracle, requireWitnesses(s, (*leader).advanceOracle))
 	transport.HandleFunc(s.listener, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetNodes, requireLeader(s, (*leader).getNodes))
 	transport.HandleFunc(s.listener, transport.MethodRegisterStore,
-		checkPositions(s, requireLeader(s, (*leader).registerStore)))
+		checkPositions(s, requireWitnesses(s, (*leader).registerStore)))
 	transport.HandleFunc(s.listener, transport.MethodStoreHeartbeat,
 		checkPositions(s, requireLeader(s, (*leader).receiveHeartbeat)))
-	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireLeader(s, (*leader).allocateRangeIDs))
-	transport.HandleFunc(s.listener, transport.MethodSetHold, requireLeader(s, (*leader).setHold))
-	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireLeader(s, (*leader).deleteHold))
+	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireWitnesses(s, (*leader).allocateRangeIDs))
+	transport.HandleFunc(s.listener, transport.MethodSetHold, requireWitnesses(s, (*leader).setHold))
+	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireWitnesses(s, (*leader).deleteHold))
 	transport.HandleFunc(s.listener, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
+	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireWitnesses(s, (*leader).updateFences))
+	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireLeader(s, (*leader).declareNodeLost))
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
 	transport.HandleFunc(s.listener, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
@@ -64,12 +66,14 @@ func requireLeader[Request, Response any](
 // member does so, because a member with an old disk has to find out before it is elected.
 func checkPositions[Request, Response any, RequestPointer interface {
 	*Request
+	GetNodeId() kv.NodeID
 	GetMetaPositions() []*pb.LogPosition
 }](s *Server, serve serveFunc[Request, Response],
 ) serveFunc[Request, Response] {
 	return func(ctx context.Context, request *Request, response *Response) error {
 		if m := s.member.Load(); m != nil {
-			if err := m.receiveStorePositions(RequestPointer(request).GetMetaPositions()); err != nil {
+			sender := RequestPointer(request)
+			if err := m.receiveStorePositions(sender.GetNodeId(), sender.GetMetaPositions()); err != nil {
 				return s.convertError(multiraft.ErrNotLeader)
 			}
 		}

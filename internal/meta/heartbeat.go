@@ -39,6 +39,7 @@ func (l *leader) receiveHeartbeat(
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
 
 	response.DirectoryTerm, response.MetaPositions = l.term, l.listMemberPositions()
+	response.DownNodeIds = current.ListDownStoreIDs()
 	response.ReadSafePoint, response.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
 	response.RemovalCheck = l.removalCheck.recordHeartbeat(request)
 	if l.needsFirstRange(current, request) {

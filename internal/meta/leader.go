@@ -37,6 +37,7 @@ type leader struct {
 	directory    directory.Directory
 	stores       storeTable
 	gcRound      gcRound
+	witnesses    witnessState
 	removalCheck removalCheck
 	executor     *placement.Executor
 	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
@@ -71,15 +72,20 @@ func (l *leader) getState() state.State { return l.machine.getState() }
 
 // RaiseBound implements oracle.Group.
 func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
-	l.startProposal(
-		&pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{RaiseOracleBound: bound}},
-		func(err error) {
-			if errors.Is(err, multiraft.ErrOutcomeUnknown) {
-				err = multiraft.ErrNotLeader // The waiting requests had no effect, whatever becomes of the bound.
-			}
-			done(err)
-		},
-	)
+	finish := func(err error) {
+		if errors.Is(err, multiraft.ErrOutcomeUnknown) || errors.Is(err, context.Canceled) {
+			err = multiraft.ErrNotLeader // The waiting requests had no effect, whatever becomes of the bound.
+		}
+		done(err)
+	}
+	command := &pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{RaiseOracleBound: bound}}
+	l.startProposal(command, func(err error) {
+		if err != nil {
+			finish(err)
+		} else if !l.host.StartGoroutine(func() { finish(l.waitForWitnesses(l.ctx)) }) {
+			finish(multiraft.ErrNotLeader)
+		}
+	})
 }
 
 // ConfirmLeadership implements oracle.Group.

@@ -42,10 +42,10 @@ type member struct {
 	clusterCheck clusterCheck // Only the goroutine of serveRequests uses it.
 	isDiskFull   atomic.Bool
 
-	isStarted       atomic.Bool
-	hasStoreContact atomic.Bool
-	leaderNodeID    atomic.Uint32
-	leader          atomic.Pointer[leader]
+	isStarted    atomic.Bool
+	diskCheck    diskCheck
+	leaderNodeID atomic.Uint32
+	leader       atomic.Pointer[leader]
 
 	positionMutex  sync.Mutex
 	storePositions map[kv.NodeID]*pb.LogPosition // The highest position of each meta member that a store has sent.
@@ -124,7 +124,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		FS: s.config.FS, Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
-		Logger: s.logger, Metrics: registerer, OnFailure: m.stop,
+		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
 	})
 	if err != nil || stored.AppliedIndex == 0 {
 		return err
@@ -173,21 +173,24 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	return nil
 }
 
-// consultPeers returns an error if a peer knows that this member must not serve.
-func (m *member) consultPeers(ctx context.Context) (hasLeader bool, err error) {
+// consultPeers returns the answers of the peers that have opened their logs, or an error if one knows that this
+// member must not serve.
+func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 	current := m.machine.getState()
 	answers := m.server.probeMembers(ctx, m.listPeerAddresses())
 	err = cmp.Or(m.clusterCheck.checkProbes(&m.server.config, answers, m.leaderNodeID.Load() != 0),
 		m.checkRecord(current.GetNode(m.nodeID), current.IsExcludedMember(m.nodeID)))
 	for _, answer := range answers {
 		if err == nil && answer.GetClusterId() == current.Genesis.ClusterId {
-			hasLeader = hasLeader || answer.IsLeader
+			if answer.Genesis != nil {
+				opened = append(opened, answer)
+			}
 			if err = m.checkRecord(answer.Caller, answer.IsCallerExcluded); err == nil {
 				err = m.checkPositions(answer.CallerPositions)
 			}
 		}
 	}
-	return hasLeader, err
+	return opened, err
 }
 
 // checkRecord lets a replaced member run until isExcluded, because the group may have no quorum without it.

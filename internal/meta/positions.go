@@ -2,8 +2,9 @@ package meta
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -13,27 +14,68 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const (
-	// Without a leader to ask, a restarted member waits up to storeContactTimeout for positions from a store, and then
-	// storeContactPeriod for those of the other stores.
-	storeContactTimeout = 1500 * time.Millisecond
-	storeContactPeriod  = 200 * time.Millisecond
-	maxAskedStoreCount  = 16
-)
+// Without a leader, a restarted member that needs no store still waits up to storeContactTimeout for the stores, which
+// can reveal that all members have old disks.
+const storeContactTimeout = 1500 * time.Millisecond
 
-// verifyDisk compares the local log with what the peers and the stores remember of it. A leader has merged the
-// stores' records. Otherwise the member asks the stores of its checkpoint, and checks the requests of any others.
+// diskCheck is the evidence that a restarted member has collected about its disk.
+type diskCheck struct {
+	// newestState is the newest state at the end of the local log or of a peer's. An old disk lacks later nodes.
+	newestState atomic.Pointer[pb.MetaState]
+	// storeAnswers maps a store's id to false while a call is in progress, and to true once it has found the log current.
+	storeAnswers sync.Map
+}
+
+// replayLog sets newestState from the local log, without changing the applied state.
+func (m *member) replayLog() error {
+	stored := m.machine.getState()
+	replayed := newMachine(nil, stored, nil)
+	if stored.AppliedIndex > 0 {
+		if err := m.host.ReplayLog(groupID, stored.AppliedIndex, replayed); err != nil {
+			return err
+		}
+	}
+	m.diskCheck.newestState.Store(replayed.getState().MetaState)
+	return nil
+}
+
+func (m *member) getNewestState() state.State {
+	applied, newest := m.machine.getState(), m.diskCheck.newestState.Load()
+	if newest.GetAppliedIndex() > applied.AppliedIndex {
+		return state.State{MetaState: newest}
+	}
+	return applied
+}
+
+// describeLoggedState returns what a restarted peer needs of the newest state.
+func (m *member) describeLoggedState() *pb.MetaState {
+	newest := m.getNewestState()
+	return &pb.MetaState{
+		AppliedIndex: newest.AppliedIndex, Membership: newest.Membership, Nodes: newest.Nodes,
+		Positions: newest.Positions, DownStores: newest.DownStores,
+	}
+}
+
+// verifyDisk compares the local log with what the peers and the stores remember of it. It waits, without a timeout,
+// until the member has no majority with the voters that do not answer, or a majority of the stores has answered.
 func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
+	if err := m.replayLog(); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(storeContactTimeout); ; {
 		m.askStores()
-		hasLeader, err := m.consultPeers(ctx)
+		answers, err := m.consultPeers(ctx)
 		if err != nil {
 			return err
 		}
-		if m.hasStoreContact.Load() && time.Until(deadline) > storeContactPeriod {
-			deadline = time.Now().Add(storeContactPeriod)
+		for _, answer := range answers {
+			if answer.LoggedState.GetAppliedIndex() > m.getNewestState().AppliedIndex {
+				m.diskCheck.newestState.Store(answer.LoggedState)
+			}
 		}
-		if isNew || hasLeader || !time.Now().Before(deadline) {
+		hasWaited := slices.ContainsFunc(answers, probe.GetIsLeader) || !time.Now().Before(deadline)
+		if all, _ := listWitnesses(m.getNewestState()); isNew || m.hasStoreMajority() && (hasWaited || len(all) > 0) ||
+			hasWaited && m.hasEnoughVoters(answers) {
 			return ctx.Err()
 		}
 		if err := retry.Sleep(ctx, probeInterval); err != nil {
@@ -42,17 +84,66 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 	}
 }
 
-// askStores requests the meta positions of some stores in the background. An answer may stop the member.
+// hasEnoughVoters reports whether every majority of the voters includes a peer that is among answers.
+func (m *member) hasEnoughVoters(answers []probe) bool {
+	membership := m.getNewestState().Membership
+	for _, voters := range [][]kv.ReplicaID{membership.GetVoters(), membership.GetOutgoingVoters()} {
+		unanswered := slices.DeleteFunc(slices.Clone(voters), func(voter kv.ReplicaID) bool {
+			return slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == kv.GetNodeID(voter) })
+		})
+		if len(unanswered) > len(voters)/2 {
+			return false
+		}
+	}
+	return membership != nil
+}
+
+// hasStoreMajority reports whether a majority of all stores, or of those that were up, has found the log current. A
+// cluster that has never had a store needs none.
+func (m *member) hasStoreMajority() bool {
+	hasMajority := func(stores []*pb.NodeRecord) bool {
+		answerCount := 0
+		for _, store := range stores {
+			if hasAnswered, _ := m.diskCheck.storeAnswers.Load(store.NodeId); hasAnswered == true {
+				answerCount++
+			}
+		}
+		return answerCount > len(stores)/2
+	}
+	newest := m.getNewestState()
+	all, up := listWitnesses(newest)
+	return newest.AppliedIndex > 0 && (len(all) == 0 || hasMajority(all) || hasMajority(up))
+}
+
+// isPeerDispensable implements multiraft.Config.IsPeerDispensable.
+func (m *member) isPeerDispensable(kv.NodeID) bool {
+	m.askStores()
+	return m.hasStoreMajority()
+}
+
+// askStores calls the stores that have not answered yet, in the background. An answer may stop the member.
 func (m *member) askStores() {
-	stores := slices.Collect(m.machine.getState().ListStores())
-	for _, index := range rand.Perm(len(stores))[:min(len(stores), maxAskedStoreCount)] {
-		m.goroutines.Go(func() {
-			peer, response := m.server.pool.GetPeer(stores[index].Address, transport.LaneBulk), &pb.LogPositions{}
-			if peer.Call(m.ctx, transport.MethodGetMetaPositions, &pb.Empty{}, response, probeTimeout) == nil {
-				_ = m.receiveStorePositions(response.Positions)
+	all, _ := listWitnesses(m.getNewestState())
+	for _, store := range all {
+		if _, isAsked := m.diskCheck.storeAnswers.LoadOrStore(store.NodeId, false); isAsked {
+			continue
+		}
+		m.host.StartGoroutine(func() {
+			if m.exchangePositions(store, nil) != nil {
+				m.diskCheck.storeAnswers.CompareAndDelete(store.NodeId, false)
 			}
 		})
 	}
+}
+
+// exchangePositions makes store save positions, and checks the positions that it remembers.
+func (m *member) exchangePositions(store *pb.NodeRecord, positions []*pb.LogPosition) error {
+	request, response := &pb.MetaPositionsRequest{NodeId: store.NodeId, Positions: positions}, &pb.LogPositions{}
+	peer := m.server.pool.GetPeer(store.Address, transport.LaneRequest)
+	if err := peer.Call(m.ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
+		return err
+	}
+	return m.receiveStorePositions(store.NodeId, response.Positions)
 }
 
 // checkPositions stops the member if one of positions proves that its disk was rolled back.
@@ -70,14 +161,14 @@ func (m *member) checkPositions(positions []*pb.LogPosition) error {
 	return nil
 }
 
-func (m *member) receiveStorePositions(positions []*pb.LogPosition) error {
+func (m *member) receiveStorePositions(storeID kv.NodeID, positions []*pb.LogPosition) error {
 	if err := m.checkPositions(positions); err != nil {
 		return err
 	}
-	if len(positions) > 0 {
-		m.hasStoreContact.Store(true)
+	current := m.getNewestState()
+	if current.GetNode(storeID) != nil {
+		m.diskCheck.storeAnswers.Store(storeID, true)
 	}
-	current := m.machine.getState()
 	m.positionMutex.Lock()
 	defer m.positionMutex.Unlock()
 	for _, position := range positions {
@@ -91,16 +182,16 @@ func (m *member) receiveStorePositions(positions []*pb.LogPosition) error {
 
 // listKnownPositions returns what the replicated state, the stores and the host remember of the meta member nodeID.
 func (m *member) listKnownPositions(nodeID kv.NodeID) []*pb.LogPosition {
-	positions := append(m.host.ListPeerPositions(), m.machine.getState().GetPosition(nodeID))
+	positions := append(m.host.ListPeerPositions(), m.getNewestState().GetPosition(nodeID))
 	m.positionMutex.Lock()
 	defer m.positionMutex.Unlock()
 	return slices.DeleteFunc(append(positions, m.storePositions[nodeID]),
 		func(position *pb.LogPosition) bool { return position == nil || position.NodeId != nodeID })
 }
 
-// listMemberPositions returns the newest known position of each meta member that is not retired.
+// listMemberPositions returns the newest known position of each meta member that is not excluded.
 func (m *member) listMemberPositions() []*pb.LogPosition {
 	current := m.machine.getState()
 	return slices.DeleteFunc(append(m.host.ListPeerPositions(), m.host.GetPosition()),
-		func(position *pb.LogPosition) bool { return state.IsRetired(current.GetNode(position.NodeId)) })
+		func(position *pb.LogPosition) bool { return current.IsExcludedMember(position.NodeId) })
 }

@@ -82,7 +82,9 @@ func NewServer(config node.Config) (*Server, error) {
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
 	err := s.runMember(ctx)
-	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
+	// Only an entry that was not witnessed, and so not acknowledged, can be in conflict.
+	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, multiraft.ErrLogConflict) ||
+		errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
 		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
 		if err = s.directory.RetireNodeID(); err == nil {
 			err = s.runMember(ctx)
@@ -104,7 +106,8 @@ func (s *Server) CheckHealth() error {
 	case m == nil:
 		return errors.New(*s.idleReason.Load())
 	case !m.isStarted.Load():
-		return errors.New("the meta member is comparing its disk with what its peers and the stores remember")
+		return errors.New("the meta member is comparing its disk with what its peers and the stores remember: " +
+			"it needs the other members, or a majority of the stores, to be running")
 	case m.machine.getState().AppliedIndex == 0:
 		return fmt.Errorf("meta member node_id=%d waits for its first snapshot from the leader", m.nodeID)
 	case m.leaderNodeID.Load() == 0:

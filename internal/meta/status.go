@@ -70,6 +70,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.ClusterId, b.Settings = b.current.Genesis.ClusterId, b.current.GetSettings()
 	b.OracleLeaderAddress = l.server.config.AdvertiseAddress
 	stores := l.listStores(b.current)
+	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)
 	b.addMembers(liveMembers)
 	b.addStores(&l.directory, stores)
@@ -205,7 +206,9 @@ func summarizeRanges(current state.State, ranges *directory.Directory, stores []
 	for _, store := range stores {
 		isUp[store.NodeID] = store.IsUp
 	}
-	return ranges.GetSummary(int(current.GetSettings().ReplicaCount), isUp)
+	summary := ranges.GetSummary(int(current.GetSettings().ReplicaCount), isUp)
+	summary.UnavailableCount += countSuspendedRanges(current, ranges, isUp)
+	return summary
 }
 
 func (b statusBuilder) addRanges(ranges *directory.Directory, stores []storeView) {

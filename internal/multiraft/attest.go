@@ -52,5 +52,5 @@ func (l *VoterList) IsCurrent() bool {
 // AttestTerm reports whether this replica is voter and knows no term above term. It relies on invariant 2.
 func (g *Group) AttestTerm(voter Voter, term uint64) bool {
 	return g.replicaID == voter.ReplicaID && g.host.isRunning() && g.host.log.GetPosition().Nonce == voter.Nonce &&
-		g.view.Load().canAttest(term)
+		g.mayAttestTerm(term)
 }

@@ -32,6 +32,7 @@ type testCluster struct {
 	nodes                 map[kv.NodeID]*testNode
 	maxLogSize            int64
 	allowsMalformedFrames atomic.Bool
+	lostNodeID            atomic.Uint32 // No restarted node waits for it.
 	oracle                safetyOracle
 	splitOutcome          atomic.Int32 // The result of Split.ResolveOutcome.
 }
@@ -142,7 +143,8 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		NodeID: n.id, ClusterID: 1, Address: getAddress(n.id), Directory: "log", Server: server, Pool: p.pool,
 		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delaySync)),
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
-		IsBusy: n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
+		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
+		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
 		DecodeSplit: c.decodeSplit,
 	}
 	if os.Getenv("PERKV_TEST_LOG") != "" {

@@ -221,7 +221,7 @@ func (h *Host) answerConfirmation(p *peer, f frame) error {
 	h.groupMutex.RLock()
 	for i := uint64(0); len(d.data) > 0; i++ {
 		g, replicaNumber, term := h.groups[d.readVarint()], d.readVarint(), d.readVarint()
-		if g == nil || g.replicaID>>32 != replicaNumber || !g.view.Load().canAttest(term) {
+		if g == nil || g.replicaID>>32 != replicaNumber || !g.mayAttestTerm(term) {
 			reply = appendVarints(reply, i)
 		}
 	}

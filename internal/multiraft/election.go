@@ -119,7 +119,7 @@ func (g *Group) startCampaign() {
 	g.election.remainingTicks = electionTicks + g.getRankDelay()
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
-		g.isBelowVoteFloor(lastTerm, g.lastIndex) {
+		g.isSuspended(g.voters) || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
 		g.queryMembers()
 		return
 	}

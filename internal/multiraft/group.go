@@ -78,6 +78,7 @@ type Group struct {
 
 	catchUpTarget catchUpTarget
 
+	ledTerm   uint64 // The last term in which the replica led, since the node started.
 	election  election
 	successor successor
 	leader    *leaderState // Nil unless role is StateLeader.
@@ -245,7 +246,7 @@ func (g *Group) handleRoleChange() {
 		g.host.metrics.leaderCount.Dec()
 	}
 	if g.role == raft.StateLeader && g.leader == nil {
-		g.leader = &leaderState{term: g.term}
+		g.leader, g.ledTerm = &leaderState{term: g.term}, g.term
 		g.updateFollowers()
 		g.host.metrics.leaderCount.Inc()
 	}

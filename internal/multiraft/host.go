@@ -42,6 +42,12 @@ type Config struct {
 	GetReadDelay func() time.Duration
 	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.
 	DecodeSplit func(command []byte) Split
+	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without
+	// it, a restarted node requires an answer from every peer in its memberships.
+	UpdateFences func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error)
+	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
+	// used only without UpdateFences, and must not block.
+	IsPeerDispensable func(nodeID kv.NodeID) bool
 	// IsBusy, if not nil, reports whether requests wait for this node's resources. Snapshots from and to it then yield.
 	IsBusy         func() bool
 	LoopCount      int
@@ -77,8 +83,9 @@ type Host struct {
 	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
 	hasCaughtUp, isCheckpointRequested                         atomic.Bool
 
-	voteFloors      atomic.Pointer[voteFloors] // Nil on a first start, and after their deadline.
-	syncDelayTicks  atomic.Int32               // The longest recent sync.
+	peerCheck       peerCheck
+	fencer          *fencer      // Nil without Config.UpdateFences.
+	syncDelayTicks  atomic.Int32 // The longest recent sync.
 	addedGroupCount atomic.Uint64
 	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
 
@@ -108,6 +115,8 @@ func OpenHost(config Config) (*Host, error) {
 		confirmer:          newConfirmer(),
 		snapshots:          newSnapshotTransfers(),
 	}
+	h.fencer = newFencer(h)
+	h.peerCheck.state.Store(&checkState{})
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	log, err := wal.Open(wal.Config{
 		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,
@@ -134,8 +143,8 @@ func OpenHost(config Config) (*Host, error) {
 	return h, nil
 }
 
-// Start compares the disk with the recorded positions and with what the peers of its groups remember, waiting up to
-// 10 s for absent peers. It returns ErrStaleDisk, or raises the incarnation and starts the groups.
+// Start compares the disk with the recorded positions and with what the peers remember. It returns ErrStaleDisk, or
+// raises the incarnation and starts the groups. A replica that needs the answer of an absent peer stays suspended.
 func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 	if err := h.verifyDisk(ctx, recorded); err != nil {
 		return err
@@ -155,6 +164,9 @@ func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 	}
 	h.startGoroutine(h.awaitRecovery)
 	h.startGoroutine(h.awaitCatchUp)
+	if h.fencer != nil {
+		h.startGoroutine(h.fencer.runUpdates)
+	}
 	h.startGoroutine(h.runMonitor)
 	h.startGoroutine(h.runTruncation)
 	h.startGoroutine(func() { h.confirmer.runTimer(h.ctx) })
@@ -180,6 +192,9 @@ func (h *Host) startGoroutine(run func()) bool {
 	h.goroutines.Go(run)
 	return true
 }
+
+// StartGoroutine is startGoroutine for work that may begin while the host closes.
+func (h *Host) StartGoroutine(run func()) bool { return h.startGoroutine(run) }
 
 // stopWithError stops the host. OnFailure gets its own goroutine, so that it may call Close.
 func (h *Host) stopWithError(err error) {

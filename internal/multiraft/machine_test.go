@@ -48,6 +48,12 @@ func (o safetyOracle) checkClaim(key, value string) {
 	o.claims[key] = value
 }
 
+func (o safetyOracle) clearClaims() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	clear(o.claims)
+}
+
 // testProcess is one run of a node, and its Application.
 type testProcess struct {
 	node      *testNode

@@ -333,6 +333,7 @@ func TestUnflushedSplitKeepsTheLogOfTheNewGroup(t *testing.T) {
 		checkNoError(t, c.findLeader(2).proposeValue("acknowledged"))
 		c.nodes[1].crash(simnet.CrashSilently)
 		c.nodes[2].crash(simnet.CrashSilently)
+		c.lostNodeID.Store(1)
 		c.startNodes(2, 3)
 		c.waitForConvergence(2, 5*time.Second)
 		checkValues(t, c.findMachine(2, 3), "acknowledged")

@@ -36,6 +36,8 @@ type peer struct {
 	isDisconnected    atomic.Bool // From the last heartbeat. It is no peerStatus, because it must not affect elections.
 	isCatchingUp      atomic.Bool // Likewise.
 
+	isFenced, hasFrameSinceFence atomic.Bool // See fencer.
+
 	positionMutex sync.Mutex
 	position      wal.Position // The highest that the peer has sent.
 
@@ -73,10 +75,15 @@ func (h *Host) listPeers() []*peer {
 }
 
 func (p *peer) getStatus() peerStatus {
-	if p.silentTicks.Load() >= unreachableTicks {
+	if p.isSilent() {
 		return peerUnreachable
 	}
 	return peerStatus(p.reportedStatus.Load())
+}
+
+// isSilent reports whether no Raft message from a monitored peer gets through.
+func (p *peer) isSilent() bool {
+	return p.silentTicks.Load() >= unreachableTicks || p.isFenced.Load() && p.isMonitored()
 }
 
 func (p *peer) isReachable() bool { return p.getStatus()&peerUnreachable == 0 }
@@ -108,6 +115,9 @@ func (p *peer) getRoute() *route {
 
 // sendFrame reports whether the frame was queued. It does not keep body.
 func (p *peer) sendFrame(method transport.Method, body []byte) bool {
+	if method == methodMessages && p.isFenced.Load() {
+		return false
+	}
 	h, route := p.host, p.getRoute()
 	return route != nil && h.ctx.Err() == nil && route.connection.Send(method, &frame{
 		from: h.config.NodeID, to: p.nodeID, position: h.log.GetPosition(), startSequence: h.openedPosition.Sequence,
@@ -137,6 +147,11 @@ func (h *Host) handleFrames(method transport.Method, receive func(*peer, frame) 
 		p.setAddress(f.address)
 		if p.silentTicks.Load() != 0 {
 			p.silentTicks.Store(0)
+		}
+		if p.isFenced.Load() { // After recordPosition, so that a new fence covers every frame that passes.
+			if p.recordFencedFrame(); method == methodMessages {
+				return nil
+			}
 		}
 		return receive(p, f)
 	})
@@ -169,7 +184,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 
 func (p *peer) sendHeartbeat() {
 	body, _ := (&pb.RaftHeartbeat{
-		NeedsHeartbeats: p.groupCount.Load() > 0, IsReceiverSilent: p.silentTicks.Load() >= unreachableTicks,
+		NeedsHeartbeats: p.groupCount.Load() > 0, IsReceiverSilent: p.isSilent(),
 		IsStalled: p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
 		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(),

@@ -3,11 +3,11 @@ package multiraft
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/errgroup"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/wal"
@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	absentPeerTimeout     = 10 * time.Second
+	// absentPeerTimeout bounds only the wait in Start. Replicas that need an absent peer stay suspended after it.
+	absentPeerTimeout     = 500 * time.Millisecond
 	positionQueryInterval = 20 * time.Millisecond
 )
 
@@ -93,105 +94,128 @@ func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest,
 	}
 	p := h.getPeer(request.FromNodeId)
 	p.setAddress([]byte(request.FromAddress))
-	reply.Position, reply.LogEnds = p.getPosition(), h.listLogEnds()
+	reply.Position, reply.ReceiverPosition, reply.IsRecovering = p.getPosition(), h.GetPosition(), !h.isRecovered.Load()
+	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering)
 	return nil
 }
 
-// verifyDisk compares the log with recorded and with the peers' records. It also waits for a peer that refuses
-// connections, because a firewall in front of a live peer does the same.
+// verifyDisk compares the log with recorded, and starts the comparison with the peers.
 func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error {
-	hasStartedBefore := h.openedPosition.Incarnation != 0
 	for _, position := range recorded {
 		if err := h.CheckPosition(position); err != nil {
 			return err
 		}
 	}
-	if !hasStartedBefore {
-		return nil
-	}
-	nodeIDs, err := h.listStartupPeers()
+	isRequired, membershipVersions, err := h.listStartupPeers()
 	if err != nil {
 		return classifyFailure(err)
 	}
-	queryContext, cancel := context.WithTimeout(ctx, absentPeerTimeout)
-	defer cancel()
-	queries, queryContext := errgroup.WithContext(queryContext)
-	var mutex sync.Mutex
-	var peerEnds []*pb.RaftLogEnd
-	for nodeID := range nodeIDs {
-		queries.Go(func() error {
-			response := h.getPeer(nodeID).queryPosition(queryContext)
-			mutex.Lock()
-			defer mutex.Unlock()
-			peerEnds = append(peerEnds, response.LogEnds...)
-			return h.CheckPosition(response.Position)
-		})
+	if h.fencer == nil {
+		return h.startPeerCheck(ctx, isRequired, membershipVersions)
 	}
-	if err := queries.Wait(); err != nil {
+	// An old disk does not list the peers that the node got later.
+	if isRequired, err = h.fencer.loadRecord(ctx); err != nil {
 		return err
 	}
-	h.voteFloors.Store(h.newVoteFloors(peerEnds))
-	return ctx.Err()
+	if err := h.startPeerCheck(ctx, isRequired, membershipVersions); err != nil {
+		return err
+	}
+	return h.fencer.saveRecord(ctx)
 }
 
-// listStartupPeers returns the other nodes of each group's last committed membership. The loops are not running yet.
-func (h *Host) listStartupPeers() (map[kv.NodeID]bool, error) {
+// listStartupPeers returns the other nodes of each group's last committed membership, and the version of each
+// membership. It returns none on a first start. The loops are not running yet.
+func (h *Host) listStartupPeers() (map[kv.NodeID]bool, map[uint64]uint64, error) {
 	h.groupMutex.Lock()
 	checkpoints := h.startupCheckpoints
 	h.startupCheckpoints = map[uint64]Checkpoint{}
 	h.groupMutex.Unlock()
-	nodeIDs := map[kv.NodeID]bool{}
+	nodeIDs, membershipVersions := map[kv.NodeID]bool{}, map[uint64]uint64{}
+	if h.openedPosition.Incarnation == 0 {
+		return nodeIDs, membershipVersions, nil
+	}
 	for groupID, checkpoint := range checkpoints {
-		membership, err := readCommittedMembership(h.log.GetGroup(groupID), checkpoint)
-		if err != nil {
-			return nil, err
+		log, membership := h.log.GetGroup(groupID), checkpoint.Membership
+		_, _, commit := log.GetHardState()
+		if err := visitEntries(log, checkpoint.Index, commit, func(entry *raftpb.Entry) (err error) {
+			if entry.GetType() == raftpb.EntryConfChangeV2 {
+				_, membership, err = decodeMembershipChange(entry.Data)
+			}
+			return err
+		}); err != nil {
+			return nil, nil, err
 		}
+		membershipVersions[groupID] = getVersionNumber(membership)
 		for _, member := range kv.ListReplicas(membership) {
 			nodeIDs[kv.GetNodeID(member)] = true
 		}
 	}
 	delete(nodeIDs, h.config.NodeID)
-	return nodeIDs, nil
+	return nodeIDs, membershipVersions, nil
 }
 
-func readCommittedMembership(log *wal.GroupLog, checkpoint Checkpoint) (*pb.Membership, error) {
+// EntryApplier is the part of a StateMachine that ReplayLog needs.
+type EntryApplier interface {
+	ApplyCommands(index, term uint64, commands []Command) error
+	ApplyMembership(index, term uint64, membership *pb.Membership) error
+}
+
+// ReplayLog passes the entries of groupID after appliedIndex that are known to be committed to applier. Call it before
+// Start.
+func (h *Host) ReplayLog(groupID, appliedIndex uint64, applier EntryApplier) error {
+	log := h.log.GetGroup(groupID)
+	_, _, commit := log.GetHardState()
+	return classifyFailure(visitEntries(log, appliedIndex, commit, func(entry *raftpb.Entry) error {
+		if entry.GetType() != raftpb.EntryConfChangeV2 {
+			return applier.ApplyCommands(entry.GetIndex(), entry.GetTerm(), appendCommands(nil, entry.Data))
+		}
+		_, membership, err := decodeMembershipChange(entry.Data)
+		if err != nil {
+			return err
+		}
+		return applier.ApplyMembership(entry.GetIndex(), entry.GetTerm(), membership)
+	}))
+}
+
+// appendCommands appends the commands that the data of an entry encodes.
+func appendCommands(commands []Command, data []byte) []Command {
+	for d := (decoder{data: data}); len(d.data) > 0; {
+		commands = append(commands, Command{Data: d.readBytes()})
+	}
+	return commands
+}
+
+// visitEntries calls visit for each entry of log whose index is in (appliedIndex, commit].
+func visitEntries(log *wal.GroupLog, appliedIndex, commit uint64, visit func(*raftpb.Entry) error) error {
 	firstIndex, _ := log.FirstIndex()
 	lastIndex, _ := log.LastIndex()
-	_, _, commit := log.GetHardState()
-	membership, endIndex := checkpoint.Membership, min(commit, lastIndex)+1
-	for index := max(checkpoint.Index+1, firstIndex); index < endIndex; {
+	for index, endIndex := max(appliedIndex+1, firstIndex), min(commit, lastIndex)+1; index < endIndex; {
 		entries, err := log.Entries(index, endIndex, maxApplySize)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, entry := range entries {
-			if entry.GetType() != raftpb.EntryConfChangeV2 {
-				continue
-			}
-			if _, membership, err = decodeMembershipChange(entry.Data); err != nil {
-				return nil, err
+			if err := visit(entry); err != nil {
+				return err
 			}
 		}
 		index += uint64(len(entries))
 	}
-	return membership, nil
+	return nil
 }
 
-// queryPosition asks the peer for its record of this node and its log ends. The result is empty if ctx ends first.
-func (p *peer) queryPosition(ctx context.Context) *pb.RaftPositionResponse {
-	config := &p.host.config
-	request := &pb.RaftPositionRequest{FromNodeId: config.NodeID, ToNodeId: p.nodeID, FromAddress: config.Address}
-	var response pb.RaftPositionResponse
-	err := p.host.pollUntil(ctx, positionQueryInterval, func() (bool, error) {
-		route := p.getRoute()
-		if route != nil && route.connection.Call(ctx, methodGetPosition, request, &response, time.Second) == nil {
-			return true, nil
+// GetFullyReplicatedIndex returns the last index that every voter has synced, or ErrNotLeader outside term.
+func (g *Group) GetFullyReplicatedIndex(ctx context.Context, term uint64) (uint64, error) {
+	return callOnLoop(ctx, g.loop, func() (uint64, error) {
+		if !g.isLeader() || g.term != term {
+			return 0, ErrNotLeader
 		}
-		p.resolveAddress()
-		return false, nil
+		index := g.lastIndex
+		g.raft.WithProgress(func(_ uint64, kind raft.ProgressType, progress tracker.Progress) {
+			if kind == raft.ProgressTypePeer {
+				index = min(index, progress.Match)
+			}
+		})
+		return index, nil
 	})
-	if err != nil {
-		p.host.logger.Warn("peer did not answer the log position query", "peer_id", p.nodeID, "error", err)
-	}
-	return &response
 }

@@ -46,7 +46,9 @@ func (g *Group) handleReady() {
 			needsSnapshot = true
 		case raftpb.MsgVote:
 			// Otherwise a candidate could win, forget its term in a crash, and win the same term again.
-			g.loop.sendAfterSync(new(convertFromRaft(g.id, m)))
+			g.loop.sendAfterSync(g.newVoteRequest(m))
+		case raftpb.MsgPreVote:
+			g.loop.sendMessage(g.newVoteRequest(m))
 		default:
 			g.sendRaftMessage(m, needsReply)
 		}
@@ -181,10 +183,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) bool {
 		return g.applyMembershipChange(entry)
 	}
 	index, term := entry.GetIndex(), entry.GetTerm()
-	commands := g.loop.commands
-	for d := (decoder{data: entry.Data}); len(d.data) > 0; {
-		commands = append(commands, Command{Data: d.readBytes()})
-	}
+	commands := appendCommands(g.loop.commands, entry.Data)
 	if !g.checkError(g.stateMachine.ApplyCommands(index, term, commands)) {
 		return false
 	}

@@ -41,7 +41,7 @@ func (g *Group) handleMessage(m *message) {
 		g.removeAfterApply()
 		return
 	}
-	if g.rejectRemovedSender(m) {
+	if g.rejectRemovedSender(m) || !g.admitAfterRestart(m) {
 		return
 	}
 	needsReply := true
@@ -93,6 +93,9 @@ func (g *Group) handleMessage(m *message) {
 		if g.host.isResigning.Load() {
 			return
 		}
+	}
+	if m.kind == raftpb.MsgApp && !g.checkError(g.checkCommittedPrefix(m)) {
+		return
 	}
 	if (m.kind == raftpb.MsgApp || m.kind == raftpb.MsgHeartbeat) && m.term >= g.term {
 		g.election.leaderIncarnation = m.incarnation

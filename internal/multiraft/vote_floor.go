@@ -1,25 +1,23 @@
 package multiraft
 
 import (
-	"slices"
-	"time"
+	"errors"
+	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // No position record reveals a disk that lost only its last syncs, if its peers have restarted too or never got a frame
-// after those syncs. The peers' logs still hold the lost entries. So for voteFloorDuration after it starts, a node
-// helps to elect only a replica whose log is as recent as each that its peers reported. That is never needed for an
-// intact disk, and delays an election only if the most recent log becomes unreachable in that time.
-//
-// The duration lets a peer that answered wait for its own absent peers, and then win.
-const voteFloorDuration = absentPeerTimeout + 3*time.Second
+// after those syncs. The peers' logs still hold the lost entries. So until its log has reached the ends that its peers
+// reported, which are its floors, a restarted node helps to elect only a replica whose log is as recent, and follows no
+// leader of an earlier term.
 
-// voteFloors is immutable once the host has started.
-type voteFloors struct {
-	byGroup  map[uint64][]*pb.RaftLogEnd
-	deadline time.Time
-}
+// ErrLogConflict reports that a leader lacks an entry that this replica knows to be committed. The leader was elected
+// by a node that had lost the entry, so this disk may hold the only copy.
+var ErrLogConflict = errors.New("the leader's log conflicts with a committed entry")
 
 func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
 	h.log.VisitLogEnds(func(groupID, replicaID, term, index uint64) {
@@ -28,37 +26,141 @@ func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
 	return ends
 }
 
-// newVoteFloors keeps those of peerEnds that are ahead of the local log. A group without a local log is included,
-// because the disk may have lost the split that created it.
-func (h *Host) newVoteFloors(peerEnds []*pb.RaftLogEnd) *voteFloors {
-	floors := &voteFloors{byGroup: map[uint64][]*pb.RaftLogEnd{}, deadline: time.Now().Add(voteFloorDuration)}
-	localEnds := map[uint64]*pb.RaftLogEnd{}
-	for _, end := range h.listLogEnds() {
-		localEnds[end.GroupId] = end
+// listSharedLogEnds returns the ends of the groups in which this node and p vote, or all ends if isRecovering. A
+// replica that does not know itself as a voter cannot be elected, and is never the only other holder of a commit: it
+// counted only in a joint membership, whose other half holds the entry too.
+func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLogEnd) {
+	allEnds := h.listLogEnds()
+	h.groupMutex.RLock()
+	defer h.groupMutex.RUnlock()
+	for _, end := range allEnds {
+		g := h.groups[end.GroupId]
+		if g == nil || !isRecovering && !g.view.Load().voters.isSharedWith(p) {
+			continue
+		}
+		if g.recovered.vote == g.replicaID {
+			end.CampaignTerm = g.recovered.term
+		}
+		ends = append(ends, end)
 	}
-	for _, end := range peerEnds {
-		if local := localEnds[end.GroupId]; isLogEndAfter(end, local.GetTerm(), local.GetIndex()) {
-			floors.byGroup[end.GroupId] = append(floors.byGroup[end.GroupId], end)
+	return ends
+}
+
+func indexLogEnds(ends []*pb.RaftLogEnd) map[uint64]*pb.RaftLogEnd {
+	byGroup := make(map[uint64]*pb.RaftLogEnd, len(ends))
+	for _, end := range ends {
+		byGroup[end.GroupId] = end
+	}
+	return byGroup
+}
+
+// listUnreachedEnds returns those of peerEnds that are ahead of the local log. A group without a local log is
+// included, because the disk may have lost the split that created it.
+func (h *Host) listUnreachedEnds(peerEnds map[uint64]*pb.RaftLogEnd) map[uint64]*pb.RaftLogEnd {
+	if len(peerEnds) == 0 {
+		return nil
+	}
+	localEnds, unreached := indexLogEnds(h.listLogEnds()), map[uint64]*pb.RaftLogEnd{}
+	for groupID, end := range peerEnds {
+		if local := localEnds[groupID]; isLogEndAfter(end, local.GetTerm(), local.GetIndex()) {
+			unreached[groupID] = end
 		}
 	}
-	return floors
+	return unreached
 }
 
 func isLogEndAfter(end *pb.RaftLogEnd, term, index uint64) bool {
 	return end.Term > term || end.Term == term && end.Index > index
 }
 
-// isBelowVoteFloor reports whether a candidate whose log ends at term and index must wait for a more recent voter.
-func (g *Group) isBelowVoteFloor(term, index uint64) bool {
-	floors := g.host.voteFloors.Load()
-	if floors == nil {
-		return false
-	} else if time.Now().After(floors.deadline) {
-		g.host.voteFloors.Store(nil)
+// hasVoteFloor reports whether isMatch holds for one of the group's floors. Any goroutine may call it.
+func (g *Group) hasVoteFloor(isMatch func(*pb.RaftLogEnd) bool) bool {
+	state := g.host.peerCheck.state.Load()
+	if len(state.pendingNodeIDs) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(floors.byGroup[g.id], func(end *pb.RaftLogEnd) bool {
-		mayBeElected := g.stateMachine == nil || slices.Contains(g.voters.replicaIDs, end.ReplicaId)
-		return mayBeElected && isLogEndAfter(end, term, index)
+	for _, result := range state.peers {
+		// A peer that is not required may hold what the node has acknowledged to one that has not answered.
+		if floor := result.floors[g.id]; floor != nil && (result.isRequired || state.hasUnansweredPeer) && isMatch(floor) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBelowVoteFloor reports whether a candidate whose log ends at term and index must wait for a more recent voter.
+func (g *Group) isBelowVoteFloor(term, index uint64) bool {
+	return g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool {
+		return !isRemovedFrom(g.membership, floor.ReplicaId) && isLogEndAfter(floor, term, index)
 	})
+}
+
+// maySupportTerm reports whether the replica may acknowledge or attest for a leader of term. Any goroutine may call it.
+func (g *Group) maySupportTerm(voters *voterSet, term uint64) bool {
+	return !g.isSuspended(voters) && !g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool { return floor.Term > term })
+}
+
+// mayAttestTerm reports whether the replica knows no term above term, and cannot have forgotten one.
+func (g *Group) mayAttestTerm(term uint64) bool {
+	view := g.view.Load()
+	if view.voters.isUnknown() && g.host.peerCheck.state.Load().hasUnansweredPeer {
+		return false // The disk may have lost the whole replica.
+	}
+	return view.canAttest(term) && g.maySupportTerm(view.voters, term)
+}
+
+// admitAfterRestart returns false if an answer to m could contradict a sync that the disk has lost.
+func (g *Group) admitAfterRestart(m *message) bool {
+	switch m.kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, msgCommitNotice, raftpb.MsgTimeoutNow:
+		// A term below the replica's own gets the rejection that deposes the sender.
+		return m.term < g.term || g.maySupportTerm(g.voters, m.term)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		// m.commit is the candidate's membership version. A newer membership may include an unanswered peer.
+		hasUnknownVoters := m.commit > g.voters.version && g.host.peerCheck.state.Load().hasUnansweredPeer
+		return !hasUnknownVoters && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || !g.mayHaveVoted(m))
+	default:
+		return true
+	}
+}
+
+// mayHaveVoted reports whether the disk may have lost a vote for another candidate in the term of request.
+func (g *Group) mayHaveVoted(request *message) bool {
+	for nodeID, result := range g.host.peerCheck.state.Load().peers {
+		if result.ends[g.id].GetCampaignTerm() == request.term && nodeID != kv.GetNodeID(request.from) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkCommittedPrefix returns ErrLogConflict if the append m contradicts an entry at or below the commit index.
+// Package raft acknowledges such an append without comparing terms.
+func (g *Group) checkCommittedPrefix(m *message) error {
+	if m.term < g.term || m.index > g.commit {
+		return nil
+	}
+	// By the log matching property, the last common index decides.
+	index, term := min(m.index+uint64(len(m.entries)), g.commit), m.logTerm
+	if index > m.index {
+		term = m.entries[index-m.index-1].GetTerm()
+	}
+	localTerm, err := g.log.Term(index)
+	if err != nil { // The entry is truncated, and its term was at most that of the commit index.
+		localTerm, _ = g.log.Term(g.commit)
+		localTerm = min(localTerm, term)
+	}
+	if localTerm == term {
+		return nil
+	}
+	return fmt.Errorf("%w: index=%d has term=%d here and term=%d on node_id=%d: keep this data directory, which may "+
+		"hold the only copy of acknowledged writes, and start the node on an empty one",
+		ErrLogConflict, index, localTerm, term, kv.GetNodeID(m.from))
+}
+
+// newVoteRequest puts the version of the candidate's voters in the commit field, which package raft does not use.
+func (g *Group) newVoteRequest(raftMessage *raftpb.Message) *message {
+	request := convertFromRaft(g.id, raftMessage)
+	request.commit = g.voters.version
+	return &request
 }

@@ -15,10 +15,11 @@ type voterSet struct {
 	peers      []*peer // Nil for the local replica.
 	quorum     kv.Quorum
 	selfMask   uint64
+	version    uint64 // Of the membership, plus 1. It is 0 for an uninitialized replica.
 }
 
 func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
-	set := &voterSet{}
+	set := &voterSet{version: getVersionNumber(membership)}
 	for _, replicaID := range kv.ListReplicas(membership) {
 		if slices.Contains(membership.Learners, replicaID) {
 			continue
@@ -39,6 +40,21 @@ func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
 		set.replicaIDs, set.peers = append(set.replicaIDs, replicaID), append(set.peers, p)
 	}
 	return set
+}
+
+func getVersionNumber(membership *pb.Membership) uint64 {
+	if membership == nil {
+		return 0
+	}
+	return membership.Version + 1
+}
+
+// isUnknown reports whether the replica is uninitialized. s may be nil.
+func (s *voterSet) isUnknown() bool { return s == nil || len(s.replicaIDs) == 0 }
+
+// isSharedWith reports whether the local replica and one on p are voters. s may be nil.
+func (s *voterSet) isSharedWith(p *peer) bool {
+	return s != nil && s.selfMask != 0 && slices.Contains(s.peers, p)
 }
 
 func (s *voterSet) hasQuorum(mask uint64) bool { return s.quorum.IsReached(mask) }

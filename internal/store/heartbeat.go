@@ -195,6 +195,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 		s.reporter.requestHeartbeat()
 	}
 	s.metaPositions.mergePositions(response.MetaPositions)
+	s.host.SetDownPeers(response.DownNodeIds)
 	s.reporter.removalCheck.Store(response.RemovalCheck)
 	for _, descriptor := range response.NewerRanges {
 		if view := s.replicas.findSameRange(descriptor); view != nil {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -21,9 +23,11 @@ const (
 // metaPositions holds the highest log position that the store has seen of each meta member. The store sends them back
 // to meta, so that a member with an old disk is detected even if the other members have restarted too.
 type metaPositions struct {
-	directory *datadir.Directory
-	current   atomic.Pointer[pb.LogPositions]
-	saved     *pb.LogPositions
+	directory  *datadir.Directory
+	mergeMutex sync.Mutex // Serializes the writers of current.
+	current    atomic.Pointer[pb.LogPositions]
+	saveMutex  sync.Mutex // Guards saved and the file. No goroutine waits for it.
+	saved      *pb.LogPositions
 }
 
 // loadMetaPositions starts without positions if the file is absent or damaged: other nodes hold copies.
@@ -44,14 +48,24 @@ func loadMetaPositions(directory *datadir.Directory) (*metaPositions, error) {
 
 func (m *metaPositions) listPositions() []*pb.LogPosition { return m.current.Load().Positions }
 
-func (m *metaPositions) servePositions(_ context.Context, _ *pb.Empty, response *pb.LogPositions) error {
-	response.Positions = m.listPositions()
-	return nil
+func (m *metaPositions) servePositions(
+	_ context.Context, request *pb.MetaPositionsRequest, response *pb.LogPositions,
+) error {
+	if nodeID := m.directory.GetIdentity().NodeID; request.NodeId != nodeID {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "address serves node_id=%d: expected node_id=%d", nodeID, request.NodeId)
+	}
+	m.mergePositions(request.CloneVT().Positions)
+	if response.Positions = m.listPositions(); len(request.Positions) == 0 {
+		return nil
+	}
+	return m.writePositions()
 }
 
-// mergePositions keeps the higher position of each member. One goroutine calls it.
+// mergePositions keeps the higher position of each member.
 func (m *metaPositions) mergePositions(received []*pb.LogPosition) {
 	const maxPositionCount = 32 // Members that were replaced long ago are dropped.
+	m.mergeMutex.Lock()
+	defer m.mergeMutex.Unlock()
 	positions := slices.Clone(m.listPositions())
 	for _, position := range received {
 		index := slices.IndexFunc(positions, func(known *pb.LogPosition) bool { return known.NodeId == position.NodeId })
@@ -64,8 +78,20 @@ func (m *metaPositions) mergePositions(received []*pb.LogPosition) {
 	m.current.Store(&pb.LogPositions{Positions: positions[max(len(positions)-maxPositionCount, 0):]})
 }
 
-// savePositions writes the positions if they changed. One goroutine calls it.
+// savePositions is writePositions without the errors that its next call may not have.
 func (m *metaPositions) savePositions() error {
+	if err := m.writePositions(); !fsutil.IsOutOfSpace(err) && !kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+		return err
+	}
+	return nil
+}
+
+// writePositions makes the positions durable if they changed.
+func (m *metaPositions) writePositions() error {
+	if !m.saveMutex.TryLock() {
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "a write of %s is in progress", metaPositionsFile)
+	}
+	defer m.saveMutex.Unlock()
 	current := m.current.Load()
 	if current.EqualVT(m.saved) {
 		return nil
@@ -74,9 +100,8 @@ func (m *metaPositions) savePositions() error {
 	if err == nil {
 		err = m.directory.WriteFile(metaPositionsFile, content)
 	}
-	if fsutil.IsOutOfSpace(err) {
-		return nil // The next call tries again.
+	if err == nil {
+		m.saved = current
 	}
-	m.saved = current
 	return err
 }

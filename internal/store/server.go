@@ -122,7 +122,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	// A restarting meta member asks before any leader can register this store.
 	s.listener.SetClusterID(s.directory.GetIdentity().ClusterID)
 	transport.Handle(s.listener, transport.MethodGetMetaPositions,
-		transport.Handler[pb.Empty, pb.LogPositions]{Serve: positions.servePositions})
+		transport.Handler[pb.MetaPositionsRequest, pb.LogPositions]{Serve: positions.servePositions})
 	transport.HandleFunc(s.listener, transport.MethodProbeStore, s.answerProbe)
 	pool := transport.NewPool(transport.PoolConfig{
 		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger, IsNode: true,

@@ -123,6 +123,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		MinVoterCount: int(s.settings.ReplicaCount),
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,
+		UpdateFences:      s.updateFences,
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 		GetReadDelay:      engineFS.GetReadDelay, DecodeSplit: s.decodeSplit,
 	})
@@ -187,6 +188,7 @@ func (s *store) resignLeadership() {
 	for s.executor.HasBatches() && retry.Sleep(ctx, drainInterval) == nil {
 	}
 	_ = retry.Sleep(ctx, redirectPeriod)
+	s.host.FenceAllPeers()
 	s.host.FlushCheckpoints(ctx)
 }
 
@@ -296,6 +298,9 @@ func (s *store) newDiskFullError() error {
 }
 
 func (s *store) checkHealth() error {
+	if err := s.checkAwaitedPeers(); err != nil {
+		return err
+	}
 	switch {
 	case s.isDiskFull.Load():
 		return s.newDiskFullError()

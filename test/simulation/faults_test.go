@@ -40,6 +40,7 @@ func listFaults() []fault {
 		{"full disk", (*simulation).fillDisks, false},
 		{"add or remove a node", (*simulation).changeNodes, false},
 		{"empty disk", (*simulation).wipeDisk, false},
+		{"old disk", (*simulation).restoreOldDisk, false},
 		{"old or corrupt disk", (*simulation).damageDisk, true},
 		{"no majority", (*simulation).isolateMajority, true},
 	}

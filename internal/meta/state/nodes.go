@@ -179,6 +179,9 @@ func (d Draft) requestRemoval(nodeID kv.NodeID) error {
 		drained := d.GetNode(nodeID).CloneVT()
 		drained.WasDrained = true
 		d.replaceNode(drained)
+		if d.isStoreDown(nodeID) { // A range that waits for nodeID could never remove it.
+			d.addLostNode(nodeID)
+		}
 	}
 	return err
 }

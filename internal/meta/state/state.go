@@ -57,6 +57,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
 		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
+		FenceRecords: s.FenceRecords, LostNodeIds: s.LostNodeIds,
 	}}}
 }
 
@@ -91,6 +92,10 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		d.raiseReadSafePoint(command.RaiseReadSafePoint)
 	case *pb.MetaCommand_SetFirstRange:
 		d.FirstRange = cmp.Or(d.FirstRange, command.SetFirstRange)
+	case *pb.MetaCommand_UpdateFences:
+		return d.updateFences(command.UpdateFences)
+	case *pb.MetaCommand_DeclareNodeLost:
+		return d.declareNodeLost(command.DeclareNodeLost)
 	case *pb.MetaCommand_SetLayout:
 		d.Layout = command.SetLayout
 	default:
@@ -103,15 +108,20 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 	d.UptimeMs = max(d.UptimeMs, tick.GetSample().GetUptimeMs())
 	d.DownStores = tick.DownStores
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
+	d.raisePositions(tick.Positions)
+	d.clearReturnedNodes()
+	d.advanceSafePoints(tick)
+}
+
+func (d Draft) raisePositions(positions []*pb.LogPosition) {
 	d.Positions = slices.Clone(d.Positions)
-	for _, position := range tick.Positions {
+	for _, position := range positions {
 		if index, found := findPosition(d.Positions, position.NodeId); !found {
 			d.Positions = slices.Insert(d.Positions, index, position)
 		} else if IsPositionAhead(position, d.Positions[index]) {
 			d.Positions[index] = position
 		}
 	}
-	d.advanceSafePoints(tick)
 }
 
 // IsPositionAhead reports whether a is later than b in the log of one node. Either may be nil.

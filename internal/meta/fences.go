@@ -1,0 +1,82 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/meta/state"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func (l *leader) updateFences(
+	ctx context.Context, request *pb.UpdateFencesRequest, response *pb.UpdateFencesResponse,
+) error {
+	err := l.getState().CheckStoreID(request.NodeId)
+	if err != nil || request.Record == nil {
+		// A deposed leader may lack the store's registration or the latest records.
+		if err := waitForCallback(ctx, l.ConfirmLeadership); err != nil {
+			return err
+		}
+	} else {
+		err = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_UpdateFences{UpdateFences: request}})
+		response.IsApplied = err == nil
+	}
+	if err != nil && !errors.Is(err, state.ErrFenceVersion) {
+		return err
+	}
+	current := l.getState()
+	response.Record, response.Peers = current.GetFenceRecord(request.NodeId), current.ListStorePeers(request.NodeId)
+	response.RecordedPosition, response.DownNodeIds = current.GetPosition(request.NodeId), current.ListDownStoreIDs()
+	return nil
+}
+
+func (l *leader) declareNodeLost(ctx context.Context, request *pb.DeclareNodeLostRequest, _ *pb.Empty) error {
+	return l.proposeCommand(ctx,
+		&pb.MetaCommand{Command: &pb.MetaCommand_DeclareNodeLost{DeclareNodeLost: request.NodeId}})
+}
+
+// listWaitingStores returns the stores that are up and have yet to compare their logs with that of absent.
+func listWaitingStores(current state.State, stores []storeView, absent storeView) (nodeIDs []kv.NodeID) {
+	if absent.IsUp || current.IsNodeLost(absent.NodeID) {
+		return nil
+	}
+	for _, store := range stores {
+		if store.IsUp && slices.Contains(current.GetFenceRecord(store.NodeID).GetPendingNodeIds(), absent.NodeID) {
+			nodeIDs = append(nodeIDs, store.NodeID)
+		}
+	}
+	return nodeIDs
+}
+
+func (b statusBuilder) addAwaitedStores(stores []storeView) {
+	for _, store := range stores {
+		if nodeIDs := listWaitingStores(b.current, stores, store); len(nodeIDs) > 0 {
+			b.addProblem("the restarted stores %v wait for store %d at %s, which may hold the only copy of their last "+
+				"writes, and do not vote in the ranges that need it: restart it with its data directory; if that is lost "+
+				"for good, run `perkv node declare-lost %[2]d`", nodeIDs, store.NodeID, store.record.Address)
+		}
+	}
+}
+
+// countSuspendedRanges returns the number of ranges whose voters are up in a majority, but only with those that are
+// suspended because they could form one with the voters that are down.
+func countSuspendedRanges(current state.State, ranges *directory.Directory, isUp map[kv.NodeID]bool) int {
+	return ranges.CountRanges(func(voters []kv.NodeID) bool {
+		upCount, waitingCount := 0, 0
+		for _, nodeID := range voters {
+			if !isUp[nodeID] {
+				continue
+			}
+			if upCount++; slices.ContainsFunc(current.GetFenceRecord(nodeID).GetPendingNodeIds(), func(id kv.NodeID) bool {
+				return !isUp[id] && !current.IsNodeLost(id) && slices.Contains(voters, id)
+			}) {
+				waitingCount++
+			}
+		}
+		half := len(voters) / 2
+		return upCount > half && upCount-waitingCount <= half && len(voters)-upCount >= half
+	})
+}

@@ -1,0 +1,277 @@
+package multiraft
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A fence spares a restarted node the wait for a peer. A node fences a peer that is silent: it stops all Raft messages
+// between the two, and then records both log positions outside its own disk, through Config.UpdateFences. A disk that
+// has reached its recorded position has lost nothing that the two nodes share.
+//
+// Invariants:
+//  1. No Raft message passes between two nodes while the record of either has a fence against the other.
+//  2. A peer that was required at a start stays pending in the record, and so required, until its comparison has ended.
+//
+// Timeouts only decide when to fence.
+
+const (
+	// maxFenceSilence keeps a node from adding fences that it could neither record nor lift.
+	maxFenceSilence = 400 * time.Millisecond
+	// fenceRefreshInterval is the period of the checks for lost peers and for newly committed ends.
+	fenceRefreshInterval = 300 * time.Millisecond
+	fenceCallTimeout     = time.Second
+	finalFenceTimeout    = 500 * time.Millisecond
+)
+
+// fencer maintains the node's FenceRecord.
+type fencer struct {
+	host                  *Host
+	wakeup                chan struct{}
+	response              atomic.Pointer[pb.UpdateFencesResponse] // The last one.
+	downNodeIDs           atomic.Pointer[[]kv.NodeID]
+	isStopping, isStopped atomic.Bool
+
+	// Only Start and then runUpdates use the remaining fields.
+	fences      map[kv.NodeID]*pb.PeerFence // For the next update. The values are immutable.
+	saved       *pb.FenceRecord             // Without its version. Nil while the outcome of an update is unknown.
+	needsSync   bool                        // The next update relies on records that the log may not have synced.
+	refreshTime time.Time
+}
+
+func newFencer(h *Host) *fencer {
+	if h.config.UpdateFences == nil {
+		return nil
+	}
+	return &fencer{host: h, wakeup: make(chan struct{}, 1), fences: map[kv.NodeID]*pb.PeerFence{}}
+}
+
+// loadRecord restores the fences, compares the disk with the recorded positions, and returns for each peer whether its
+// answer is required.
+func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]bool, error) {
+	h := f.host
+	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID})
+	if err != nil {
+		return nil, err
+	}
+	f.response.Store(response)
+	f.downNodeIDs.Store(&response.DownNodeIds)
+	for _, fence := range response.Record.GetFences() {
+		f.fences[fence.NodeId] = fence
+		h.getPeer(fence.NodeId).isFenced.Store(true)
+	}
+	isRequired := map[kv.NodeID]bool{}
+	for _, other := range response.Peers {
+		if err := h.CheckPosition(other.Fence.GetPeerPosition()); err != nil {
+			return nil, err
+		}
+		isFenced := f.fences[other.NodeId] != nil ||
+			other.Fence != nil && len(h.listUnreachedEnds(indexLogEnds(other.Fence.UncommittedEnds))) == 0
+		if h.openedPosition.Incarnation != 0 || response.Record.GetVersion() != 0 {
+			isRequired[other.NodeId] = !isFenced || slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId)
+		}
+	}
+	return isRequired, h.CheckPosition(response.RecordedPosition)
+}
+
+func (f *fencer) isPeerLost(nodeID kv.NodeID) bool {
+	return !slices.ContainsFunc(f.response.Load().Peers, func(other *pb.StorePeer) bool { return other.NodeId == nodeID })
+}
+
+// SetDownPeers names the nodes that are known to be down, which the node fences even if it does not monitor them. It
+// requires Config.UpdateFences.
+func (h *Host) SetDownPeers(nodeIDs []kv.NodeID) { h.fencer.downNodeIDs.Store(&nodeIDs) }
+
+// FenceAllPeers ends the node's part in Raft before a graceful stop, so that neither it nor its peers wait for each
+// other after a restart. It requires Config.UpdateFences, and gives up after finalFenceTimeout.
+func (h *Host) FenceAllPeers() {
+	ctx, cancel := context.WithTimeout(h.ctx, finalFenceTimeout)
+	defer cancel()
+	h.fencer.isStopping.Store(true)
+	syncutil.SendSignal(h.fencer.wakeup)
+	_ = h.pollUntil(ctx, pollInterval, func() (bool, error) { return h.fencer.isStopped.Load(), nil })
+}
+
+// recordFencedFrame requests that the fence against p be lifted.
+func (p *peer) recordFencedFrame() {
+	if !p.hasFrameSinceFence.Swap(true) {
+		syncutil.SendSignal(p.host.fencer.wakeup)
+	}
+}
+
+func (f *fencer) runUpdates() {
+	for h := f.host; ; {
+		isStopping := f.isStopping.Load()
+		if f.updateRecord(isStopping) == nil && isStopping {
+			f.isStopped.Store(true)
+			return
+		}
+		select {
+		case <-f.wakeup:
+		case <-time.After(tickInterval):
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// updateRecord makes one attempt to bring the record up to date.
+func (f *fencer) updateRecord(isStopping bool) error {
+	h := f.host
+	isRefreshDue := time.Since(f.refreshTime) >= fenceRefreshInterval
+	if isRefreshDue {
+		f.refreshTime = time.Now()
+		if err := f.dropCommittedEnds(); err != nil {
+			return err
+		}
+	}
+	if err := f.addFences(f.selectFences(isStopping)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, fenceCallTimeout)
+	defer cancel()
+	if err := f.saveRecord(ctx); err != nil || !isRefreshDue || !h.HasPendingPeers() {
+		return err
+	}
+	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID})
+	if err == nil {
+		f.response.Store(response)
+	}
+	return err
+}
+
+// selectFences deletes the fences that the next update lifts, and returns the peers that need a new one.
+func (f *fencer) selectFences(isStopping bool) (selected []*peer) {
+	h, downNodeIDs := f.host, *f.downNodeIDs.Load()
+	for _, nodeID := range downNodeIDs {
+		if nodeID != h.config.NodeID {
+			h.getPeer(nodeID)
+		}
+	}
+	isRecovered := h.isRecovered.Load() // Until then, the node does not know its peers.
+	canRecord := h.config.GetServiceSilence == nil || h.config.GetServiceSilence() < maxFenceSilence
+	for _, p := range h.listPeers() {
+		isMonitored, isDown := p.isMonitored(), slices.Contains(downNodeIDs, p.nodeID)
+		isAbsent := p.silentTicks.Load() >= unreachableTicks || isDown && !isMonitored
+		switch hasFence := f.fences[p.nodeID] != nil; {
+		case hasFence && !isStopping && (p.hasFrameSinceFence.Load() || isRecovered && !isMonitored && !isDown):
+			delete(f.fences, p.nodeID)
+		case !hasFence && isRecovered && (isAbsent && canRecord || isStopping && isMonitored):
+			selected = append(selected, p)
+		}
+	}
+	return selected
+}
+
+// addFences stops the Raft messages to and from peers, and then collects what the node knows of their logs.
+func (f *fencer) addFences(peers []*peer) error {
+	if len(peers) == 0 {
+		return nil
+	}
+	for _, p := range peers {
+		p.hasFrameSinceFence.Store(false)
+		p.isFenced.Store(true)
+		fence := &pb.PeerFence{NodeId: p.nodeID, PeerPosition: p.getPosition()}
+		if fence.PeerPosition == nil {
+			fence.PeerPosition = f.host.peerCheck.state.Load().peers[p.nodeID].position
+		}
+		f.fences[p.nodeID], f.needsSync = fence, true
+	}
+	// A leader sends entries before it syncs them, so its last frame does not cover its last commits.
+	return f.host.visitGroups(func(g *Group) {
+		g.handleReady()
+		lastTerm, _ := g.log.Term(g.lastIndex)
+		if g.lastIndex <= g.commit || lastTerm == g.ledTerm && lastTerm == g.appliedTerm {
+			return
+		}
+		for _, p := range peers {
+			if fence := f.fences[p.nodeID]; g.membership == nil || kv.FindReplica(g.membership, p.nodeID) != 0 {
+				fence.UncommittedEnds = append(fence.UncommittedEnds,
+					&pb.RaftLogEnd{GroupId: g.id, Term: lastTerm, Index: g.lastIndex})
+			}
+		}
+	})
+}
+
+// dropCommittedEnds removes from each fence the ends that a later leader has committed or replaced.
+func (f *fencer) dropCommittedEnds() error {
+	for nodeID, fence := range f.fences {
+		if len(fence.UncommittedEnds) == 0 {
+			continue
+		}
+		ends := indexLogEnds(fence.UncommittedEnds)
+		isUncommitted := map[uint64]bool{}
+		if err := f.host.visitGroups(func(g *Group) {
+			if end := ends[g.id]; end != nil {
+				commitTerm, _ := g.log.Term(g.commit)
+				isUncommitted[g.id] = isLogEndAfter(end, commitTerm, g.commit)
+			}
+		}); err != nil {
+			return err
+		}
+		fence = fence.CloneVT()
+		fence.UncommittedEnds = slices.DeleteFunc(fence.UncommittedEnds,
+			func(end *pb.RaftLogEnd) bool { return !isUncommitted[end.GroupId] })
+		f.fences[nodeID] = fence
+	}
+	return nil
+}
+
+// saveRecord writes the record if it has changed, and then resumes the messages to the peers that it does not fence.
+// The version keeps a delayed update, of this process or an earlier one, from replacing it.
+func (f *fencer) saveRecord(ctx context.Context) error {
+	h := f.host
+	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: h.peerCheck.state.Load().pendingNodeIDs}
+	for _, nodeID := range slices.Sorted(maps.Keys(f.fences)) {
+		record.Fences = append(record.Fences, f.fences[nodeID])
+	}
+	// The entries that reached a floor must be within the recorded position.
+	hasFewerPending := len(record.PendingNodeIds) < len(f.response.Load().Record.GetPendingNodeIds())
+	if f.needsSync || hasFewerPending && h.isStarted.Load() {
+		if err := h.waitForAppendSyncs(); err != nil {
+			return err
+		}
+		f.needsSync = false
+	}
+	for !record.EqualVT(f.saved) {
+		request := &pb.UpdateFencesRequest{NodeId: record.NodeId, Record: record.CloneVT(), Position: h.GetPosition()}
+		f.saved, request.Record.Version = nil, f.response.Load().Record.GetVersion()
+		response, err := h.config.UpdateFences(ctx, request)
+		if err != nil {
+			return err
+		}
+		if f.response.Store(response); response.IsApplied {
+			f.saved = record
+		}
+	}
+	for _, p := range h.listPeers() {
+		if f.fences[p.nodeID] == nil && p.isFenced.Swap(false) && p.isMonitored() {
+			p.sendHeartbeat()
+		}
+	}
+	return nil
+}
+
+// waitForAppendSyncs returns once every entry that was appended before the call is durable.
+func (h *Host) waitForAppendSyncs() (err error) {
+	for _, l := range h.loops {
+		var syncCount uint64
+		for range 2 { // A turn requests its sync after its tasks.
+			if syncCount, err = callOnLoop(h.ctx, l, func() (uint64, error) { return l.requestedSyncCount, nil }); err != nil {
+				return err
+			}
+		}
+		isSynced := func() (bool, error) { return l.completedSyncCount.Load() >= syncCount, nil }
+		if err := h.pollUntil(h.ctx, time.Millisecond, isSynced); err != nil {
+			return err
+		}
+	}
+	return nil
+}

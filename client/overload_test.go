@@ -2,12 +2,17 @@ package client_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/limiter"
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // overloadedLimit is the limit of a client whose requests are refused and that finishes few calls.
@@ -21,8 +26,7 @@ func (f *fixture) limitClient() *limiter.Limiter {
 	}
 	go func() {
 		for retry.Sleep(f.ctx, 10*time.Millisecond) == nil {
-			callLimiter.SuspendCall()
-			callLimiter.StartCall()
+			callLimiter.RecordRefusal()
 		}
 	}()
 	time.Sleep(time.Second)
@@ -87,4 +91,58 @@ func TestCallsAreNotCountedWhileTheApplicationRuns(t *testing.T) {
 		}
 		f.requireValues("2", "a")
 	})
+}
+
+func TestFullQueueOfOneKeyDelaysNoOtherKey(t *testing.T) {
+	const batchCount = 9000 // The queue of one key holds 8,192.
+	config := testcluster.Config{ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 2 << 30 }}
+	runWithCluster(t, config, func(f *fixture) {
+		f.executeBatch(client.AddInt64([]byte("a"), 1))
+		prewrite := coordinator.Prewrite{
+			StartTS: uint64(f.commitWrites("value", "z")), PrimaryKey: []byte("a"), LockTTL: time.Minute,
+		}
+		_, err := f.cluster.Admin.Coordinator.PrewriteKeys(f.ctx, prewrite, []*pb.Mutation{{Key: []byte("a")}})
+		f.requireSuccess(err)
+		var batches sync.WaitGroup
+		defer batches.Wait()
+		ctx := f.newDeadline(2500 * time.Millisecond)
+		for range batchCount {
+			batches.Go(func() { _, _ = f.client.ExecuteBatch(ctx, client.AddInt64([]byte("a"), 1)) })
+		}
+		for retry.Sleep(ctx, 100*time.Millisecond) == nil {
+			_, err = f.client.ExecuteBatch(f.newDeadline(100*time.Millisecond), client.SetValue([]byte("z"), nil))
+			f.requireSuccess(err)
+		}
+	})
+}
+
+func TestCallsToAnUnavailableRangeDoNotFillTheLimit(t *testing.T) {
+	for name, callRange := range map[string]func(*fixture, context.Context){
+		"batch": func(f *fixture, ctx context.Context) {
+			_, _ = f.client.ExecuteBatch(ctx, client.SetValue([]byte("a"), nil))
+		},
+		"read": func(f *fixture, ctx context.Context) {
+			if snapshot, err := f.client.OpenSnapshot(ctx); err == nil {
+				defer snapshot.Close()
+				_, _, _ = snapshot.GetValue(ctx, []byte("a"))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) {
+				f.limitClient()
+				for _, store := range f.cluster.ListStores() {
+					store.Kill()
+				}
+				var calls sync.WaitGroup
+				defer calls.Wait()
+				ctx := f.newDeadline(3 * time.Second)
+				calls.Go(func() { callRange(f, ctx) })
+				time.Sleep(time.Second)
+				snapshot, err := f.client.OpenSnapshot(f.newDeadline(time.Second)) // It needs only the oracle.
+				f.requireSuccess(err)
+				snapshot.Close()
+			})
+		})
+	}
 }

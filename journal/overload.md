@@ -21,8 +21,7 @@ a request or the client's run queue delay exceeds 10 ms.
 | The queue holds 131,072 calls for 4 s, then 4,096. | A failover's backlog drains within 4 s at 80% load. A closed loop of 4,096 callers never sees an error. | A short queue: errors in every failover. LIFO: unbounded latency in a closed loop. |
 | A call is refused if its deadline is nearer than twice the predicted time. | An application's own queue delivers calls that are almost expired. | |
 
-While a limit is active, calls that wait for a failed store fill it and delay other keys. The limit then grows, because the signs
-of overload stop, and ends after 3 s.
+Calls that wait for a failed store [are excluded from the limit](bug-one-key-throttles-client.md).
 
 ## Steps
 `TestOP5OverloadKeepsThroughputAndRecovers` on 7 vCPUs. The host had other tenants, and the peak of one binary ranged from

@@ -8,7 +8,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
-	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -60,7 +59,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	if h = shard.homes[string(key)]; h == nil {
 		h = shard.addHome(&home{Executor: e, shard: shard, key: key, hash: hash, owner: (uint64(hash) ^ e.ownerSeed) | 1})
 	} else if len(h.members) >= maxHomeBatchCount {
-		return nil, nil, kv.NewError(pb.Code_CODE_OVERLOADED,
+		return nil, nil, kv.NewQueueFullError(
 			"key=%.64q has too many batches: the limit is %d: retry later", key, maxHomeBatchCount)
 	} else if !m.hasSharedHome() {
 		e.Ranks.RecordContention(hash)

@@ -66,9 +66,10 @@ func NewSender(ctx context.Context, connection *connection.Connection) *Sender {
 // until ctx ends. A nil error leaves either CommitTs or FailedOperation in response; Values is nil if the commit had to
 // be resolved. Any error other than *UnknownError means that the batch never commits.
 func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {
-	backoff := routing.NewBackoff()
+	backoff, gate := routing.NewBackoff(), s.connection.Router.NewRetryGate()
+	defer gate.Close()
 	var cause error
-	for retryCount, redirectCount, overloadCount := 0, 0, 0; ; response.Reset() {
+	for retryCount, redirectCount := 0, 0; ; response.Reset() {
 		request.Priority = cmp.Or(request.Priority, request.BatchId)
 		request.MayRedirect = redirectCount < maxRedirectCount
 		err := s.sendAttempt(ctx, request, response, retryCount > 0)
@@ -92,14 +93,10 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 		case !routing.IsTransient(err):
 			return err
 		}
-		cause = err
-		isOverloaded := kv.HasCode(err, pb.Code_CODE_OVERLOADED)
-		if isOverloaded {
-			if overloadCount++; !s.connection.Router.AcquireOverloadRetry(ctx, overloadCount) {
-				return err
-			}
+		if cause = err; !gate.AdmitRetry(ctx, cause) {
+			return err
 		}
-		if retryCount++; retryCount > immediateRetryCount || isOverloaded {
+		if retryCount++; retryCount > immediateRetryCount || kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
 			_ = backoff.Wait(ctx) // The next attempt reports the end of ctx.
 		}
 	}

@@ -12,6 +12,13 @@ func NewError(code pb.Code, format string, arguments ...any) *pb.Error {
 	return &pb.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// NewQueueFullError returns a CODE_OVERLOADED that does not make the caller throttle its requests for other keys.
+func NewQueueFullError(format string, arguments ...any) *pb.Error {
+	err := NewError(pb.Code_CODE_OVERLOADED, format, arguments...)
+	err.IsQueueFull = true
+	return err
+}
+
 // ConvertError returns the *pb.Error in the chain of the non-nil err, or a new one with CODE_INTERNAL.
 func ConvertError(err error) *pb.Error {
 	if coded, ok := errors.AsType[*pb.Error](err); ok {

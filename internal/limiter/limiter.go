@@ -6,6 +6,7 @@
 //  2. Only new work and refused requests wait. Any other step of admitted work is counted and never delayed.
 //  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
 //     cannot deadlock, and an abandoned transaction occupies nothing.
+//  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
 package limiter
 
 import (
@@ -39,9 +40,10 @@ type Limiter struct {
 	maxWaiterCount atomic.Int64
 	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
 
-	waiterCount  atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
-	refusalCount atomic.Int64  // Since the last sample.
-	firstRefusal chan struct{} // Wakes the controller at a refusal without a limit.
+	waiterCount   atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
+	excludedCount atomic.Int64  // Of the calls in flight. See Exclusion.
+	refusalCount  atomic.Int64  // Since the last sample.
+	firstRefusal  chan struct{} // Wakes the controller at a refusal without a limit.
 
 	_ [64]byte // counts changes with every call.
 	// counts holds the calls in flight in its low 32 bits, and the admissions so far, which wrap, in its high bits.
@@ -84,7 +86,7 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 		return ErrRefused
 	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
-	case !l.hasTimeFor(ctx, l.getInFlightCount()): // The queue has moved more slowly than predicted.
+	case !l.hasTimeFor(ctx, l.getLimitedCount()): // The queue has moved more slowly than predicted.
 		l.counts.Add(-admissionUnit)
 		l.FinishCall()
 		return ErrRefused
@@ -101,30 +103,51 @@ func (l *Limiter) FinishCall() {
 	l.startWaiters()
 }
 
-// SuspendCall records that a store has refused a request, and does not count its call until ResumeCall. If that call
-// was never counted, or has several requests, the limit is that much higher meanwhile. The result is false if too few
-// calls are in flight for a limit.
-func (l *Limiter) SuspendCall() (isPaced bool) {
+// RecordRefusal records that an overloaded store has refused a request. The result is false if too few calls are in
+// flight for a limit.
+func (l *Limiter) RecordRefusal() (isPaced bool) {
 	isPaced = l.isControlling.Load()
 	if l.refusalCount.Add(1); isPaced && l.limit.Load() == noLimit {
 		syncutil.SendSignal(l.firstRefusal)
 	}
-	l.counts.Add(-1) // No waiter starts, because ResumeCall usually follows at once.
 	return isPaced
 }
 
-// ResumeCall waits, ahead of new work, until a suspended call may retry or ctx ends. The call is then counted again.
-func (l *Limiter) ResumeCall(ctx context.Context) {
-	if l.hasRoom() || !l.waitInQueue(ctx, &l.retryQueue) {
+// RequeueCall waits, ahead of new work, until a refused call may retry or ctx ends. The call is not counted meanwhile.
+// If it was never counted, or has several requests, the limit is that much higher.
+func (l *Limiter) RequeueCall(ctx context.Context) {
+	if !l.hasRoom() && !l.waitInQueue(ctx, &l.retryQueue) {
 		l.StartCall()
 	}
 }
+
+// Exclusion exempts one call in flight from the limit, while it waits for something other than capacity.
+type Exclusion struct {
+	Limiter    *Limiter
+	isExcluded bool
+}
+
+// SetExcluded starts or ends the exclusion. The owner must end it before the call finishes.
+func (e *Exclusion) SetExcluded(isExcluded bool) {
+	switch {
+	case isExcluded == e.isExcluded:
+	case isExcluded:
+		e.Limiter.excludedCount.Add(1)
+		e.Limiter.startWaiters()
+	default:
+		e.Limiter.excludedCount.Add(-1)
+	}
+	e.isExcluded = isExcluded
+}
+
+// getLimitedCount returns the number of calls in flight to which the limit applies.
+func (l *Limiter) getLimitedCount() int64 { return l.getInFlightCount() - l.excludedCount.Load() }
 
 func (l *Limiter) getInFlightCount() int64 { return int64(int32(l.counts.Load())) }
 
 func (l *Limiter) hasRoom() bool {
 	limit := l.limit.Load()
-	return limit == noLimit || l.waiterCount.Load() == 0 && l.getInFlightCount() < limit
+	return limit == noLimit || l.waiterCount.Load() == 0 && l.getLimitedCount() < limit
 }
 
 func (l *Limiter) addCall(delta int64) {
@@ -141,7 +164,7 @@ func (l *Limiter) addCall(delta int64) {
 func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 	waiterCount := l.waiterCount.Load()
 	return waiterCount >= l.maxWaiterCount.Load() ||
-		waiterCount > 0 && !l.hasTimeFor(ctx, 2*(waiterCount+l.getInFlightCount()))
+		waiterCount > 0 && !l.hasTimeFor(ctx, 2*(waiterCount+l.getLimitedCount()))
 }
 
 // hasTimeFor reports whether callCount calls finish before the deadline of ctx, at the recent throughput.
@@ -155,6 +178,9 @@ func (l *Limiter) waitInQueue(ctx context.Context, queue *waitQueue) bool {
 	l.waiterCount.Add(1)
 	l.mutex.Lock()
 	group := queue.addWaiter()
+	if queue == &l.retryQueue {
+		l.counts.Add(-1) // Before the call has joined the queue, new work could take its slot.
+	}
 	l.mutex.Unlock()
 	l.startWaiters() // A call may have finished, or the limit risen, before waiterCount changed.
 	select {
@@ -173,7 +199,7 @@ func (l *Limiter) waitInQueue(ctx context.Context, queue *waitQueue) bool {
 
 // startWaiters starts groups of waiters while the calls in flight are below the limit.
 func (l *Limiter) startWaiters() {
-	for l.waiterCount.Load() > 0 && l.getInFlightCount() < l.limit.Load() {
+	for l.waiterCount.Load() > 0 && l.getLimitedCount() < l.limit.Load() {
 		group := l.takeGroup()
 		if group == nil {
 			return
@@ -186,7 +212,7 @@ func (l *Limiter) startWaiters() {
 func (l *Limiter) takeGroup() *waiterGroup {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.getInFlightCount() >= l.limit.Load() {
+	if l.getLimitedCount() >= l.limit.Load() {
 		return nil
 	}
 	group, delta := l.retryQueue.removeFirstGroup(), int64(1)

@@ -152,8 +152,8 @@ func TestRefusedCallRetriesBeforeNewWork(t *testing.T) {
 		admitted := startWaiters(t, l, 1)
 		var isResumed atomic.Bool
 		go func() {
-			l.SuspendCall()
-			l.ResumeCall(t.Context())
+			l.RecordRefusal()
+			l.RequeueCall(t.Context())
 			isResumed.Store(true)
 		}()
 		if synctest.Wait(); isResumed.Load() {
@@ -162,6 +162,22 @@ func TestRefusedCallRetriesBeforeNewWork(t *testing.T) {
 		l.FinishCall()
 		if synctest.Wait(); !isResumed.Load() || len(admitted) != 0 {
 			t.Errorf("is_resumed=%t admitted_count=%d: expected only the retry to start", isResumed.Load(), len(admitted))
+		}
+	})
+}
+
+func TestRefusalFreesNoSlotForNewWork(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		l.FinishCall() // The calls in flight now equal the limit.
+		admitted := startWaiters(t, l, 1)
+		l.RecordRefusal()
+		time.Sleep(2 * controlInterval) // The controller starts waiters if it finds room.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		l.RequeueCall(ctx)
+		synctest.Wait()
+		if ctx.Err() != nil || len(admitted) != 0 {
+			t.Errorf("err=%v admitted_count=%d: expected the refused call to keep its slot", ctx.Err(), len(admitted))
 		}
 	})
 }
@@ -181,7 +197,7 @@ func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T
 			_ = l.AdmitCall(t.Context()) // There is no limit yet.
 		}
 		time.Sleep(time.Second + controlInterval/probesPerInterval/2)
-		l.SuspendCall()
+		l.RecordRefusal()
 		synctest.Wait()
 		minimum, maximum := throughput*minLatency.Seconds(), throughput*maxLatency.Seconds()
 		if limit := float64(l.limit.Load()); limit < minimum || limit > maximum {
@@ -229,8 +245,8 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 			if delay > refusalDelay {
 				mutex.Unlock()
 				refusalCount.Add(1)
-				l.SuspendCall()
-				l.ResumeCall(ctx)
+				l.RecordRefusal()
+				l.RequeueCall(ctx)
 				time.Sleep(refusalDelay) // The backoff of its retries.
 				return
 			}

@@ -24,7 +24,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/syncutil"
-	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -169,7 +168,7 @@ func (t *Table) Acquire(
 ) (isGranted bool, err error) {
 	defer t.waiterCount.Add(-1)
 	if t.waiterCount.Add(1) > maxWaiterCount {
-		return false, kv.NewError(pb.Code_CODE_OVERLOADED,
+		return false, kv.NewQueueFullError(
 			"too many writers wait for contended keys: the limit is %d: retry later", maxWaiterCount)
 	}
 	shard := t.lockShard(hash)

@@ -59,24 +59,6 @@ func IsTransient(err error) bool {
 	return false
 }
 
-// AcquireOverloadRetry waits until new work that a store refused with CODE_OVERLOADED may make its retry number
-// retryCount, and reports whether it may. A retry waits for room under the limit, and takes one from a budget.
-// A bounded number of callers wait for its refill, which slows a closed loop down instead of failing its calls.
-func (r *Router) AcquireOverloadRetry(ctx context.Context, retryCount int) bool {
-	isFree := r.Limiter.SuspendCall() && retryCount <= freeOverloadRetryCount
-	if !isFree && !r.waitForRetryBudget(ctx) {
-		r.Limiter.StartCall() // The caller finishes it.
-		return false
-	}
-	r.Limiter.ResumeCall(ctx)
-	return true
-}
-
-func (r *Router) waitForRetryBudget(ctx context.Context) bool {
-	defer r.overloadWaiterCount.Add(-1)
-	return r.overloadWaiterCount.Add(1) <= maxOverloadWaiterCount && r.overloadBudget.Wait(ctx) == nil
-}
-
 // isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores
 // already throttle, retry without a budget.
 func (c *Call) isSheddable() bool {
@@ -117,7 +99,8 @@ func (r *Router) Send(ctx context.Context, call *Call) error {
 
 // sendAfterFailure retries call until it has a result. cause is the transient failure of an earlier attempt, or nil.
 func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) error {
-	backoff := NewBackoff()
+	backoff, gate := NewBackoff(), r.NewRetryGate()
+	defer gate.Close()
 	retryCount, internalCount, overloadCount, timeoutFactor := 0, 0, 0, 1
 	hasWaited := false // One redirect after each wait is followed at once.
 	for {
@@ -125,8 +108,7 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			coded := kv.ConvertError(cause)
 			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:
-				overloadCount++
-				if call.isSheddable() && (overloadCount >= maxOverloadCount || !r.AcquireOverloadRetry(ctx, overloadCount)) {
+				if overloadCount++; call.isSheddable() && overloadCount >= maxOverloadCount {
 					return cause
 				}
 			case pb.Code_CODE_INTERNAL:
@@ -135,6 +117,9 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 				}
 			case pb.Code_CODE_OUTCOME_UNKNOWN: // A large request on a slow link needs a longer timeout.
 				timeoutFactor = min(timeoutFactor+1, maxTimeoutFactor)
+			}
+			if call.isSheddable() && !gate.AdmitRetry(ctx, cause) {
+				return cause
 			}
 			retryCount++
 			isRedirect := hasWaited && len(coded.Routes) > 0 && coded.Routes[0].GetLeaderNodeId() != 0

@@ -11,10 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/limiter"
@@ -43,13 +40,13 @@ type Router struct {
 	// Limiter counts the calls of a client. Requests that a store refuses lower its limit.
 	Limiter *limiter.Limiter
 
-	pool                *transport.Pool
-	meta                *metaclient.Client
-	cache               *routeCache
-	lookupSlots         chan struct{}
-	refreshQueue        chan *Route
-	overloadBudget      *rate.Limiter
-	overloadWaiterCount atomic.Int32
+	pool            *transport.Pool
+	meta            *metaclient.Client
+	cache           *routeCache
+	lookupSlots     chan struct{}
+	refreshQueue    chan *Route
+	overloadBudget  *retryBudget
+	fullQueueBudget *retryBudget // Separate, so that one hot key cannot exhaust overloadBudget.
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -59,13 +56,14 @@ type Router struct {
 // NewRouter returns a Router with an empty cache.
 func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 	r := &Router{
-		Limiter:        limiter.NewLimiter(),
-		pool:           pool,
-		meta:           meta,
-		cache:          newRouteCache(pool),
-		lookupSlots:    make(chan struct{}, maxLookupCount),
-		refreshQueue:   make(chan *Route, refreshQueueLength),
-		overloadBudget: rate.NewLimiter(overloadRetryRate, overloadRetryBudget),
+		Limiter:         limiter.NewLimiter(),
+		pool:            pool,
+		meta:            meta,
+		cache:           newRouteCache(pool),
+		lookupSlots:     make(chan struct{}, maxLookupCount),
+		refreshQueue:    make(chan *Route, refreshQueueLength),
+		overloadBudget:  newRetryBudget(),
+		fullQueueBudget: newRetryBudget(),
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runRefreshLoop)

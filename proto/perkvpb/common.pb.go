@@ -653,8 +653,10 @@ type Error struct {
 	LeaderAddress string                 `protobuf:"bytes,6,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // The meta leader, with CODE_NOT_LEADER from a meta member.
 	// With CODE_WRITE_CONFLICT: key has a put or delete above the read_ts of its mutation, and not only a lock record.
 	HasNewerVersion bool `protobuf:"varint,7,opt,name=has_newer_version,json=hasNewerVersion,proto3" json:"has_newer_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With CODE_OVERLOADED: only a queue for contended keys is full, so requests for other keys need no throttling.
+	IsQueueFull   bool `protobuf:"varint,10,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -732,6 +734,13 @@ func (x *Error) GetLeaderAddress() string {
 func (x *Error) GetHasNewerVersion() bool {
 	if x != nil {
 		return x.HasNewerVersion
+	}
+	return false
+}
+
+func (x *Error) GetIsQueueFull() bool {
+	if x != nil {
+		return x.IsQueueFull
 	}
 	return false
 }
@@ -876,7 +885,7 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12(\n" +
 	"\x10range_size_bytes\x18\x02 \x01(\x04R\x0erangeSizeBytes\x12&\n" +
 	"\x0fgc_retention_ms\x18\x03 \x01(\x04R\rgcRetentionMs\x121\n" +
-	"\x15store_repair_delay_ms\x18\x04 \x01(\x04R\x12storeRepairDelayMs\"\x80\x02\n" +
+	"\x15store_repair_delay_ms\x18\x04 \x01(\x04R\x12storeRepairDelayMs\"\xa4\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.perkv.cluster.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -884,7 +893,9 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x121\n" +
 	"\x06routes\x18\x05 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\x12%\n" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12*\n" +
-	"\x11has_newer_version\x18\a \x01(\bR\x0fhasNewerVersion\"H\n" +
+	"\x11has_newer_version\x18\a \x01(\bR\x0fhasNewerVersion\x12\"\n" +
+	"\ris_queue_full\x18\n" +
+	" \x01(\bR\visQueueFull\"H\n" +
 	"\fLogPositions\x128\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\"i\n" +
 	"\x14MetaPositionsRequest\x12\x17\n" +

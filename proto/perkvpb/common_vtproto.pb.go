@@ -223,6 +223,7 @@ func (m *Error) CloneVT() *Error {
 	r.Timestamp = m.Timestamp
 	r.LeaderAddress = m.LeaderAddress
 	r.HasNewerVersion = m.HasNewerVersion
+	r.IsQueueFull = m.IsQueueFull
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -579,6 +580,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.HasNewerVersion != that.HasNewerVersion {
+		return false
+	}
+	if this.IsQueueFull != that.IsQueueFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1176,6 +1180,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsQueueFull {
+		i--
+		if m.IsQueueFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HasNewerVersion {
 		i--
 		if m.HasNewerVersion {
@@ -1545,6 +1559,9 @@ func (m *Error) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasNewerVersion {
+		n += 2
+	}
+	if m.IsQueueFull {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3076,6 +3093,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNewerVersion = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQueueFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQueueFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4774,6 +4811,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasNewerVersion = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQueueFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQueueFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

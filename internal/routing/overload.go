@@ -1,0 +1,61 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/limiter"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// retryBudget paces the retries of refused requests. A bounded number of callers wait for its refill, which slows a
+// closed loop down instead of failing its calls.
+type retryBudget struct {
+	tokens      *rate.Limiter
+	waiterCount atomic.Int32
+}
+
+func newRetryBudget() *retryBudget {
+	return &retryBudget{tokens: rate.NewLimiter(overloadRetryRate, overloadRetryBudget)}
+}
+
+func (b *retryBudget) waitForToken(ctx context.Context) bool {
+	defer b.waiterCount.Add(-1)
+	return b.waiterCount.Add(1) <= maxOverloadWaiterCount && b.tokens.Wait(ctx) == nil
+}
+
+// RetryGate applies the client's overload control to the retries of one request that starts new work.
+type RetryGate struct {
+	router        *Router
+	exclusion     limiter.Exclusion
+	overloadCount int
+}
+
+// NewRetryGate returns a RetryGate, which the caller must close.
+func (r *Router) NewRetryGate() RetryGate {
+	return RetryGate{router: r, exclusion: limiter.Exclusion{Limiter: r.Limiter}}
+}
+
+// AdmitRetry waits until the request may be repeated after the transient failure cause, and reports whether it may.
+// Only the refusal of an overloaded store affects other calls: it lowers the limit, and its retry waits for room.
+func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
+	r, coded := g.router, kv.ConvertError(cause)
+	if coded.Code != pb.Code_CODE_OVERLOADED || coded.IsQueueFull {
+		g.exclusion.SetExcluded(true)
+		return !coded.IsQueueFull || r.fullQueueBudget.waitForToken(ctx)
+	}
+	g.overloadCount++
+	isFree := r.Limiter.RecordRefusal() && g.overloadCount <= freeOverloadRetryCount
+	if g.exclusion.SetExcluded(!isFree); !isFree && !r.overloadBudget.waitForToken(ctx) {
+		return false
+	}
+	g.exclusion.SetExcluded(false)
+	r.Limiter.RequeueCall(ctx)
+	return true
+}
+
+// Close subjects the call to the limit again.
+func (g *RetryGate) Close() { g.exclusion.SetExcluded(false) }

@@ -62,6 +62,7 @@ func (l *leader) registerStore(
 	}
 	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	current := l.getState()
+	response.ReadSafePoint = current.ReadSafePoint
 	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
 	position := l.stores.getActivity(response.NodeId).position
 	if state.IsPositionAhead(position, response.RecordedPosition) {

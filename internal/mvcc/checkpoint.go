@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -141,6 +142,10 @@ func (r *Range) restoreLocks(locks []*Lock, pageCount int) {
 }
 
 func (e *Engine) loadRanges() (ranges []*Range, err error) {
+	quarantinedIDs, err := e.listQuarantinedRanges()
+	if err != nil {
+		return nil, err
+	}
 	iterator, err := e.db.NewIter(&pebble.IterOptions{
 		LowerBound: []byte{columnCheckpoint}, UpperBound: []byte{columnCheckpoint + 1},
 	})
@@ -150,6 +155,9 @@ func (e *Engine) loadRanges() (ranges []*Range, err error) {
 	defer closeIterator(iterator, &err)
 	var current *Range
 	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if _, isQuarantined := slices.BinarySearch(quarantinedIDs, getCheckpointRangeID(iterator.Key())); isQuarantined {
+			continue
+		}
 		if current != nil && bytes.Equal(iterator.Key(), getCheckpointKey(current.getRangeID(), current.lockPageCount+1)) {
 			locks, err := decodeLockPage(nil, iterator.Value())
 			if err != nil {

@@ -70,6 +70,12 @@ type Config struct {
 	MaxOpenTableCount int
 }
 
+func (c *Config) setDefaults() {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
 // Engine is the storage of one store. It is safe for concurrent use.
 type Engine struct {
 	config  Config
@@ -99,6 +105,7 @@ type Engine struct {
 	lastSnapshotNumber atomic.Uint64
 	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
 	isMeasuring        atomic.Bool // A background goroutine measures a range.
+	hasQuarantine      atomic.Bool
 	collectedCount     atomic.Uint64
 
 	collectors []prometheus.Collector
@@ -113,11 +120,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		return nil, nil, fmt.Errorf("storage memory limit is %d bytes: expected at least %d",
 			config.MemoryLimit, minMemoryLimit)
 	}
-	if err := checkManifest(config.FS, config.Directory); err != nil {
+	config.setDefaults()
+	if err := config.checkTables(); err != nil {
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
-	}
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	slotCount := getPowerOfTwo(config.MemoryLimit>>11, 1<<12, 1<<19)
 	e := &Engine{
@@ -180,6 +185,9 @@ func (e *Engine) recoverState() ([]*Range, error) {
 	if values != nil {
 		e.persistedSafePoint = values[0]
 		e.safePoint.Store(values[0])
+	}
+	if err := e.applyLossRecords(); err != nil {
+		return nil, err
 	}
 	return e.loadRanges()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"strings"
@@ -98,7 +99,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		BackgroundError: h.handleBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			h.reportFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+			h.reportFailure(&tableError{info.Path, info.Details})
 		},
 		FlushBegin:    h.handleFlushBegin,
 		FlushEnd:      h.handleFlushEnd,
@@ -294,7 +295,7 @@ func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return &guardedTable{file, g.health}, nil
+	return &guardedTable{file, g.health, name}, nil
 }
 
 func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
@@ -343,18 +344,23 @@ func (g *guardedFile) Sync() error {
 type guardedTable struct {
 	vfs.File
 	health *healthMonitor
+	path   string
 }
 
 func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := g.health.admitTableRead(); err != nil {
 		return 0, err
 	}
-	return g.File.ReadAt(buffer, offset)
+	size, err := g.File.ReadAt(buffer, offset)
+	if size < len(buffer) && errors.Is(err, io.EOF) { // Pebble does not mark a block past the end of its file as corruption.
+		g.health.reportFailure(&tableError{g.path, err})
+	}
+	return size, err
 }
 
-// classifyOpenError also counts a missing or truncated file as corruption, which Pebble does not mark as such.
+// classifyOpenError also counts a missing file as corruption, which Pebble does not mark as such.
 func classifyOpenError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "size mismatch") {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return classifyError(err)

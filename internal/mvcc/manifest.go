@@ -58,14 +58,7 @@ func (m *manifestFile) Sync() error {
 
 // readManifestExtent returns the zero extent if the file is absent or torn.
 func readManifestExtent(fs vfs.FS, directory string) (manifestExtent, error) {
-	file, err := fs.Open(fs.PathJoin(directory, manifestExtentName))
-	if errors.Is(err, os.ErrNotExist) {
-		return manifestExtent{}, nil
-	} else if err != nil {
-		return manifestExtent{}, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, manifestExtentSize))
+	content, err := readOptionalFile(fs, fs.PathJoin(directory, manifestExtentName))
 	if err != nil || len(content) < manifestExtentSize {
 		return manifestExtent{}, err
 	}

@@ -39,6 +39,7 @@ func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebb
 		Comparer:                    newComparer(),
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		DisableWAL:                  true,
+		DisableConsistencyCheck:     true,                  // See checkTableSize.
 		CacheSize:                   memoryLimit / 20 * 11, // Pebble charges the memtables to it.
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: pebbleStallThreshold,

@@ -179,10 +179,7 @@ func (r *Range) Destroy() error {
 	for page := range r.lockPageCount + 1 {
 		deleteKey(batch, getCheckpointKey(r.getRangeID(), page))
 	}
-	for _, column := range []byte(recordColumns) {
-		lower, upper := getColumnBounds(column, span.StartKey, span.EndKey)
-		_ = batch.DeleteRange(lower, upper, nil) // See setKey.
-	}
+	deleteRecords(batch, span.StartKey, span.EndKey)
 	r.locks.removeLocksFrom(nil)
 	e := r.engine
 	if err := e.commitBatch(batch); err != nil {
@@ -204,6 +201,14 @@ func (r *Range) Destroy() error {
 func setKey(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
 
 func deleteKey(batch *pebble.Batch, key []byte) { _ = batch.Delete(key, nil) }
+
+// deleteRecords deletes every record of the user keys in [startKey, endKey).
+func deleteRecords(batch *pebble.Batch, startKey, endKey []byte) {
+	for _, column := range []byte(recordColumns) {
+		lower, upper := getColumnBounds(column, startKey, endKey)
+		_ = batch.DeleteRange(lower, upper, nil) // See setKey.
+	}
+}
 
 // deleteLongValue tells Pebble how much space a compaction of the tombstone returns.
 func deleteLongValue(batch *pebble.Batch, dataKey []byte, size uint64) {

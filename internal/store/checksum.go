@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -103,6 +104,8 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 			answer := new(pb.ReplicaChecksum)
 			if err := peer.Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout); err != nil {
 				result.Failure = err.Error()
+			} else if answer.NodeId != result.NodeId {
+				result.Failure = fmt.Sprintf("node_id=%d has taken its address", answer.NodeId)
 			}
 			result.Checksum = answer.Checksum
 		})

@@ -158,7 +158,7 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
-	statistics.IsCatchingUp = !s.host.HasCaughtUp()
+	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil
 	if time.Since(s.reporter.scanTime) >= s.getScanInterval() {
 		request.LeaderlessRanges = s.scanReplicas()
 	}

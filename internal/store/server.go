@@ -42,10 +42,11 @@ var errRegistrationLost = errors.New("the store is no longer registered")
 // Server is one store process. It outlives the node id that it serves, which changes if the disk turns out to be old
 // or corrupt.
 type Server struct {
-	config    node.Config
-	directory *datadir.Directory
-	listener  *transport.Server
-	current   atomic.Pointer[store] // Nil while the store is not serving.
+	config     node.Config
+	directory  *datadir.Directory
+	listener   *transport.Server
+	current    atomic.Pointer[store] // Nil while the store is not serving.
+	corruption error                 // The mvcc.ErrCorrupt that ended the last runNode, or nil.
 }
 
 // NewServer locks the data directory and listens, or fails at once.
@@ -81,15 +82,17 @@ func (s *Server) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if errors.Is(err, errRegistrationLost) {
+		if s.corruption = nil; errors.Is(err, mvcc.ErrCorrupt) {
+			s.corruption = err
+		}
+		if errors.Is(err, errRegistrationLost) || s.corruption != nil {
 			s.config.Logger.Warn("registering again", "cause", err)
 			if err := s.openListener(); err != nil {
 				return err
 			}
 			continue
 		}
-		if !errors.Is(err, multiraft.ErrStaleDisk) && !errors.Is(err, mvcc.ErrCorrupt) &&
-			!errors.Is(err, node.ErrIDRetired) {
+		if !errors.Is(err, multiraft.ErrStaleDisk) && !errors.Is(err, node.ErrIDRetired) {
 			return err
 		}
 		s.config.Logger.Error("rejoining under a new node id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
@@ -142,6 +145,11 @@ func (s *Server) runNode(ctx context.Context) error {
 
 	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings, positions)
 	defer current.closeComponents()
+	if s.corruption != nil {
+		if err := current.repairEngine(ctx, s.corruption, registration.ReadSafePoint); err != nil {
+			return err
+		}
+	}
 	if err := current.startComponents(ctx, registration.RecordedPosition); err != nil {
 		return err
 	}

@@ -18,7 +18,10 @@ type incomingSnapshot struct {
 
 // ReceiveSnapshot implements multiraft.Application. It refuses a snapshot that overlaps another local range, which
 // then either has a split to apply or is about to be removed.
-func (s *store) ReceiveSnapshot(groupID uint64, _ multiraft.Checkpoint, header []byte) (multiraft.SnapshotSink, error) {
+func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint, header []byte) (multiraft.SnapshotSink, error) {
+	if err := s.checkSnapshotIndex(groupID, checkpoint.Index); err != nil {
+		return nil, err
+	}
 	if s.isDiskFull.Load() {
 		return nil, s.newDiskFullError()
 	}
@@ -74,7 +77,7 @@ func (s *store) createFirstRange(descriptor *pb.RangeDescriptor) error {
 		return nil
 	}
 	defer s.replicas.releaseSpan(descriptor)
-	if len(s.replicas.listReplicas()) > 0 {
+	if len(s.replicas.listReplicas()) > 0 || s.engine.HasQuarantine() {
 		return nil
 	}
 	columns, err := s.engine.CreateRange(newInitialState(descriptor))

@@ -58,6 +58,7 @@ type store struct {
 	scans       scanLimiter
 
 	replicas      replicaIndex
+	quarantined   []multiraft.UninitializedReplica // Constant once the host has started.
 	addresses     *addressBook
 	metaPositions *metaPositions
 	statuses      statusTable
@@ -101,9 +102,16 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.runPeriodically(callTimeout, s.renewCallContext)
 	s.checkDiskSpace()
 
-	err := s.directory.CheckSubdirectories("engine", "log")
-	if err != nil {
+	err := s.directory.CheckSubdirectories("log")
+	if errors.Is(err, datadir.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", multiraft.ErrStaleDisk, err)
+	} else if err != nil {
+		return err
+	}
+	if err := s.directory.CheckSubdirectories("engine"); errors.Is(err, datadir.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", mvcc.ErrCorrupt, err)
+	} else if err != nil {
+		return err
 	}
 	var ranges []*mvcc.Range
 	engineFS := &fsutil.ReadMonitor{FS: s.config.FS}
@@ -133,6 +141,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	if err := s.replicas.update(func() error { return s.addReplicas(ranges, false) }); err != nil {
 		return err
 	}
+	s.startQuarantine()
 	if err := s.directory.MarkInitialized(); err != nil {
 		return err
 	}
@@ -143,6 +152,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.startBatches()
 	s.tasks.Go(s.sendHeartbeats)
 	s.runPeriodically(time.Second, s.checkDiskSpace)
+	s.runPeriodically(5*recoveryInterval, s.releaseFormerNodes)
 	members := metaMembers{directory: s.directory}
 	s.runPeriodically(metaPositionsSaveInterval, func() {
 		if err := errors.Join(s.metaPositions.savePositions(), members.saveMembers(s.meta.GetCluster())); err != nil {
@@ -309,5 +319,5 @@ func (s *store) checkHealth() error {
 	case !s.host.HasCaughtUp():
 		return errors.New("store has restarted, and its replicas are catching up with their leaders")
 	}
-	return nil
+	return s.checkQuarantine()
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,7 +17,9 @@ type recovery struct {
 	content     []byte          // Of the current file. The array is reused.
 	unsealed    []segmentHeader // The segment in which the log ends, followed by the spares.
 	hasPosition bool
-	lastFrame   struct { // The last frame that is not known to be synced.
+	// isSpareDamaged is set once a file after the end of the log is missing or invalid. unsealed omits the later ones.
+	isSpareDamaged bool
+	lastFrame      struct { // The last frame that is not known to be synced.
 		start address
 		data  []byte
 	}
@@ -31,7 +34,7 @@ func (l *Log) recoverSegments() error {
 	l.recycler.firstLiveSegment.Store(1)
 	r := recovery{log: l}
 	for i, number := range numbers {
-		if expected := numbers[0] + uint32(i); number != expected {
+		if expected := numbers[0] + uint32(i); number != expected && !r.skipDamagedSpare(expected) {
 			return newCorruptionError(expected, "file is missing")
 		}
 		if err := r.recoverSegment(number); err != nil {
@@ -102,7 +105,9 @@ func (r *recovery) recoverSegment(number uint32) error {
 		return fmt.Errorf("read segment %s: %w", formatSegmentName(number), err)
 	}
 	header, err := decodeSegmentHeader(r.content, number, l.config.ClusterID)
-	if err != nil {
+	if errors.Is(err, ErrCorrupt) && r.skipDamagedSpare(number) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	scanOffset := int64(blockSize)
@@ -113,12 +118,35 @@ func (r *recovery) recoverSegment(number uint32) error {
 		}
 		scanOffset = l.nextOffset + blockSize
 	}
-	r.unsealed = append(r.unsealed, header)
+	if !r.isSpareDamaged {
+		r.unsealed = append(r.unsealed, header)
+	}
 	for ; scanOffset < int64(len(r.content)); scanOffset += blockSize {
 		if header.hasFrameHeader(r.content, scanOffset) {
 			return newCorruptionError(r.unsealed[0].number,
 				"invalid frame at offset=%d precedes a frame at offset=%d of segment %s",
 				l.nextOffset, scanOffset, formatSegmentName(number))
+		}
+	}
+	return nil
+}
+
+// skipDamagedSpare returns false if the log may continue in segment number. The writer syncs a seal before it writes to
+// the next segment, so a file after an unsealed one has no frames.
+func (r *recovery) skipDamagedSpare(number uint32) bool {
+	if len(r.unsealed) > 0 && !r.isSpareDamaged {
+		r.isSpareDamaged = true
+		r.log.config.Logger.Warn("a spare log segment is damaged and will be replaced", "segment", formatSegmentName(number))
+	}
+	return r.isSpareDamaged
+}
+
+// deleteDamagedSpares deletes the files after the last valid spare. The recycler creates new ones.
+func (r *recovery) deleteDamagedSpares() error {
+	config, recycler := &r.log.config, r.log.recycler
+	for lastValid := r.unsealed[len(r.unsealed)-1].number; recycler.nextNumber > lastValid+1; recycler.nextNumber-- {
+		if err := errors.Join(config.FS.RemoveAll(config.getSegmentPath(recycler.nextNumber-1)), config.syncDirectory()); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -192,7 +220,7 @@ func (l *Log) validateReplay() error {
 // resumeWriting makes the recovered frames durable and opens the last segment and the spares.
 func (r *recovery) resumeWriting() error {
 	l := r.log
-	if err := r.rewriteLastFrame(); err != nil {
+	if err := errors.Join(r.deleteDamagedSpares(), r.rewriteLastFrame()); err != nil {
 		return err
 	}
 	for i, header := range r.unsealed {

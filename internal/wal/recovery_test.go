@@ -132,6 +132,28 @@ func TestST4MissingOrShortenedSegmentIsCorruption(t *testing.T) {
 	})
 }
 
+func TestDamagedSpareSegmentIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		config := newTestConfig(fs)
+		l := openLog(t, config)
+		appendSyncedEntries(t, l, 20, 100)
+		synctest.Wait()
+		expected := readAllEntries(t, l.GetGroup(1))
+		for number := l.getLastSegment().number + 1; number < l.recycler.nextNumber; number++ {
+			flipped, incomplete := cloneSynced(fs), cloneSynced(fs)
+			getSegmentContent(t, flipped, number)[20] ^= 1
+			requireNoError(t, incomplete.Remove(config.getSegmentPath(number)))
+			for _, damaged := range []*vfs.MemFS{flipped, incomplete} {
+				recovered := openLog(t, newTestConfig(damaged))
+				requireEntries(t, recovered.GetGroup(1), expected)
+				appendSyncedEntries(t, recovered, 60, 100)
+				requireEntries(t, openLog(t, newTestConfig(cloneSynced(damaged))).GetGroup(1), readAllEntries(t, recovered.GetGroup(1)))
+			}
+		}
+	})
+}
+
 func TestST4BitFlipAfterOpenStopsLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()

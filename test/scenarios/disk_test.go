@@ -3,7 +3,6 @@ package scenarios
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -168,8 +167,8 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 				case "old":
 					damaged.RestoreDisk(oldDisk)
 				case "corrupt":
-					_, err := damaged.FlipBit("/log/", rand.New(rand.NewPCG(1, 1)))
-					s.Require(err)
+					damaged.Kill()
+					flipBitInFiles(s, damaged, ".wal", []byte(strings.Repeat("old", 100)))
 				}
 				s.RestartNodes(damaged, lagging)
 				_, _, err := s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))

@@ -1,0 +1,245 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// A repair replaces a damaged table by one with its readable records, so that reads and compactions succeed again.
+// Pebble's Excise cannot be used: it drops the rest of a table if the block after the excised span is damaged.
+//
+// The repair directory has a lossRecord for each repaired table, which is durable before the table is replaced. Its
+// name is that of the table with one of these suffixes, in this order.
+const (
+	pendingSuffix     = ".pending"     // OpenEngine has yet to quarantine the ranges that lost records.
+	quarantinedSuffix = ".quarantined" // Until ReleaseQuarantine.
+	repairedSuffix    = ".repaired"    // It only explains why the table's size differs from the manifest.
+
+	originalSuffix = ".original" // Of the damaged file, which is kept until ReleaseQuarantine.
+)
+
+// tableError is corruption that a read has found in the table at path.
+type tableError struct {
+	path  string
+	cause error
+}
+
+func (e *tableError) Error() string {
+	return fmt.Sprintf("%v: file %s: %v", ErrCorrupt, e.path, e.cause)
+}
+
+func (e *tableError) Unwrap() error { return ErrCorrupt }
+
+// lossRecord describes what a repaired table lacks.
+type lossRecord struct {
+	safePoint kv.Timestamp // Replaces the engine's record of the safe point, if that is in spans.
+	spans     []lostSpan
+}
+
+func (r *lossRecord) hasOverlap(lower, upper []byte) bool {
+	return slices.ContainsFunc(r.spans, func(span lostSpan) bool { return span.hasOverlap(lower, upper) })
+}
+
+func (r *lossRecord) encode() []byte {
+	content := appendUint64s(nil, r.safePoint)
+	for _, span := range r.spans {
+		content = appendBytes(appendBytes(content, span.lower), span.upper)
+	}
+	return append(appendUint64s(nil, xxhash.Sum64(content)), content...)
+}
+
+// readLossRecord returns an empty record if path is absent.
+func readLossRecord(fs vfs.FS, path string) (record lossRecord, err error) {
+	content, err := readOptionalFile(fs, path)
+	if content == nil || err != nil {
+		return record, err
+	}
+	d := decoder{data: content}
+	if checksum := d.readUint64(); d.isMalformed || checksum != xxhash.Sum64(d.data) {
+		return record, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, path)
+	}
+	for record.safePoint = d.readUint64(); len(d.data) > 0; {
+		record.spans = append(record.spans, lostSpan{d.readBytes(), d.readBytes()})
+	}
+	return record, d.getError(path)
+}
+
+// readOptionalFile returns nil if path is absent.
+func readOptionalFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func (c *Config) getRepairPath(name string) string { return c.FS.PathJoin(c.Directory, "repair", name) }
+
+// listRepairedTables returns the names of the tables that have a file with suffix in the repair directory.
+func (c *Config) listRepairedTables(suffix string) (tableNames []string, err error) {
+	names, err := c.FS.List(c.getRepairPath(""))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if tableName, hasSuffix := strings.CutSuffix(name, suffix); hasSuffix {
+			tableNames = append(tableNames, tableName)
+		}
+	}
+	return tableNames, err
+}
+
+// renameFile durably renames oldPath.
+func (c *Config) renameFile(oldPath, newPath string) error {
+	if err := c.FS.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(c.FS, c.FS.PathDir(newPath))
+}
+
+// replaceFile atomically and durably replaces path.
+func (c *Config) replaceFile(path string, content []byte) error {
+	temporaryPath := c.FS.PathJoin(c.FS.PathDir(path), "repair.tmp")
+	if err := writeTableFile(c.FS, temporaryPath, content); err != nil {
+		return err
+	}
+	return c.renameFile(temporaryPath, path)
+}
+
+func getTableName(table *pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+
+// checkTableSize returns a *tableError if table has another size than in the manifest and was not repaired. It
+// replaces Pebble's consistency check.
+func (c *Config) checkTableSize(table *pebble.SSTableInfo) error {
+	name := getTableName(table)
+	path := c.FS.PathJoin(c.Directory, name)
+	info, err := c.FS.Stat(path)
+	if err != nil || uint64(info.Size()) == table.Size {
+		return err
+	}
+	for _, suffix := range []string{pendingSuffix, quarantinedSuffix, repairedSuffix} {
+		if _, err := c.FS.Stat(c.getRepairPath(name + suffix)); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return &tableError{path, fmt.Errorf("size=%d: expected %d", info.Size(), table.Size)}
+}
+
+// checkTables compares the tables with the manifest. It precedes pebble.Open, which deletes the tables that the
+// manifest does not list.
+func (c *Config) checkTables() error {
+	_, tables, err := listLiveTables(*c)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return nil
+	}
+	for _, table := range tables {
+		if err == nil {
+			err = c.checkTableSize(&table)
+		}
+	}
+	return err
+}
+
+// RepairTables repairs the tables of a closed engine that has failed with cause, an ErrCorrupt. OpenEngine then
+// quarantines the ranges that lost records. safePoint is at least every safe point that the engine has had.
+//
+// It returns ErrCorrupt, and changes nothing, if the manifest is damaged or a table is missing: the operator may still
+// have that file. It returns another error if every table is intact, because a record that passes its checksum and
+// cannot be decoded is probably the same on every replica.
+func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
+	config.setDefaults()
+	salvager, tables, err := listLiveTables(config)
+	if err != nil {
+		return fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
+	}
+	reported, hasReport := errors.AsType[*tableError](cause)
+	repairedCount := 0
+	for _, table := range tables {
+		name := getTableName(&table)
+		if hasReport && config.FS.PathBase(reported.path) != name && config.checkTableSize(&table) == nil {
+			continue
+		}
+		salvager.bounds = lostSpan{table.Smallest.UserKey, table.Largest.UserKey}
+		if !table.Largest.IsExclusiveSentinel() {
+			salvager.bounds.upper = getNextEngineKey(table.Largest.UserKey)
+		}
+		if salvager.content, err = readOptionalFile(config.FS, config.FS.PathJoin(config.Directory, name)); err != nil {
+			return err
+		}
+		salvaged, lostSpans, err := salvager.salvageTable()
+		if err == nil && salvaged != nil {
+			repairedCount++
+			err = config.replaceTable(name, salvaged, lossRecord{safePoint, lostSpans})
+		}
+		if err != nil {
+			return fmt.Errorf("repair table %s in %s: %w", name, config.Directory, err)
+		}
+	}
+	if repairedCount == 0 {
+		return fmt.Errorf("no damaged block in %s explains this error, so every file is kept: %v", config.Directory, cause)
+	}
+	return nil
+}
+
+// listLiveTables reads the manifest. The salvager lacks only a table.
+func listLiveTables(config Config) (*tableSalvager, []pebble.SSTableInfo, error) {
+	if err := checkManifest(config.FS, config.Directory); err != nil {
+		return nil, nil, err
+	}
+	if _, err := config.FS.Stat(config.Directory); errors.Is(err, os.ErrNotExist) {
+		return nil, nil, classifyOpenError(pebble.ErrDBDoesNotExist)
+	}
+	config.OnFailure = nil
+	options := newPebbleOptions(minMemoryLimit, config.FS, newHealthMonitor(context.Background(), config))
+	options.ReadOnly, options.DisableTableStats = true, true
+	options.Experimental.CompactionScheduler = newCompactionScheduler()
+	db, err := pebble.Open(config.Directory, options)
+	if err != nil {
+		return nil, nil, classifyOpenError(err)
+	}
+	levels, err := db.SSTables()
+	if err != nil {
+		err = classifyOpenError(err)
+	}
+	salvager := &tableSalvager{options: options, format: db.TableFormat()}
+	return salvager, slices.Concat(levels...), errors.Join(err, db.Close())
+}
+
+// replaceTable replaces the damaged table name by salvaged. It deletes no data: the damaged file gets another name.
+func (c *Config) replaceTable(name string, salvaged []byte, loss lossRecord) error {
+	if err := fsutil.CreateDirectory(c.FS, c.getRepairPath("")); err != nil {
+		return err
+	}
+	path, recordPath := c.FS.PathJoin(c.Directory, name), c.getRepairPath(name+pendingSuffix)
+	earlier, err := readLossRecord(c.FS, recordPath)
+	if err != nil {
+		return err
+	}
+	loss.spans = append(loss.spans, earlier.spans...)
+	originalPath := c.getRepairPath(name + originalSuffix)
+	err = vfs.LinkOrCopy(c.FS, path, originalPath)
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	if err := c.replaceFile(recordPath, loss.encode()); err != nil {
+		return err
+	}
+	c.Logger.Error("replacing a corrupt table by its readable blocks", "path", path, "original_path", originalPath,
+		"lost_span_count", len(loss.spans))
+	return c.replaceFile(path, salvaged)
+}

@@ -116,6 +116,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 		return decodeBatchResponse(request.Operations, response)
 	}
 	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
+		c.holder.holdToken(unknown.BatchID)
 		token := c.newCommitToken(tokenKindBatch, unknown.AnchorKey, unknown.BatchID)
 		return BatchResult{}, &CommitUnknownError{Token: token, cause: unknown.Cause}
 	}

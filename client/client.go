@@ -86,6 +86,17 @@ func (c *Client) checkOpen() error {
 	return nil
 }
 
+func (c *Client) getClusterID() uint64 { return c.connection.Meta.GetCluster().ClusterId }
+
+// checkClusterID refuses the argument argumentName if its clusterID is not the client's.
+func (c *Client) checkClusterID(argumentName string, clusterID uint64) error {
+	if clusterID != c.getClusterID() {
+		return newError(ErrInvalidArgument, "%s belongs to cluster %016x: connected to cluster %016x",
+			argumentName, clusterID, c.getClusterID())
+	}
+	return nil
+}
+
 // errRefused is allocated once, because an overloaded client returns it for most calls.
 var errRefused = convertError(limiter.ErrRefused)
 

@@ -114,6 +114,7 @@ type snapshotHolder struct {
 	id       holdID
 	interval time.Duration
 	shards   [holderShardCount]holderShard
+	tokens   tokenHolds
 
 	// updateSlot serializes the requests about the hold, and guards the fields below it.
 	updateSlot chan struct{}
@@ -131,7 +132,7 @@ func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
 		meta: meta, id: holdID{transport.GetClientHoldName(ownerSecret), ownerSecret}, interval: maximumHoldInterval,
 		updateSlot: make(chan struct{}, 1),
 	}
-	if retention := time.Duration(meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond; retention > 0 {
+	if retention := h.getRetention(); retention > 0 {
 		h.interval = min(max(retention/holdChecksPerRetention, minimumHoldInterval), maximumHoldInterval)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -149,6 +150,10 @@ func (h *snapshotHolder) addEntry(entry *holdEntry, ts kv.Timestamp) {
 		entry.next.previous = entry
 	}
 	shard.first = entry
+}
+
+func (h *snapshotHolder) getRetention() time.Duration {
+	return time.Duration(h.meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond
 }
 
 // releaseHold ends the entry. Further calls have no effect.
@@ -225,6 +230,7 @@ func (h *snapshotHolder) runUpdateLoop(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		h.tokens.releaseExpiredHolds()
 		// After a failure, the next iteration tries again. The timeout lets addPastEntry take its turn.
 		updateContext, cancel := context.WithTimeout(ctx, minimumHoldTTL)
 		_ = h.updateHold(updateContext, nil)

@@ -45,6 +45,8 @@ func (c *Client) LoadRows(ctx context.Context, rows []KeyValue, options LoadOpti
 		defer snapshot.Close()
 	} else if err := snapshot.checkOpen(); err != nil {
 		return err
+	} else if err := c.checkClusterID("LoadOptions.Snapshot", snapshot.client.getClusterID()); err != nil {
+		return err
 	}
 	return convertError(c.connection.Coordinator.LoadRows(ctx, coordinator.RowLoad{
 		RowCount: len(rows), GetRow: func(index int) (key, value []byte) { return rows[index].Key, rows[index].Value },

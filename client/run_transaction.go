@@ -20,6 +20,7 @@ const (
 
 // RunTransaction calls fn and commits what it wrote. After a conflict, which is a definite abort, it waits for its turn
 // on the contended keys and calls fn again on a new snapshot, until ctx ends. It never does so after ErrCommitUnknown.
+// Nor does it after fn has called GetCommitToken, since the token must give the outcome of the whole call.
 // If fn returns an error or panics, nothing is written, and the error is returned as it is.
 func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error) (Timestamp, error) {
 	backoff := retry.Backoff{Initial: initialConflictBackoff, Maximum: maximumConflictBackoff}
@@ -39,7 +40,7 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 		if err == nil {
 			committed = transaction.buffer.mutations
 		}
-		if err == nil || !errors.Is(transaction.commitError, ErrConflict) {
+		if err == nil || transaction.hasToken || !errors.Is(transaction.commitError, ErrConflict) {
 			return commitTS, err
 		}
 		if attemptCount == 0 {

@@ -17,8 +17,11 @@ const (
 )
 
 // A token's text is the unpadded URL-safe base64 of: version, kind, cluster id, id, key, CRC-32 of all of these.
+// Version 2 has commitFloorTS before the key. A token without a commitFloorTS is written as version 1.
 const (
 	tokenVersion      = 1
+	floorTokenVersion = 2
+	tokenFloorSize    = 8
 	tokenHeaderSize   = 1 + 1 + 8 + 8
 	tokenChecksumSize = 4
 )
@@ -30,16 +33,23 @@ type CommitToken struct {
 	clusterID uint64
 	id        kv.Timestamp
 	key       string
+
+	commitFloorTS kv.Timestamp // If not 0, it exceeds id and is below the commit timestamp. The retention counts from it.
 }
 
 func (c *Client) newCommitToken(kind tokenKind, key []byte, id kv.Timestamp) CommitToken {
-	return CommitToken{kind: kind, clusterID: c.connection.Meta.GetCluster().ClusterId, id: id, key: string(key)}
+	return CommitToken{kind: kind, clusterID: c.getClusterID(), id: id, key: string(key)}
 }
 
 // String returns the text form.
 func (t CommitToken) String() string {
 	data := binary.BigEndian.AppendUint64([]byte{tokenVersion, byte(t.kind)}, t.clusterID)
-	data = append(binary.BigEndian.AppendUint64(data, t.id), t.key...)
+	data = binary.BigEndian.AppendUint64(data, t.id)
+	if t.commitFloorTS != 0 {
+		data[0] = floorTokenVersion
+		data = binary.BigEndian.AppendUint64(data, t.commitFloorTS)
+	}
+	data = append(data, t.key...)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
@@ -56,14 +66,21 @@ func (t *CommitToken) UnmarshalText(text []byte) error {
 	if crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(checksum) {
 		return newError(ErrInvalidArgument, "commit token %.64q has a wrong checksum: it is truncated or altered", text)
 	}
-	if body[0] != tokenVersion {
-		return newError(ErrInvalidArgument, "commit token has version %d: expected %d", body[0], tokenVersion)
+	var commitFloorTS kv.Timestamp
+	key := body[tokenHeaderSize:]
+	if body[0] == floorTokenVersion && len(key) >= tokenFloorSize {
+		commitFloorTS, key = binary.BigEndian.Uint64(key), key[tokenFloorSize:]
+	} else if body[0] != tokenVersion {
+		return newError(ErrInvalidArgument, "commit token has version %d and %d bytes: expected a token of version %d or %d",
+			body[0], len(data), tokenVersion, floorTokenVersion)
 	}
 	*t = CommitToken{
 		kind:      tokenKind(body[1]),
 		clusterID: binary.BigEndian.Uint64(body[2:]),
 		id:        binary.BigEndian.Uint64(body[10:]),
-		key:       string(body[tokenHeaderSize:]),
+		key:       string(key),
+
+		commitFloorTS: commitFloorTS,
 	}
 	return nil
 }
@@ -78,19 +95,18 @@ func (c *Client) ResolveCommit(ctx context.Context, token CommitToken) (commitTS
 	if token.kind != tokenKindTransaction && token.kind != tokenKindBatch {
 		return 0, false, newError(ErrInvalidArgument, "commit token is empty or has the unknown kind %d", token.kind)
 	}
-	if clusterID := c.connection.Meta.GetCluster().ClusterId; token.clusterID != clusterID {
-		return 0, false, newError(ErrInvalidArgument, "commit token belongs to cluster %016x: connected to cluster %016x",
-			token.clusterID, clusterID)
+	if err := c.checkClusterID("commit token", token.clusterID); err != nil {
+		return 0, false, err
 	}
 	// A rollback record at a future timestamp would abort the transaction that later starts there.
-	if err := c.connection.Meta.ValidateTimestamp(ctx, token.id); err != nil {
+	if err := c.connection.Meta.ValidateTimestamp(ctx, max(token.id, token.commitFloorTS)); err != nil {
 		return 0, false, convertError(err)
 	}
 	var ts kv.Timestamp
 	if token.kind == tokenKindBatch {
 		ts, _, err = c.connection.Coordinator.ResolveBatch(ctx, []byte(token.key), token.id)
 	} else {
-		ts, err = c.connection.Coordinator.ResolveCommit(ctx, []byte(token.key), token.id)
+		ts, err = c.connection.Coordinator.ResolveCommitAbove(ctx, []byte(token.key), token.id, token.commitFloorTS)
 	}
 	return Timestamp(ts), ts != 0, convertError(err)
 }

@@ -20,6 +20,8 @@ type Transaction struct {
 	hasToken         bool   // GetCommitToken has fixed the primary.
 	insertError      error  // A failed InsertValue, which Commit repeats.
 
+	commitFloorTS kv.Timestamp // Of the token. Constant once hasToken or hasOutcome is set.
+
 	hasOutcome  bool      // Commit was called.
 	commitTime  time.Time // When Commit was first called.
 	commitTS    Timestamp
@@ -92,13 +94,28 @@ func (t *Transaction) addWrite(kind pb.MutationKind, key, value []byte, isInsert
 }
 
 // GetCommitToken returns the token for ResolveCommit, for a caller that saves it before Commit. It is available after
-// the first write or lock, and never changes.
+// the first write or lock, and never changes. RunTransaction does not retry an attempt whose token was taken.
 func (t *Transaction) GetCommitToken() (CommitToken, error) {
 	if len(t.buffer.mutations) == 0 {
 		return CommitToken{}, newError(ErrInvalidArgument, "the transaction has no commit token before its first write")
 	}
+	t.updateCommitFloor()
 	t.hasToken = true
-	return t.snapshot.client.newCommitToken(tokenKindTransaction, t.buffer.mutations[0].Key, t.snapshot.hold.ts), nil
+	return t.buildCommitToken(), nil
+}
+
+// updateCommitFloor has no effect after Commit: a timestamp taken then could exceed the commit timestamp, and a
+// collected commit would resolve as aborted.
+func (t *Transaction) updateCommitFloor() {
+	if ts := t.snapshot.client.connection.Meta.GetHighestTimestamp(); !t.hasToken && !t.hasOutcome && ts > t.snapshot.hold.ts {
+		t.commitFloorTS = ts
+	}
+}
+
+func (t *Transaction) buildCommitToken() CommitToken {
+	token := t.snapshot.client.newCommitToken(tokenKindTransaction, t.buffer.mutations[0].Key, t.snapshot.hold.ts)
+	token.commitFloorTS = t.commitFloorTS
+	return token
 }
 
 // Commit makes the writes visible atomically and returns their timestamp. A transaction without writes sends nothing
@@ -107,6 +124,7 @@ func (t *Transaction) GetCommitToken() (CommitToken, error) {
 func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	if !t.hasOutcome {
 		t.commitTime = time.Now()
+		t.updateCommitFloor()
 		t.commitTS, t.commitError = t.commitWrites(ctx)
 		t.hasOutcome = true
 		t.snapshot.Close()
@@ -134,8 +152,10 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 		ReservationOwner: t.reservationOwner, IsFirstStep: !t.snapshot.hasRead.Load() && t.attemptCount == 0,
 	})
 	if err != nil {
-		token, _ := t.GetCommitToken() // The buffer is not empty.
-		return 0, convertCommitError(err, token)
+		if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+			t.snapshot.client.holder.holdToken(t.snapshot.hold.ts)
+		}
+		return 0, convertCommitError(err, t.buildCommitToken())
 	}
 	return Timestamp(commitTS), nil
 }

@@ -56,8 +56,16 @@ func newUnknownError(ctx context.Context, startTS kv.Timestamp, cause error) err
 func (c *Coordinator) ResolveCommit(
 	ctx context.Context, primaryKey []byte, startTS kv.Timestamp,
 ) (kv.Timestamp, error) {
+	return c.ResolveCommitAbove(ctx, primaryKey, startTS, 0)
+}
+
+// ResolveCommitAbove is ResolveCommit for a transaction that can commit only above commitFloorTS. Its outcome is known
+// until the safe point passes both startTS and commitFloorTS.
+func (c *Coordinator) ResolveCommitAbove(
+	ctx context.Context, primaryKey []byte, startTS, commitFloorTS kv.Timestamp,
+) (kv.Timestamp, error) {
 	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, RollbackIfAbsent: true,
-		ForceRollback: true}
+		ForceRollback: true, CommitFloorTs: commitFloorTS}
 	response := &pb.CheckStatusResponse{}
 	if err := c.router.CallKey(ctx, primaryKey, transport.MethodCheckStatus, request, response); err != nil {
 		return 0, err

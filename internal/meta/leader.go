@@ -62,6 +62,12 @@ func startLeader(m *member, term uint64) *leader {
 	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
 	var ctx context.Context
 	ctx, l.stop = context.WithCancel(m.ctx)
+	if delay := l.oracle.PauseRequests(); delay > 0 {
+		m.goroutines.Go(func() {
+			_ = retry.Sleep(ctx, delay) // If the term has ended, the queued requests fail their confirmation.
+			l.oracle.ResumeRequests()
+		})
+	}
 	for _, run := range []func(context.Context){l.runTicks, l.runDirectives, l.runPlacement, l.runMembership} {
 		m.goroutines.Go(func() { run(ctx) })
 	}
@@ -86,6 +92,15 @@ func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
 			finish(multiraft.ErrNotLeader)
 		}
 	})
+}
+
+// stopOracle ends the allocation of timestamps and releases the unused part of the bound, so that the next leader need
+// not wait for the clock. If the command fails, that leader waits.
+func (l *leader) stopOracle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tickInterval)
+	defer cancel()
+	lastTS := l.oracle.StopAllocation(multiraft.ErrNotLeader)
+	_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_LowerOracleBound{LowerOracleBound: lastTS}})
 }
 
 // ConfirmLeadership implements oracle.Group.
@@ -130,6 +145,8 @@ func (l *leader) runTicks(ctx context.Context) {
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint
 		}
+		// An unavailable range resolves no commit token, so tokens must not age meanwhile.
+		tick.PausesRetention = current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
 		// The next tick repeats whatever a failed one held.
 		_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}})
 		if retry.Sleep(ctx, tickInterval) != nil {

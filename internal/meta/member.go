@@ -83,6 +83,9 @@ func (s *Server) runMember(ctx context.Context) error {
 	if cause := context.Cause(m.ctx); cause != nil {
 		err = cause
 	} else if ctx.Err() != nil && m.isStarted.Load() {
+		if l := s.getLeader(); l != nil {
+			l.stopOracle(m.ctx)
+		}
 		resignContext, cancel := context.WithTimeout(m.ctx, resignTimeout)
 		m.host.ResignLeadership(resignContext)
 		cancel()

@@ -136,6 +136,15 @@ func checkPrimary(state *KeyState) error {
 	return nil
 }
 
+// IsNotPrimaryError reports whether err, a result of CheckStatus, says that key has a secondary lock with startTS.
+func IsNotPrimaryError(err error, key []byte, startTS kv.Timestamp) bool {
+	if !kv.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+		return false
+	}
+	coded := kv.ConvertError(err)
+	return coded.Timestamp == startTS && bytes.Equal(coded.Key, key)
+}
+
 func newCommitOrderError(state *KeyState, commitTS, minCommitTS kv.Timestamp) error {
 	return newKeyError(pb.Code_CODE_INVALID_ARGUMENT, state, commitTS, "invalid commit timestamp",
 		" commit_ts=%d: expected at least %d", commitTS, minCommitTS)

@@ -13,11 +13,9 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 	if isAnswered, err := s.checkUncommitted(ctx, request, response); isAnswered || err != nil {
 		return err
 	}
-	if request.ReadTs != 0 { // A push past the oracle would prevent the commit.
-		if err := s.meta.ValidateTimestamp(s.getCallContext(), request.ReadTs); kv.HasCode(err, pb.Code_CODE_FUTURE_TIMESTAMP) {
+	if request.ReadTs != 0 {
+		if err := s.validateReadTS(request.ReadTs); err != nil {
 			return err
-		} else if err != nil {
-			return s.newInterruptedError()
 		}
 		s.waitForCommitRetry(ctx, request)
 	}
@@ -27,7 +25,7 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 		return view.columns.EvaluateStatus(effects, request, pushTS, response)
 	})
 	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
-		request.StartTs < s.getSafePoint()
+		max(request.StartTs, request.CommitFloorTs) < s.getSafePoint()
 	return err
 }
 

@@ -17,6 +17,15 @@ const maxPushDelay = time.Second
 func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, response *pb.CommitResponse) error {
 	sample := s.statistics.commits.startSample()
 	defer sample.finishSample()
+	if err := s.validateCommitTS(request.CommitTs); err != nil {
+		return err
+	}
+	if s.isOracleUnavailable.Load() && s.hasLock(request.Keys, request.StartTs) {
+		// Readers wait while SelectCommitTS runs, so a retry first waits for the oracle here.
+		if _, err := s.fetchTimestamp(); err != nil {
+			return err
+		}
+	}
 	return s.executeWrite(ctx, request.Keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 		commitTS := request.CommitTs
 		lock := view.columns.GetLock(request.Keys[0])
@@ -54,10 +63,23 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 	})
 }
 
+// hasLock reports whether this store leads the range of the first of keys, and that key has a lock with startTS.
+func (s *store) hasLock(keys [][]byte, startTS kv.Timestamp) bool {
+	if len(keys) == 0 {
+		return false
+	}
+	view := s.replicas.findByKey(keys[0])
+	if view == nil || !view.isReady() {
+		return false
+	}
+	lock := view.columns.GetLock(keys[0])
+	return lock != nil && lock.StartTS == startTS
+}
+
 func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
-	commitTS, err := s.meta.GetTimestamp(s.getCallContext())
+	commitTS, err := s.fetchTimestamp()
 	if err != nil {
-		return 0, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot fetch a commit timestamp: %v", s.nodeID, err)
+		return 0, err
 	}
 	if commitTS < lock.MinCommitTS {
 		return 0, kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "start_ts=%d is ahead of the oracle, which is at %d",

@@ -42,6 +42,9 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 	}
 	load := rowLoad{request: request, rows: request.Rows, lastKey: summary.LastKey}
 	for len(load.rows) > 0 {
+		if _, err := s.fetchTimestamp(); err != nil { // Without the oracle, a suspension would only block reads.
+			return err
+		}
 		firstKey, _, _ := kv.CutRow(load.rows)
 		view, err := s.findLeader(ctx, firstKey, load.lastKey)
 		if err != nil {
@@ -90,8 +93,8 @@ func (v *rangeView) ingestRows(load *rowLoad) error {
 	options := mvcc.IngestionOptions{ReadTS: load.request.ReadTs, FillsCache: load.request.FillsCache}
 	for _, timestamp := range []*kv.Timestamp{&options.StartTS, &options.CommitTS} {
 		var err error
-		if *timestamp, err = s.meta.GetTimestamp(s.getCallContext()); err != nil {
-			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot fetch a timestamp: %v", s.nodeID, err)
+		if *timestamp, err = s.fetchTimestamp(); err != nil {
+			return err
 		}
 	}
 	if options.ReadTS > options.StartTS {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/percolator"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -124,6 +125,11 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 	}
 	status := new(pb.CheckStatusResponse)
 	err := s.router.CallKey(s.getCallContext(), lock.PrimaryKey, transport.MethodCheckStatus, request, status)
+	if percolator.IsNotPrimaryError(err, lock.PrimaryKey, lock.StartTS) {
+		// The prewrites disagree on the primary, so lock.PrimaryKey can never decide lock. No record backs this
+		// status: as below the safe point, a read passes lock only after its removal.
+		return &pb.CheckStatusResponse{State: pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, IsBelowSafePoint: true}, nil
+	}
 	if err != nil {
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
 			lock.Key, lock.PrimaryKey, err)
@@ -168,7 +174,7 @@ func (s *store) settleLocks(locks []*mvcc.Lock, query statusQuery) (map[kv.Times
 		request.Resolutions = append(request.Resolutions, resolution)
 	}
 	if len(request.Resolutions) > 0 {
-		err := s.serveResolveLocks(s.getCallContext(), request, nil)
+		err := s.resolveLocks(s.getCallContext(), request)
 		if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
 			err = s.newInterruptedError() // The request that met the locks has had no effect of its own.
 		}
@@ -195,6 +201,15 @@ func groupLocks(locks []*mvcc.Lock) (transactions [][]*mvcc.Lock) {
 }
 
 func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksRequest, _ *pb.Empty) error {
+	for _, resolution := range request.Resolutions {
+		if err := s.validateCommitTS(resolution.CommitTs); err != nil {
+			return err
+		}
+	}
+	return s.resolveLocks(ctx, request)
+}
+
+func (s *store) resolveLocks(ctx context.Context, request *pb.ResolveLocksRequest) error {
 	var keys [][]byte
 	for _, resolution := range request.Resolutions {
 		if resolution.CommitTs != 0 && resolution.CommitTs <= resolution.StartTs {

@@ -73,6 +73,7 @@ type store struct {
 
 	readSafePoint, gcSafePoint atomic.Uint64
 	availableBytes             atomic.Uint64
+	isOracleUnavailable        atomic.Bool // The last request to the oracle failed.
 	isDiskFull, isStopping     atomic.Bool
 }
 
@@ -160,6 +161,8 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		}
 	})
 	s.runReplicaScans(sweepInterval, s.sweepExpiredLocks)
+	s.runPeriodically(oracleProbeInterval, s.probeOracle)
+	s.tasks.Go(s.refreshRoutes)
 	s.runReplicaScans(safePointInterval, s.settleOldLocks)
 	s.runReplicaScans(safePointInterval, s.collectGarbage)
 	s.runReplicaScans(safePointInterval, s.answerRemovalCheck)

@@ -820,7 +820,7 @@ type MetaTick struct {
 	DownStores           []*DownStore           `protobuf:"bytes,3,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
 	SettledTs            uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
 	IsFirstRangeReported bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
-	RestartsRetention    bool                   `protobuf:"varint,70,opt,name=restarts_retention,json=restartsRetention,proto3" json:"restarts_retention,omitempty"` // The GC round is stalled: the next one starts a full retention after this tick.
+	PausesRetention      bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // A range is unavailable: the time since the last tick does not count towards the GC retention.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -890,9 +890,9 @@ func (x *MetaTick) GetIsFirstRangeReported() bool {
 	return false
 }
 
-func (x *MetaTick) GetRestartsRetention() bool {
+func (x *MetaTick) GetPausesRetention() bool {
 	if x != nil {
-		return x.RestartsRetention
+		return x.PausesRetention
 	}
 	return false
 }
@@ -1603,7 +1603,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
-	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\xbc\x02\n" +
+	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\xb8\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1611,8 +1611,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"downStores\x12\x1d\n" +
 	"\n" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
-	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12-\n" +
-	"\x12restarts_retention\x18F \x01(\bR\x11restartsRetention\"k\n" +
+	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12)\n" +
+	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xe3\a\n" +

@@ -303,7 +303,7 @@ func (m *MetaTick) CloneVT() *MetaTick {
 	r.Sample = m.Sample.CloneVT()
 	r.SettledTs = m.SettledTs
 	r.IsFirstRangeReported = m.IsFirstRangeReported
-	r.RestartsRetention = m.RestartsRetention
+	r.PausesRetention = m.PausesRetention
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -1098,7 +1098,7 @@ func (this *MetaTick) EqualVT(that *MetaTick) bool {
 	if this.IsFirstRangeReported != that.IsFirstRangeReported {
 		return false
 	}
-	if this.RestartsRetention != that.RestartsRetention {
+	if this.PausesRetention != that.PausesRetention {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2405,9 +2405,9 @@ func (m *MetaTick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RestartsRetention {
+	if m.PausesRetention {
 		i--
-		if m.RestartsRetention {
+		if m.PausesRetention {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3416,7 +3416,7 @@ func (m *MetaTick) SizeVT() (n int) {
 	if m.IsFirstRangeReported {
 		n += 2
 	}
-	if m.RestartsRetention {
+	if m.PausesRetention {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5705,7 +5705,7 @@ func (m *MetaTick) UnmarshalVT(dAtA []byte) error {
 			m.IsFirstRangeReported = bool(v != 0)
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartsRetention", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesRetention", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5722,7 +5722,7 @@ func (m *MetaTick) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RestartsRetention = bool(v != 0)
+			m.PausesRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9039,7 +9039,7 @@ func (m *MetaTick) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsFirstRangeReported = bool(v != 0)
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartsRetention", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesRetention", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9056,7 +9056,7 @@ func (m *MetaTick) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.RestartsRetention = bool(v != 0)
+			m.PausesRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,8 @@ func TestTS1CallersDiscardTimestampsOfADeposedLeader(t *testing.T) {
 		})
 		idleCaller := connectCaller(t, c, "idle")
 		callers.checkTimestamps(t.Context(), t, idleCaller, 1)
+		// With a correct clock, the leader exhausts its bound before its successor serves.
+		leader.SetClockOffset(-time.Minute)
 		for range 5 {
 			delay.Add(int64(250 * time.Millisecond))
 			time.Sleep(250 * time.Millisecond)

@@ -15,8 +15,8 @@ var errReadFailed = errors.New("a read of the transaction failed")
 
 // attempt is a transaction that is recorded and about to commit.
 type attempt struct {
-	outcome history.Record
-	token   client.CommitToken
+	outcome     history.Record
+	transaction *client.Transaction
 }
 
 // runTransaction commits one transaction with BeginTransaction and Commit.
@@ -34,6 +34,9 @@ func (w *worker) runTransaction() error {
 	prepared, err := w.prepareAttempt(transaction, w.drawTransactionKeys())
 	if err != nil {
 		return ignoreReadFailure(err)
+	}
+	if _, err := transaction.GetCommitToken(); err != nil {
+		return fmt.Errorf("get the commit token after a write: %w", err)
 	}
 	var commitTS client.Timestamp
 	err = w.callWithTimeout(func(ctx context.Context) (err error) {
@@ -103,12 +106,8 @@ func (w *worker) prepareAttempt(transaction *client.Transaction, keys []history.
 			return nil, errReadFailed
 		}
 	}
-	token, err := transaction.GetCommitToken()
-	if err != nil {
-		return nil, fmt.Errorf("get the commit token after a write: %w", err)
-	}
 	id := w.recorder.AppendWrite(history.KindTransaction, uint64(transaction.GetTimestamp()), operations)
-	return &attempt{history.Record{ID: id, InvokeTime: w.recorder.GetTime()}, token}, nil
+	return &attempt{history.Record{ID: id, InvokeTime: w.recorder.GetTime()}, transaction}, nil
 }
 
 func (w *worker) bufferWrite(transaction *client.Transaction, key history.Key) (history.Operation, error) {
@@ -134,7 +133,10 @@ func (w *worker) finishAttempt(prepared *attempt, commitTS client.Timestamp, err
 	}
 	w.recordOutcome(prepared.outcome, commitTS, err)
 	if !errors.Is(err, client.ErrCommitUnknown) && w.random.IntN(20) == 0 {
-		w.queueResolution(prepared.outcome.ID, prepared.token) // ResolveCommit must confirm a definite outcome too.
+		// ResolveCommit must confirm a definite outcome too. A token that is taken before Commit would prevent a retry.
+		if token, err := prepared.transaction.GetCommitToken(); err == nil {
+			w.queueResolution(prepared.outcome.ID, token)
+		}
 	}
 }
 

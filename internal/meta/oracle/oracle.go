@@ -5,7 +5,8 @@
 //  2. Every issued timestamp is at most a bound that this term has committed.
 //  3. A timestamp is used only after a quorum has confirmed the term later than the request was sent.
 //
-// The wall clock only pulls timestamps forward. No request waits for it.
+// The order never depends on the wall clock, which only pulls timestamps forward. A new term waits for at most
+// maxClockLead, so that with correct clocks no timestamp is ahead of them.
 package oracle
 
 import (
@@ -21,9 +22,11 @@ const (
 	MaxCount = 1 << 22
 	// maxMinimumTS bounds the argument of Advance, so that the counter cannot overflow.
 	maxMinimumTS = 1 << 62
-	// A new bound is clockLead ahead of the wall clock. It is requested when less than minClockLead remains.
-	clockLead    = 3000 << kv.LogicalBits
-	minClockLead = 2000 << kv.LogicalBits
+	// A new bound is clockLead ahead of the wall clock. The lead is minClockLead plus twice the latency of the last
+	// write, up to maxClockLead. A new bound is requested when renewalStep of the lead is used.
+	minClockLead = 600 << kv.LogicalBits
+	maxClockLead = 3000 << kv.LogicalBits
+	renewalStep  = 190 << kv.LogicalBits
 	// counterLead is the distance of a new bound from the last timestamp while the wall clock is behind: 2.6 s at 10
 	// million timestamps/s. It is small because every failover skips that many timestamps.
 	counterLead    = 100 << kv.LogicalBits
@@ -56,12 +59,15 @@ type Oracle struct {
 	lastTS         kv.Timestamp // Every later timestamp is greater. Only Advance moves it above bound.
 	bound          kv.Timestamp
 	isRaisingBound bool
-	waiters        []request // Requests that do not fit below bound. Not empty only while isRaisingBound.
+	clockLead      kv.Timestamp
+	isPaused       bool
+	stopError      error
+	waiters        []request // Not empty only while isRaisingBound or isPaused.
 }
 
 // New returns the oracle of a term that began with storedBound.
 func New(group Group, storedBound kv.Timestamp, getWallTime func() time.Time) *Oracle {
-	return &Oracle{group: group, getWallTime: getWallTime, lastTS: storedBound, bound: storedBound}
+	return &Oracle{group: group, getWallTime: getWallTime, lastTS: storedBound, bound: storedBound, clockLead: minClockLead}
 }
 
 // GetTimestamps passes the last of count consecutive timestamps to receive. It does not block.
@@ -82,8 +88,13 @@ func (o *Oracle) serveRequest(r request) {
 	}
 	wallTS := kv.NewTimestamp(o.getWallTime())
 	o.mutex.Lock()
+	if err := o.stopError; err != nil {
+		o.mutex.Unlock()
+		receive(0, err)
+		return
+	}
 	lastTS := max(o.lastTS, wallTS) + kv.Timestamp(count)
-	isAllocated := lastTS <= o.bound
+	isAllocated := lastTS <= o.bound && !o.isPaused
 	isQueued := !isAllocated && len(o.waiters) < maxWaiterCount
 	if isAllocated {
 		o.lastTS = lastTS
@@ -127,7 +138,9 @@ func (o *Oracle) Advance(minimumTS kv.Timestamp, receive Receiver) {
 func (o *Oracle) Refresh() kv.Timestamp {
 	wallTS := kv.NewTimestamp(o.getWallTime())
 	o.mutex.Lock()
-	o.lastTS = max(o.lastTS, min(wallTS, o.bound))
+	if o.stopError == nil {
+		o.lastTS = max(o.lastTS, min(wallTS, o.bound))
+	}
 	lowerTS := min(o.lastTS, o.bound)
 	nextBound := o.selectNextBound(wallTS)
 	o.mutex.Unlock()
@@ -137,11 +150,12 @@ func (o *Oracle) Refresh() kv.Timestamp {
 
 // selectNextBound returns the bound that the caller must pass to raiseBound, or 0. The caller holds mutex.
 func (o *Oracle) selectNextBound(wallTS kv.Timestamp) kv.Timestamp {
-	if o.isRaisingBound || (wallTS+minClockLead <= o.bound && o.lastTS+counterLead/2 <= o.bound) {
+	isSufficient := wallTS+o.clockLead-renewalStep <= o.bound && o.lastTS+counterLead/2 <= o.bound
+	if o.isRaisingBound || o.stopError != nil || isSufficient {
 		return 0
 	}
 	o.isRaisingBound = true
-	return max(wallTS+clockLead, o.lastTS+counterLead)
+	return max(wallTS+o.clockLead, o.lastTS+counterLead)
 }
 
 // raiseBound stores a non-zero bound, and then retries the waiting requests or fails them.
@@ -149,8 +163,11 @@ func (o *Oracle) raiseBound(bound kv.Timestamp) {
 	if bound == 0 {
 		return
 	}
+	startTime := time.Now()
 	o.group.RaiseBound(bound, func(err error) {
+		latency := kv.Timestamp(time.Since(startTime).Milliseconds()) << kv.LogicalBits
 		o.mutex.Lock()
+		o.clockLead = min(minClockLead+2*latency, maxClockLead)
 		if err == nil {
 			o.bound = max(o.bound, bound)
 		}

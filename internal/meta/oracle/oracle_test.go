@@ -93,8 +93,8 @@ func TestTimestampsTrackWallClockWithoutWaiting(t *testing.T) {
 			t.Fatalf("request waited, or its time %v differs from %v", kv.GetTime(f.lastTS), f.wallTime)
 		}
 	}
-	if f.group.writeCount > 11 {
-		t.Errorf("%d bound writes in 10 s, expected about one a second", f.group.writeCount)
+	if f.group.writeCount > 53 {
+		t.Errorf("%d bound writes in 10 s, expected about five a second", f.group.writeCount)
 	}
 }
 

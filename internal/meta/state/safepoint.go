@@ -13,7 +13,23 @@ const (
 	samplesPerRetention = 32
 	roundsPerRetention  = 4
 	minRoundIntervalMs  = 1000
+	// A GC round is stalled after one round interval, limited to this range.
+	minStallDurationMs, maxStallDurationMs = 3000, 10_000
 )
+
+// IsGCRoundStalled reports whether the current GC round is overdue, as during the outage of a range.
+func (s State) IsGCRoundStalled() bool {
+	stallDurationMs := min(max(s.GetSettings().GcRetentionMs/roundsPerRetention, minStallDurationMs), maxStallDurationMs)
+	return s.GcSafePoint < s.ReadSafePoint && s.UptimeMs-s.GcRoundUptimeMs >= stallDurationMs
+}
+
+// pauseRetention excludes durationMs of uptime from the age of every timestamp sample.
+func (d Draft) pauseRetention(durationMs uint64) {
+	d.Samples = slices.Clone(d.Samples)
+	for index, sample := range d.Samples {
+		d.Samples[index] = &pb.TimestampSample{Timestamp: sample.Timestamp, UptimeMs: sample.UptimeMs + durationMs}
+	}
+}
 
 // advanceSafePoints expires holds, ends the current GC round if its locks are settled, and starts the next if it is
 // due. A round raises ReadSafePoint to the newest timestamp that was issued at least the retention time ago.

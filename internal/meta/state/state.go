@@ -2,7 +2,8 @@
 // clock. A State is immutable, so readers need no lock and cannot delay the Raft event loop.
 //
 // Invariants:
-//  1. OracleBound, NextRangeId, UptimeMs, both safe points and each node's position never decrease.
+//  1. NextRangeId, UptimeMs, both safe points and each node's position never decrease. OracleBound is never below an
+//     issued timestamp.
 //  2. GcSafePoint <= ReadSafePoint <= the timestamp of every hold.
 //  3. A node id is never reused, and only a replaced node returns to an earlier phase.
 //  4. FirstRange is set at most once.
@@ -68,6 +69,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		d.applyTick(command.Tick)
 	case *pb.MetaCommand_RaiseOracleBound:
 		d.OracleBound = max(d.OracleBound, command.RaiseOracleBound)
+	case *pb.MetaCommand_LowerOracleBound:
+		d.OracleBound = min(d.OracleBound, command.LowerOracleBound)
 	case *pb.MetaCommand_RaiseNextRangeId:
 		d.NextRangeId = max(d.NextRangeId, command.RaiseNextRangeId)
 	case *pb.MetaCommand_RegisterNode:
@@ -105,7 +108,11 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 }
 
 func (d Draft) applyTick(tick *pb.MetaTick) {
-	d.UptimeMs = max(d.UptimeMs, tick.GetSample().GetUptimeMs())
+	uptimeMs := max(d.UptimeMs, tick.GetSample().GetUptimeMs())
+	if tick.PausesRetention {
+		d.pauseRetention(uptimeMs - d.UptimeMs)
+	}
+	d.UptimeMs = uptimeMs
 	d.DownStores = tick.DownStores
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
 	d.raisePositions(tick.Positions)

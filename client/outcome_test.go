@@ -1,0 +1,159 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const tokenRetention = 16 * time.Second
+
+func runWithTokenRetention(t *testing.T, test func(*fixture)) {
+	settings := &pb.ClusterSettings{GcRetentionMs: uint64(tokenRetention.Milliseconds())}
+	runWithCluster(t, testcluster.Config{Settings: settings}, test)
+}
+
+// abandonTransaction returns the token of transaction, and ends it without a commit.
+func (f *fixture) abandonTransaction(transaction *client.Transaction) client.CommitToken {
+	token, err := transaction.GetCommitToken()
+	f.requireSuccess(err)
+	transaction.Rollback()
+	return token
+}
+
+func TestTokenOfALongTransactionResolves(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		aborted, committed := f.beginWrites(f.client, "1", "a"), f.beginWrites(f.client, "1", "b")
+		lockOnly := f.beginWrites(f.client, "")
+		f.requireSuccess(lockOnly.LockKey([]byte("c")))
+		time.Sleep(2 * tokenRetention)
+		expectedOutcomes := map[client.CommitToken]bool{f.abandonTransaction(aborted): false}
+		for _, transaction := range []*client.Transaction{committed, lockOnly} {
+			_, err := transaction.Commit(f.ctx)
+			f.requireSuccess(err)
+			token, _ := transaction.GetCommitToken()
+			expectedOutcomes[token] = true
+		}
+		f.commitWrites("2", "a", "b", "c")
+		time.Sleep(tokenRetention * 3 / 4)
+		for token, expected := range expectedOutcomes {
+			f.requireOutcome(token, expected)
+		}
+	})
+}
+
+func TestTokenTakenEarlyResolvesAfterAnUnknownOutcome(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		transaction := f.beginWrites(f.client, "1", "a")
+		token, _ := transaction.GetCommitToken()
+		time.Sleep(2 * tokenRetention)
+		f.filterFrames(transport.MethodCommit, func(simnet.FrameInfo) simnet.Action { return simnet.Action{Drop: true} })
+		_, err := transaction.Commit(f.newDeadline(time.Second))
+		f.requireUnknown(err)
+		time.Sleep(tokenRetention * 3 / 4)
+		f.requireOutcome(token, false)
+	})
+}
+
+func TestTokenTakenAfterACollectedCommitIsNotReportedAsAborted(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		transaction := f.beginWrites(f.observer, "1", "a")
+		_, err := transaction.Commit(f.ctx)
+		f.requireSuccess(err)
+		f.commitWrites("2", "a")
+		time.Sleep(2 * tokenRetention)
+		f.commitWrites("3", "a")
+		token, _ := transaction.GetCommitToken()
+		if _, isCommitted, err := f.client.ResolveCommit(f.ctx, token); !isCommitted {
+			f.requireError(err, client.ErrSnapshotTooOld)
+		}
+	})
+}
+
+func TestTokenResolvesAfterAnOutageLongerThanTheRetention(t *testing.T) {
+	for name, test := range map[string]struct{ hasOlderHold, keepsHeartbeats bool }{
+		"stores are down":               {},
+		"an older hold blocks GC":       {hasOlderHold: true},
+		"stores are cut off from peers": {keepsHeartbeats: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTokenRetention(t, func(f *fixture) {
+				if test.hasOlderHold {
+					f.requireSuccess(f.client.CreateHold(f.ctx, "report", f.commitWrites("1", "b"), time.Hour))
+				}
+				time.Sleep(2 * tokenRetention)
+				token := f.abandonTransaction(f.beginWrites(f.client, "1", "a"))
+				f.cluster.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
+					return simnet.Action{Drop: strings.HasPrefix(from, "store") &&
+						(strings.HasPrefix(to, "store") || !test.keepsHeartbeats)}
+				})
+				time.Sleep(2 * tokenRetention)
+				f.cluster.Network.SetFilter(nil)
+				f.requireSuccess(f.client.DeleteHold(f.ctx, "report"))
+				time.Sleep(tokenRetention / 4)
+				f.requireOutcome(token, false)
+			})
+		})
+	}
+}
+
+func TestTokenOfASlowBatchResolvesForOneRetention(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodExecuteBatch || frame.Method == transport.MethodResolveBatch}
+		})
+		_, err := f.client.ExecuteBatch(f.newDeadline(tokenRetention*3/4), client.AddInt64([]byte("a"), 1))
+		token := f.requireUnknown(err)
+		f.cluster.Network.SetFilter(nil)
+		time.Sleep(tokenRetention)
+		f.requireOutcome(token, false)
+		time.Sleep(tokenRetention)
+		_, err = f.observer.OpenSnapshotAt(f.ctx, client.NewTimestamp(time.Now().Add(-2*tokenRetention)))
+		f.requireError(err, client.ErrSnapshotTooOld) // The hold of the token has ended.
+	})
+}
+
+func TestTokenResolvesAfterTheRetention(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		token := f.abandonTransaction(f.beginWrites(f.client, "1", "a"))
+		time.Sleep(2 * tokenRetention)
+		_, _, err := f.observer.ResolveCommit(f.ctx, token)
+		knownbug.ExpectFailure(f.T, "a commit token expires with the GC retention", err)
+	})
+}
+
+func TestTokenPreventsAnotherAttemptOfRunTransaction(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		attemptCount := 0
+		_, err := f.client.RunTransaction(f.ctx, func(transaction *client.Transaction) error {
+			f.requireSuccess(transaction.SetValue([]byte("a"), []byte("1")))
+			token, err := transaction.GetCommitToken()
+			if attemptCount++; attemptCount == 1 {
+				f.requireOutcome(token, false)
+			}
+			return err
+		})
+		f.requireError(err, client.ErrConflict)
+		f.requireValues("", "a")
+	})
+}
+
+func TestLoadRowsRefusesASnapshotOfAnotherCluster(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		otherCluster, err := testcluster.Start(testcluster.Config{Network: simnet.New(1)})
+		f.requireSuccess(err)
+		defer otherCluster.Close()
+		snapshot, err := otherCluster.MustNewClient(f.T).OpenSnapshot(f.ctx)
+		f.requireSuccess(err)
+		defer snapshot.Close()
+		rows := []client.KeyValue{{Key: []byte("a"), Value: []byte("1")}}
+		f.requireError(f.client.LoadRows(f.ctx, rows, client.LoadOptions{Snapshot: snapshot}), client.ErrInvalidArgument)
+	})
+}

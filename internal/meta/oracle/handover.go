@@ -1,0 +1,40 @@
+package oracle
+
+import (
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// PauseRequests queues the requests of a new term until ResumeRequests, and returns the delay after which the wall
+// clock reaches the stored bound. A lead above maxClockLead results from a wrong clock or from Advance: the delay is
+// then 0.
+func (o *Oracle) PauseRequests() time.Duration {
+	wallTime := o.getWallTime()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	delay := kv.GetTime(o.lastTS).Sub(wallTime)
+	if o.isPaused = delay > 0 && o.lastTS <= kv.NewTimestamp(wallTime)+maxClockLead; !o.isPaused {
+		return 0
+	}
+	return delay
+}
+
+// ResumeRequests serves the requests that were queued since PauseRequests.
+func (o *Oracle) ResumeRequests() {
+	o.mutex.Lock()
+	waiters := o.waiters
+	o.waiters, o.isPaused = nil, false
+	o.mutex.Unlock()
+	for _, waiter := range waiters {
+		o.serveRequest(waiter)
+	}
+}
+
+// StopAllocation fails every later request with err, and returns a bound on every timestamp of this and earlier terms.
+func (o *Oracle) StopAllocation(err error) kv.Timestamp {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.stopError = err
+	return o.lastTS
+}

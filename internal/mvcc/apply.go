@@ -206,5 +206,5 @@ func (r *Range) commitPendingBatch() error {
 	s.oldestGarbageTS = min(s.oldestGarbageTS, a.oldestGarbageTS)
 	r.garbage.recordWrites(a, s.versions.count)
 	r.engine.health.applyCount.Add(1)
-	return r.engine.commitBatch(batch)
+	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
 }

@@ -52,14 +52,41 @@ func (d *decoder) readCheckpointHeader() checkpointHeader {
 	return header
 }
 
-// encodeLockPages yields the locks of tree as lists of prewrite effects. A page is valid until the next one.
-func encodeLockPages(tree *lockTree) iter.Seq[[]byte] {
+// iterateLocks yields the locks of tree in key order.
+func iterateLocks(tree *lockTree) iter.Seq[*Lock] {
+	return func(yield func(*Lock) bool) { tree.Scan(func(entry lockEntry) bool { return yield(entry.lock) }) }
+}
+
+// groupLocks yields the locks of tree so that those that share a long primary key are adjacent. Their pages then hold
+// that key about as often as memory does, however the transactions interleave. The order differs between replicas.
+func groupLocks(tree *lockTree) iter.Seq[*Lock] {
+	return func(yield func(*Lock) bool) {
+		groups := map[*byte][]*Lock{}
+		for lock := range iterateLocks(tree) {
+			if address := lock.getLongPrimaryKey(); address != nil {
+				groups[address] = append(groups[address], lock)
+			} else if !yield(lock) {
+				return
+			}
+		}
+		for _, group := range groups {
+			for _, lock := range group {
+				if !yield(lock) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// encodeLockPages yields locks as lists of prewrite effects. A page is valid until the next one.
+func encodeLockPages(locks iter.Seq[*Lock]) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var page Effects
 		var writer effectWriter
 		isStopped := false
-		tree.Scan(func(entry lockEntry) bool {
-			lock, header := entry.lock, &writer.header
+		locks(func(lock *Lock) bool {
+			header := &writer.header
 			if isFull := len(writer.data) >= lockPageSize; isFull || !writer.hasKeys || len(lock.BatchIDs) > 0 ||
 				lock.StartTS != header.startTS || lock.MinCommitTS != header.timestamp || lock.ttlMS != header.ttlMS ||
 				lock.IsLeaderTimed != header.isLeaderTimed || !bytes.Equal(lock.PrimaryKey, header.primaryKey) {
@@ -110,7 +137,7 @@ func (r *Range) commitCheckpoint(state *pb.RangeState) error {
 	}
 	batch := r.engine.db.NewBatch()
 	r.addCheckpoint(batch, state)
-	return r.engine.commitBatch(batch)
+	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
 }
 
 // addCheckpoint needs the mutex, unless the range is not shared yet.
@@ -121,7 +148,7 @@ func (r *Range) addCheckpoint(batch *pebble.Batch, state *pb.RangeState) {
 		return
 	}
 	pageCount := 0
-	for page := range encodeLockPages(r.locks.tree) {
+	for page := range encodeLockPages(groupLocks(r.locks.tree)) {
 		pageCount++
 		setKey(batch, getCheckpointKey(r.getRangeID(), pageCount), page)
 	}

@@ -75,7 +75,7 @@ func (h *rangeHasher) addLongValue(key []byte, startTS kv.Timestamp) error {
 }
 
 func (h *rangeHasher) addLocks(locks *lockTree) (err error) {
-	for page := range encodeLockPages(locks) {
+	for page := range encodeLockPages(iterateLocks(locks)) {
 		h.addFields(nil, page)
 	}
 	locks.Scan(func(entry lockEntry) bool {

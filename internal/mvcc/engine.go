@@ -45,6 +45,9 @@ const (
 	// leader-timed locks and ingestions, and 3 the command that raises the safe point.
 	FormatVersion  = 3
 	minMemoryLimit = 8 << 20
+	// MaxLockSize is the GetLockSize from which the caller must refuse prewrites, whatever its memory. The checkpoint of a
+	// range is one Pebble batch, and Pebble panics at 4 GiB.
+	MaxLockSize = 2 << 30
 
 	identityKey  = string(rune(columnEngine)) + "identity\x00"
 	safePointKey = string(rune(columnEngine)) + "safe_point\x00"
@@ -100,11 +103,12 @@ type Engine struct {
 
 	flushMutex sync.Mutex
 	lastFlush  *<-chan struct{} // Guarded by flushMutex.
+	flushCount atomic.Uint64    // The number of lastFlush. Written under flushMutex.
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
-	hasUnflushedLayout atomic.Bool // A range was split or destroyed since the last Flush began.
-	isMeasuring        atomic.Bool // A background goroutine measures a range.
+	layoutFlushNumber  atomic.Uint64 // Of the flush that covers the last split or removal of a range.
+	isMeasuring        atomic.Bool   // A background goroutine measures a range.
 	hasQuarantine      atomic.Bool
 	collectedCount     atomic.Uint64
 
@@ -299,7 +303,7 @@ func (e *Engine) startFlushAfter(previous *<-chan struct{}) (<-chan struct{}, er
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	if e.lastFlush == previous {
-		e.hasUnflushedLayout.Store(false)
+		e.flushCount.Add(1)
 		flushed, err := e.db.AsyncFlush()
 		if err != nil {
 			return nil, classifyError(err)
@@ -307,6 +311,27 @@ func (e *Engine) startFlushAfter(previous *<-chan struct{}) (<-chan struct{}, er
 		e.lastFlush = &flushed
 	}
 	return *e.lastFlush, nil
+}
+
+// commitTrackedBatch is commitBatch, and raises flushNumber to the first flush that is certain to cover batch.
+func (e *Engine) commitTrackedBatch(batch *pebble.Batch, flushNumber *atomic.Uint64) error {
+	err := e.commitBatch(batch)
+	raiseAtomic(flushNumber, e.flushCount.Load()+1)
+	return err
+}
+
+// completeFlush returns once the flush with flushNumber has ended, and starts it if necessary.
+func (e *Engine) completeFlush(flushNumber uint64) error {
+	e.flushMutex.Lock()
+	lastFlush, flushCount := e.lastFlush, e.flushCount.Load()
+	e.flushMutex.Unlock()
+	switch {
+	case flushNumber > flushCount:
+		return e.Flush()
+	case flushNumber == flushCount && lastFlush != nil:
+		return e.health.waitForFlush(*lastFlush)
+	}
+	return nil
 }
 
 // writeRecord sets a key of columnEngine.

@@ -204,7 +204,7 @@ func installSnapshot(engine *Engine, header []byte, chunks [][]byte, replaced *R
 			return nil, err
 		}
 	}
-	if err := sink.Finish(); err != nil {
+	if err := sink.Finish(replaced); err != nil {
 		return nil, err
 	}
 	return sink.Install(replaced)

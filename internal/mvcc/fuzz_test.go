@@ -59,7 +59,7 @@ func FuzzDecodersRejectMalformedInput(f *testing.F) {
 			return
 		}
 		var locks []*Lock
-		for page := range encodeLockPages(r.locks.tree) {
+		for page := range encodeLockPages(groupLocks(r.locks.tree)) {
 			var err error
 			locks, err = decodeLockPage(locks, page)
 			requireNoError(t, err)

@@ -253,7 +253,7 @@ func (p *garbagePass) commitBatch(minSize int) error {
 	}
 	r.statistics.versions.subtractTotals(versions)
 	r.engine.collectedCount.Add(uint64(batch.Count()))
-	return r.engine.commitBatch(batch)
+	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
 }
 
 // compactSpan returns the space of a span that was mostly deleted. Without further writes, Pebble might not.

@@ -146,6 +146,29 @@ func TestPassWaitsUntilLargeRangeHasEnoughGarbage(t *testing.T) {
 	expectCollected(50, 3+3*smallVersionCount) // The range is idle.
 }
 
+func TestRestartedOrCopiedRangeCollectsItsEarlierGarbage(t *testing.T) {
+	f := newFixture(t)
+	var mutations []*pb.Mutation
+	for index := range 2 * smallVersionCount {
+		mutations = append(mutations, newPut(fmt.Sprint(index), "1"))
+	}
+	f.write(10, mutations...)
+	f.write(20, mutations...)
+	f.flushCheckpoint()
+	header, chunks := readSnapshot(t, f.Range, f.getState())
+	copied := newFixture(t)
+	var err error
+	copied.Range, err = installSnapshot(copied.engine, header, chunks, copied.Range)
+	requireNoError(t, err)
+	for _, replica := range []*fixture{f.crashAndReplay(), copied} {
+		replica.write(40, mutations[0]) // The range is not idle.
+		requireNoError(t, replica.CollectGarbage(t.Context(), 30))
+		if count := replica.engine.collectedCount.Load(); count != uint64(len(mutations)) {
+			t.Fatalf("collected_count=%d: expected %d", count, len(mutations))
+		}
+	}
+}
+
 // countVisitedRecords returns the number of records that iterator has moved over, tombstones included.
 func countVisitedRecords(iterator *pebble.Iterator) int {
 	if iterator == nil {

@@ -14,6 +14,9 @@ import (
 	"github.com/perkv/perkv/internal/percolator"
 )
 
+// maxShortPrimaryKeySize is below the memory size of a Lock, so a checkpoint may repeat such a key for each lock.
+const maxShortPrimaryKeySize = 64
+
 // Lock is an entry of the lock column. Its exported fields are immutable; a push replaces the Lock.
 type Lock struct {
 	percolator.Lock
@@ -85,6 +88,14 @@ func (l *Lock) getMemorySize() int64 {
 	return int64(int(unsafe.Sizeof(*l)+unsafe.Sizeof(lockEntry{})) + len(l.Key) + len(l.shortValue) + 8*len(l.BatchIDs))
 }
 
+// getLongPrimaryKey returns the address of the primary key, which the locks of one effect share, or nil if it is short.
+func (l *Lock) getLongPrimaryKey() *byte {
+	if len(l.PrimaryKey) <= maxShortPrimaryKeySize {
+		return nil
+	}
+	return &l.PrimaryKey[0]
+}
+
 func (l *Lock) notifyWatchers() {
 	if l.removed != nil {
 		close(l.removed)
@@ -144,6 +155,27 @@ type lockTable struct {
 	// Only the writer accesses these.
 	isModified     bool  // Since the last checkpoint.
 	unreportedSize int64 // Not yet added to filter.memorySize.
+	// referenceCounts has the number of locks for each result of getLongPrimaryKey.
+	referenceCounts map[*byte]int
+}
+
+// countLock adds (delta=1) or subtracts (delta=-1) the memory of lock, and of a long primary key that no other lock has.
+func (t *lockTable) countLock(lock *Lock, delta int) {
+	t.unreportedSize += int64(delta) * lock.getMemorySize()
+	address := lock.getLongPrimaryKey()
+	if address == nil {
+		return
+	}
+	if t.referenceCounts == nil {
+		t.referenceCounts = map[*byte]int{}
+	}
+	previousCount := t.referenceCounts[address]
+	if previousCount == 0 || previousCount+delta == 0 {
+		t.unreportedSize += int64(delta * len(lock.PrimaryKey))
+	}
+	if t.referenceCounts[address] += delta; previousCount+delta == 0 {
+		delete(t.referenceCounts, address)
+	}
 }
 
 func (t *lockTable) getLock(key []byte, keyHash uint64) *Lock {
@@ -167,12 +199,12 @@ func (t *lockTable) setLock(lock *Lock) {
 	t.mutex.Lock()
 	if previous, isReplaced := t.tree.Set(newLockEntry(lock.Key, lock)); isReplaced {
 		previous.lock.notifyWatchers()
-		t.unreportedSize -= previous.lock.getMemorySize()
+		t.countLock(previous.lock, -1)
 	} else {
 		t.filter.getCounter(lock.keyHash).Add(1)
 	}
 	t.mutex.Unlock()
-	t.unreportedSize += lock.getMemorySize()
+	t.countLock(lock, 1)
 	t.isModified = true
 }
 
@@ -187,7 +219,7 @@ func (t *lockTable) removeLock(lock *Lock) {
 	if removed != nil {
 		close(removed)
 	}
-	t.unreportedSize -= lock.getMemorySize()
+	t.countLock(lock, -1)
 	t.isModified = true
 }
 

@@ -33,6 +33,7 @@ type Range struct {
 	lockPageCount int // In the last checkpoint.
 	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
 	publishedCommitTS atomic.Uint64
+	flushNumber       atomic.Uint64 // Of the flush that covers the range's last write.
 
 	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
 	mutex      syncutil.IOMutex
@@ -72,6 +73,8 @@ func (e *Engine) newRange(state *pb.RangeState, statistics rangeStatistics) *Ran
 		locks: lockTable{filter: &e.lockFilter, tree: newLockTree()},
 		mutex: syncutil.NewIOMutex(), span: getSpan(state), statistics: statistics,
 	}
+	// The counts of earlier writes are not stored, so every version counts as written.
+	r.garbage.intervals = []writeInterval{{max(statistics.maxCommitTS, statistics.maxRollbackTS), statistics.versions.count}}
 	r.generation.Store(e.lastGeneration.Add(1))
 	r.commitFloor.Store(statistics.maxCommitTS)
 	r.publishedCommitTS.Store(statistics.maxCommitTS)
@@ -136,8 +139,7 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 		ranges[index] = part
 	}
 	r.addCheckpoint(batch, left)
-	defer r.engine.hasUnflushedLayout.Store(true)
-	return ranges, r.engine.commitBatch(batch)
+	return ranges, r.engine.commitTrackedBatch(batch, &r.engine.layoutFlushNumber)
 }
 
 // checkPartition returns an error unless parts are not empty and cover the range's span in order.
@@ -182,10 +184,9 @@ func (r *Range) Destroy() error {
 	deleteRecords(batch, span.StartKey, span.EndKey)
 	r.locks.removeLocksFrom(nil)
 	e := r.engine
-	if err := e.commitBatch(batch); err != nil {
+	if err := e.commitTrackedBatch(batch, &e.layoutFlushNumber); err != nil {
 		return err
 	}
-	e.hasUnflushedLayout.Store(true)
 	// Pebble drops the tables that lie inside the span by itself. The others matter only on a store with little data.
 	if r.getStatistics().versions.size >= max(minCompactionSize, int64(e.GetDiskSize()/4)) {
 		e.background.Go(func() {

@@ -182,9 +182,10 @@ func (s *SnapshotSink) stageCheckpoint(rangeID kv.RangeID, pages [][]byte) error
 	return s.stageTable(getKey(0), getKey(math.MaxInt32), getKey, pages)
 }
 
-// Finish syncs the staged files, and flushes the engine if an unflushed split or removal could otherwise be replayed
-// over the installed data after a crash. Install would wait for that flush, with every write of the engine behind it.
-func (s *SnapshotSink) Finish() error {
+// Finish syncs the staged files. It then flushes the last split or removal, which a crash could otherwise replay over the
+// installed data, and the writes of replaced, which may be nil. Install would wait for that flush, with every write of
+// the engine behind it.
+func (s *SnapshotSink) Finish(replaced *Range) error {
 	if !s.isComplete {
 		return s.newDamageError("the end marker is missing")
 	}
@@ -200,10 +201,12 @@ func (s *SnapshotSink) Finish() error {
 	if err := s.stageCheckpoint(s.header.state.Range.RangeId, pages); err != nil {
 		return classifyError(err)
 	}
-	if s.isFinished = true; s.engine.hasUnflushedLayout.Load() {
-		return s.engine.Flush()
+	s.isFinished = true
+	flushNumber := s.engine.layoutFlushNumber.Load()
+	if replaced != nil {
+		flushNumber = max(flushNumber, replaced.flushNumber.Load())
 	}
-	return nil
+	return s.engine.completeFlush(flushNumber)
 }
 
 // Install atomically and durably replaces the snapshot's span, and the whole span of replaced if that is not nil.

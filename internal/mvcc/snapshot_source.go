@@ -49,7 +49,7 @@ func (r *Range) OpenSnapshot(state *pb.RangeState) (*SnapshotSource, error) {
 		columns: recordColumns,
 	}
 	_, _ = source.digest.Write(source.header) // A hash accepts every write.
-	source.readLockPage, source.stopLockPages = iter.Pull(encodeLockPages(r.locks.cloneTree()))
+	source.readLockPage, source.stopLockPages = iter.Pull(encodeLockPages(groupLocks(r.locks.cloneTree())))
 	return source, nil
 }
 

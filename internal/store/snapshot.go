@@ -46,6 +46,15 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 	return &incomingSnapshot{SnapshotSink: sink, store: s, descriptor: descriptor}, nil
 }
 
+// Finish implements multiraft.SnapshotSink.
+func (i *incomingSnapshot) Finish() error {
+	var replaced *mvcc.Range
+	if view := i.store.replicas.findSameRange(i.descriptor); view != nil {
+		replaced = view.columns
+	}
+	return i.SnapshotSink.Finish(replaced)
+}
+
 // Install implements multiraft.SnapshotSink.
 func (i *incomingSnapshot) Install(group *multiraft.Group) (multiraft.StateMachine, error) {
 	var replaced *mvcc.Range

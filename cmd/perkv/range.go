@@ -31,11 +31,15 @@ func (c *rangeListCommand) Run(ctx context.Context) error {
 			return err
 		}
 		return c.printReport(map[string][]admin.Range{"ranges": ranges}, func(writer io.Writer) {
-			fmt.Fprintln(writer, "RANGE\tSTART\tEND\tLEADER\tVOTERS\tLEARNERS\tSIZE\tLOAD")
+			fmt.Fprintln(writer, "RANGE\tSTART\tEND\tLEADER\tVOTERS\tLEARNERS\tSIZE\tLOAD\tSTATE")
 			for _, r := range ranges {
-				fmt.Fprintf(writer, "%d\t%s\t%s\t%d\t%v\t%v\t%s\t%.0f\n",
+				state := "available"
+				if !r.IsAvailable {
+					state = "unavailable"
+				}
+				fmt.Fprintf(writer, "%d\t%s\t%s\t%d\t%v\t%v\t%s\t%.0f\t%s\n",
 					r.RangeID, cmp.Or(r.StartKey, "(min)"), cmp.Or(r.EndKey, "(max)"), r.LeaderNodeID,
-					r.VoterNodeIDs, r.LearnerNodeIDs, humanize.IBytes(r.SizeBytes), r.Load)
+					r.VoterNodeIDs, r.LearnerNodeIDs, humanize.IBytes(r.SizeBytes), r.Load, state)
 			}
 		})
 	})
@@ -87,6 +91,9 @@ type rangeMoveCommand struct {
 func (c *rangeMoveCommand) Run(ctx context.Context) error {
 	return c.changeRange(ctx, []string{c.From, c.To},
 		func(ctx context.Context, session *admin.Session, stores []admin.Node) error {
+			if stores[1].State != admin.StateUp {
+				return fmt.Errorf("store %d is %s: expected a store that is up in --to", stores[1].NodeID, stores[1].State)
+			}
 			return session.MoveReplica(ctx, c.Key.data, stores[0].NodeID, stores[1].NodeID)
 		})
 }

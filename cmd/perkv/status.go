@@ -40,12 +40,12 @@ func printStatus(writer io.Writer, status *admin.Status) {
 
 	fmt.Fprintln(writer, "\nMETA\tADDRESS\tHTTP\tSTATE")
 	for _, node := range status.MetaMembers {
-		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\n", node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), node.State)
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\n", node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), formatState(node))
 	}
 	fmt.Fprintln(writer, "\nSTORE\tADDRESS\tHTTP\tZONE\tSTATE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tREADS/S\tCOMMITS/S")
 	for _, node := range status.Stores {
 		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%.0f\t%.0f\n",
-			node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), cmp.Or(node.Zone, "-"), node.State,
+			node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), cmp.Or(node.Zone, "-"), formatState(node),
 			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.UsedBytes), humanize.IBytes(node.AvailableBytes),
 			node.ReadsPerSecond, node.CommitsPerSecond)
 	}
@@ -63,6 +63,13 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(writer, "  "+problem)
 	}
+}
+
+func formatState(node admin.Node) string {
+	if node.State == admin.StateDraining && !node.IsLive {
+		return admin.StateDraining + "," + admin.StateDown
+	}
+	return node.State
 }
 
 func printHottest(writer io.Writer, status *admin.Status) {

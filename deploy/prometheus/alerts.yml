@@ -13,10 +13,11 @@ groups:
       - alert: PerkvRangesUnavailable
         expr: max by (job) (perkv_meta_unavailable_ranges) > 0
         for: 30s
+        keep_firing_for: 1m # The gauge is 0 while meta has no leader.
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} ranges have lost a majority of their replicas."
-          description: "Restart the stores that are down, with their data directories."
+          summary: "{{ $value }} or more ranges have no leader that can commit."
+          description: "`perkv status` names them. Restart the stores that are down, with their data directories."
 
       - alert: PerkvDiskFull
         expr: perkv_store_is_disk_full == 1
@@ -39,8 +40,8 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} stores send no heartbeats to meta."
-          description: "Restart them, or run `perkv node remove`."
+          summary: "{{ $value }} stores are down, unreachable or in a crash loop."
+          description: "`perkv status` gives the remedy for each."
 
       - alert: PerkvRangesUnderReplicated
         expr: max by (job) (perkv_meta_under_replicated_ranges) > 0

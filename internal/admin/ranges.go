@@ -18,12 +18,13 @@ type Range struct {
 	RangeID        kv.RangeID  `json:"range_id"`
 	StartKey       string      `json:"start_key"`
 	EndKey         string      `json:"end_key"`
-	LeaderNodeID   kv.NodeID   `json:"leader_node_id"` // 0 if unknown.
+	LeaderNodeID   kv.NodeID   `json:"leader_node_id"` // 0 if none is known to be up.
 	LeaderAddress  string      `json:"leader_address"`
 	VoterNodeIDs   []kv.NodeID `json:"voter_node_ids"`
 	LearnerNodeIDs []kv.NodeID `json:"learner_node_ids"`
 	SizeBytes      uint64      `json:"size_bytes"`
 	Load           float64     `json:"load"`
+	IsAvailable    bool        `json:"is_available"`
 }
 
 func convertRange(status *pb.RangeStatus) Range {
@@ -33,7 +34,7 @@ func convertRange(status *pb.RangeStatus) Range {
 		StartKey: EscapeBytes(descriptor.GetStartKey()), EndKey: EscapeBytes(descriptor.GetEndKey()),
 		VoterNodeIDs:   convertSlice(descriptor.GetMembership().GetVoters(), kv.GetNodeID),
 		LearnerNodeIDs: convertSlice(descriptor.GetMembership().GetLearners(), kv.GetNodeID),
-		SizeBytes:      status.SizeBytes, Load: status.Load,
+		SizeBytes:      status.SizeBytes, Load: status.Load, IsAvailable: status.IsAvailable,
 	}
 	slices.Sort(converted.VoterNodeIDs)
 	for _, node := range status.Route.GetNodes() {
@@ -61,14 +62,6 @@ func (s *Session) ListRanges(ctx context.Context) ([]Range, error) {
 			return ranges, nil
 		}
 	}
-}
-
-// getRoutingKey maps the empty start key of the first range to the lowest valid key.
-func getRoutingKey(key []byte) []byte {
-	if len(key) == 0 {
-		return []byte{0}
-	}
-	return key
 }
 
 // fetchRoute returns the directory's route for key, without the router's cache.
@@ -114,7 +107,6 @@ func (s *Session) SplitRange(ctx context.Context, key []byte) error {
 
 // MoveReplica moves a replica of the range that holds key from one store to another.
 func (s *Session) MoveReplica(ctx context.Context, key []byte, fromNodeID, toNodeID kv.NodeID) error {
-	key = getRoutingKey(key)
 	before, err := s.Router.LocateKey(ctx, key)
 	if err != nil {
 		return err
@@ -137,7 +129,6 @@ func (s *Session) MoveReplica(ctx context.Context, key []byte, fromNodeID, toNod
 // TransferLeader makes the replica on nodeID the leader of the range that holds key. Balancing, an election or a
 // split may have replaced that leader by the time it returns.
 func (s *Session) TransferLeader(ctx context.Context, key []byte, nodeID kv.NodeID) error {
-	key = getRoutingKey(key)
 	var before *pb.RangeRoute
 	err := retry.WaitUntil(ctx, func() (err error) {
 		before, err = s.fetchRoute(ctx, key)
@@ -169,7 +160,6 @@ type ReplicaCheck struct {
 
 // CheckRange compares the replicas of the range that holds key.
 func (s *Session) CheckRange(ctx context.Context, key []byte) (RangeCheck, error) {
-	key = getRoutingKey(key)
 	request, response := &pb.CheckRangeRequest{Key: key}, &pb.CheckRangeResponse{}
 	if err := s.Router.CallKey(ctx, key, transport.MethodCheckRange, request, response); err != nil {
 		return RangeCheck{}, err

@@ -12,10 +12,11 @@ import (
 
 // The values of Node.State.
 const (
-	StateUp       = "up"
-	StateDown     = "down"
-	StateDraining = "draining"
-	StateReplaced = "replaced"
+	StateUp          = "up"
+	StateDown        = "down"
+	StateUnreachable = "unreachable"
+	StateDraining    = "draining"
+	StateReplaced    = "replaced"
 )
 
 // Status is the public JSON form of a cluster's status. Keys are escaped with EscapeBytes.
@@ -53,6 +54,7 @@ type Node struct {
 	HTTPAddress      string    `json:"http_address"`
 	Zone             string    `json:"zone"`
 	State            string    `json:"state"`
+	IsLive           bool      `json:"is_live"` // The node runs and is reachable, also while it is draining.
 	LeaderCount      uint32    `json:"leader_count"`
 	ReplicaCount     uint32    `json:"replica_count"`
 	LockCount        uint64    `json:"lock_count"`
@@ -63,9 +65,6 @@ type Node struct {
 	ReadP99MS        float64   `json:"read_p99_ms"`
 	CommitP99MS      float64   `json:"commit_p99_ms"`
 }
-
-// IsLive reports whether the node is up or draining.
-func (n Node) IsLive() bool { return n.State == StateUp || n.State == StateDraining }
 
 // Hold keeps a timestamp readable.
 type Hold struct {
@@ -124,7 +123,7 @@ func convertNode(node *pb.NodeStatus) Node {
 	return Node{
 		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
 		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
-		LockCount: statistics.GetLockCount(),
+		IsLive: node.IsLive, LockCount: statistics.GetLockCount(),
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
 		ReadsPerSecond: statistics.GetReadsPerSecond(), CommitsPerSecond: statistics.GetCommitsPerSecond(),
 		ReadP99MS: statistics.GetReadP99Ms(), CommitP99MS: statistics.GetCommitP99Ms(),

@@ -66,9 +66,9 @@ func (c *testCluster) addStore(host, zone string, formerIDs ...kv.NodeID) *fakeS
 		fakeRanges: c.ranges, host: host, address: host + ":1", formerIDs: formerIDs,
 		metaPositions: map[kv.NodeID]*pb.LogPosition{}, reported: map[kv.RangeID]*pb.RangeReport{},
 	}
-	response := &pb.RegisterStoreResponse{}
+	response, token := &pb.RegisterStoreResponse{}, uint64(len(c.ranges.stores)+1)
 	c.requireSuccess(c.callLeader(transport.MethodRegisterStore, &pb.RegisterStoreRequest{
-		Address: s.address, Zone: zone, RegistrationToken: uint64(len(c.ranges.stores) + 1),
+		Address: s.address, Zone: zone, RegistrationToken: token,
 	}, response))
 	s.nodeID = response.NodeId
 	network, addresses := c.network.GetHost(host), c.listAddresses()
@@ -77,6 +77,10 @@ func (c *testCluster) addStore(host, zone string, formerIDs ...kv.NodeID) *fakeS
 	pool := transport.NewPool(transport.PoolConfig{Network: network})
 	server.SetClusterID(c.clusterID)
 	pool.SetClusterID(c.clusterID)
+	transport.HandleFunc(server, transport.MethodProbeStore, func(_ context.Context, _ *pb.Empty, record *pb.NodeRecord) error {
+		record.Address, record.RegistrationToken = s.address, token
+		return nil
+	})
 	transport.Handle(server, transport.MethodChangeReplicas,
 		transport.Handler[pb.ChangeReplicasRequest, pb.Empty]{Serve: s.changeReplicas})
 	transport.Handle(server, transport.MethodTransferLeader,
@@ -185,6 +189,7 @@ func (s *fakeStore) sendHeartbeat(pool *transport.Pool, addresses []string) {
 			continue
 		}
 		request.Statistics.LeaderCount++
+		request.ServingRangeIds = append(request.ServingRangeIds, r.Range.RangeId)
 		hasReplica := func(nodeID kv.NodeID) bool { return kv.FindReplica(r.Range.Membership, nodeID) != 0 }
 		if check := s.response.GetRemovalCheck(); check != nil && !slices.ContainsFunc(check.NodeIds, hasReplica) {
 			request.RemovalCheckId = check.Id

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -59,24 +58,4 @@ func (b statusBuilder) addAwaitedStores(stores []storeView) {
 				"for good, run `perkv node declare-lost %[2]d`", nodeIDs, store.NodeID, store.record.Address)
 		}
 	}
-}
-
-// countSuspendedRanges returns the number of ranges whose voters are up in a majority, but only with those that are
-// suspended because they could form one with the voters that are down.
-func countSuspendedRanges(current state.State, ranges *directory.Directory, isUp map[kv.NodeID]bool) int {
-	return ranges.CountRanges(func(voters []kv.NodeID) bool {
-		upCount, waitingCount := 0, 0
-		for _, nodeID := range voters {
-			if !isUp[nodeID] {
-				continue
-			}
-			if upCount++; slices.ContainsFunc(current.GetFenceRecord(nodeID).GetPendingNodeIds(), func(id kv.NodeID) bool {
-				return !isUp[id] && !current.IsNodeLost(id) && slices.Contains(voters, id)
-			}) {
-				waitingCount++
-			}
-		}
-		half := len(voters) / 2
-		return upCount > half && upCount-waitingCount <= half && len(voters)-upCount >= half
-	})
 }

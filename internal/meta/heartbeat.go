@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ func (l *leader) receiveHeartbeat(
 		return err
 	}
 	current, now := l.getState(), time.Now()
+	l.claims.recordHeartbeat(request, l.clock.readUptimeMs()) // First, so that no reported range lacks its claim.
 	for _, report := range request.Ranges {
 		l.directory.AddReport(report, request.NodeId, now)
 		l.hasRangeReport.Store(true)
@@ -37,6 +39,10 @@ func (l *leader) receiveHeartbeat(
 		l.gcRound.addSpans(request.SettledTs, request.SettledSpans)
 	}
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
+	response.WatchedPeerIds = slices.Collect(maps.Keys(l.stores.getActivity(request.NodeId).brokenLinks))
+	if faults := l.reachabilityFaults.Load(); faults != nil {
+		response.ReachabilityFault = (*faults)[request.NodeId]
+	}
 
 	response.DirectoryTerm, response.MetaPositions = l.term, l.listMemberPositions()
 	response.DownNodeIds = current.ListDownStoreIDs()

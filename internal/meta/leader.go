@@ -36,6 +36,7 @@ type leader struct {
 	clock        uptimeClock
 	directory    directory.Directory
 	stores       storeTable
+	claims       claimTable
 	gcRound      gcRound
 	witnesses    witnessState
 	removalCheck removalCheck
@@ -43,6 +44,8 @@ type leader struct {
 	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
 	// hasRangeReport is set once the leader of any range has reported.
 	hasRangeReport atomic.Bool
+	// reachabilityFaults holds the results of describeReachability for the heartbeat responses. The map is immutable.
+	reachabilityFaults atomic.Pointer[map[kv.NodeID]string]
 }
 
 // startLeader starts the background work of term. Every entry of earlier terms is applied.
@@ -68,7 +71,9 @@ func startLeader(m *member, term uint64) *leader {
 			l.oracle.ResumeRequests()
 		})
 	}
-	for _, run := range []func(context.Context){l.runTicks, l.runDirectives, l.runPlacement, l.runMembership} {
+	for _, run := range []func(context.Context){
+		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes,
+	} {
 		m.goroutines.Go(func() { run(ctx) })
 	}
 	return l

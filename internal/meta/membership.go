@@ -68,13 +68,18 @@ func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, 
 }
 
 func (l *leader) checkStoreRemoval(_ context.Context, current state.State, nodeID kv.NodeID) error {
-	usableCount := uint32(0)
-	for _, store := range l.listStores(current) {
-		if store.NodeID != nodeID && store.IsUp && !store.IsLeaving && !store.statistics.GetIsDiskFull() {
+	return current.CheckRemainingStores(nodeID, countUsableStores(l.listStores(current), nodeID))
+}
+
+// countUsableStores returns the number of stores that can take over the replicas of nodeID.
+func countUsableStores(stores []storeView, nodeID kv.NodeID) (usableCount uint32) {
+	for _, store := range stores {
+		if store.NodeID != nodeID && store.IsUp && !store.IsLeaving && !store.statistics.GetIsDiskFull() &&
+			!store.isFailingProbes() && !store.isInCrashLoop() {
 			usableCount++
 		}
 	}
-	return current.CheckRemainingStores(nodeID, usableCount)
+	return usableCount
 }
 
 // checkMemberRemoval returns an error unless the group keeps a quorum without nodeID and the draining members.

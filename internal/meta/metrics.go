@@ -31,10 +31,17 @@ func newMetrics(s *Server) *metrics {
 	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
 	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up.",
 		func(l *leader) float64 { return float64(l.getSummary().UnderReplicatedCount) })
-	addLeaderGauge("unavailable_ranges", "Ranges without a majority of voters on stores that are up.",
+	addLeaderGauge("unavailable_ranges", "Ranges without a leader that can commit. An unreported span counts as one.",
 		func(l *leader) float64 { return float64(l.getSummary().UnavailableCount) })
-	addLeaderGauge("down_stores", "Stores that send no heartbeats.",
-		func(l *leader) float64 { return float64(len(l.getState().DownStores)) })
+	addLeaderGauge("down_stores", "Stores that send no heartbeats, are unreachable or are in a crash loop.",
+		func(l *leader) (storeCount float64) {
+			for _, store := range l.listStores(l.getState()) {
+				if !store.IsUp || store.isFailingProbes() || store.isInCrashLoop() {
+					storeCount++
+				}
+			}
+			return storeCount
+		})
 	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point.", func(l *leader) float64 {
 		return kv.GetTime(l.getState().GcSafePoint).Sub(time.Unix(0, 0)).Seconds()
 	})

@@ -7,7 +7,6 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -80,11 +79,12 @@ func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.Registe
 		isWaiting := false
 		for _, record := range listDisplacedStores(l.getState(), request) {
 			activity := l.stores.getActivity(record.NodeId)
+			contactUptimeMs := max(activity.contactUptimeMs, activity.restartUptimeMs)
 			// A heartbeat that was in flight when the request arrived proves nothing.
-			if activity.contactUptimeMs > startUptimeMs+uint64(tickInterval.Milliseconds()) {
+			if contactUptimeMs > startUptimeMs+uint64(tickInterval.Milliseconds()) {
 				return newAddressError(record, request.Address)
 			}
-			isWaiting = isWaiting || activity.getSilenceMs(l.clock.readUptimeMs()) < downDelayMs
+			isWaiting = isWaiting || l.clock.readUptimeMs() < contactUptimeMs+downDelayMs
 		}
 		if !isWaiting {
 			return nil
@@ -100,12 +100,7 @@ func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.Registe
 func (l *leader) probeDisplacedStores(ctx context.Context, request *pb.RegisterStoreRequest) error {
 	current := l.getState()
 	for _, record := range append(listDisplacedStores(current, request), current.GetNode(request.ReplacedNodeId)) {
-		if record == nil || state.IsRetired(record) {
-			continue
-		}
-		peer, holder := l.server.pool.GetPeer(record.Address, transport.LaneBulk), &pb.NodeRecord{}
-		if peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) == nil &&
-			holder.RegistrationToken == record.RegistrationToken && holder.Address == record.Address {
+		if record != nil && !state.IsRetired(record) && l.probeStore(ctx, record) {
 			return newAddressError(record, request.Address)
 		}
 	}

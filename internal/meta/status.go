@@ -17,6 +17,7 @@ import (
 const (
 	hottestCount       = 10
 	maxStatusHoldCount = 1000
+	maxNamedCount      = 5 // Of the unavailable ranges, the gaps and the broken links.
 	// gcRoundTimeoutMs is the age at which an unfinished GC round counts as a problem.
 	gcRoundTimeoutMs = 60_000
 )
@@ -37,16 +38,20 @@ func (l *leader) listRanges(ctx context.Context, request *pb.ListRangesRequest, 
 		return err
 	}
 	limit := min(cmp.Or(int(request.Limit), maxPageRangeCount), maxPageRangeCount)
-	response.Ranges = newRangeStatuses(l.getState(), l.directory.ListRanges(request.StartKey, limit))
+	current := l.getState()
+	response.Ranges = newRangeStatuses(
+		current, l.getAvailability(l.listStores(current)), l.directory.ListRanges(request.StartKey, limit))
 	return nil
 }
 
-func newRangeStatuses(current state.State, ranges []*directory.Range) (statuses []*pb.RangeStatus) {
+func newRangeStatuses(current state.State, a availability, ranges []*directory.Range) (statuses []*pb.RangeStatus) {
 	for index, route := range newRoutes(current, ranges) {
-		statuses = append(
-			statuses,
-			&pb.RangeStatus{Route: route, SizeBytes: ranges[index].SizeBytes, Load: ranges[index].Load},
-		)
+		entry := ranges[index]
+		status := &pb.RangeStatus{Route: route, SizeBytes: entry.SizeBytes, Load: entry.Load, IsAvailable: a.isAvailable(entry)}
+		if !a.hasLeader(entry) {
+			route.LeaderNodeId, status.Load = 0, 0
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses
 }
@@ -54,7 +59,9 @@ func newRangeStatuses(current state.State, ranges []*directory.Range) (statuses 
 // statusBuilder fills one response from one version of the state.
 type statusBuilder struct {
 	*pb.GetStatusResponse
-	current state.State
+	current      state.State
+	availability availability
+	health       rangeHealth
 }
 
 func (b statusBuilder) addProblem(format string, arguments ...any) {
@@ -66,10 +73,11 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	if err := l.waitForDirectory(ctx); err != nil {
 		return err
 	}
-	b := statusBuilder{response, l.getState()}
+	b := statusBuilder{GetStatusResponse: response, current: l.getState()}
 	b.ClusterId, b.Settings = b.current.Genesis.ClusterId, b.current.GetSettings()
 	b.OracleLeaderAddress = l.server.config.AdvertiseAddress
 	stores := l.listStores(b.current)
+	b.availability, b.health = l.getAvailability(stores), l.getRangeHealth(b.current, stores)
 	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)
 	b.addMembers(liveMembers)
@@ -84,6 +92,7 @@ func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
 		Address:     record.Address,
 		HttpAddress: record.HttpAddress,
 		Zone:        record.Zone,
+		IsLive:      isUp,
 	}
 	switch {
 	case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
@@ -114,6 +123,8 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers) {
 			b.addProblem("the disk of meta member %d at %s is %s: repair it before you stop or remove another member",
 				record.NodeId, record.Address, live.DiskFault)
 		case record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
+		case live == nil && checkRemainingVoters(b.current, liveMembers, record.NodeId, false) != nil:
+			b.addProblem("meta member %d at %s is down: restart it", record.NodeId, record.Address)
 		case live == nil:
 			b.addProblem("meta member %d at %s is down: restart it, or run `perkv node remove %[1]d`",
 				record.NodeId, record.Address)
@@ -128,41 +139,22 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 	for _, store := range stores {
 		status := newNodeStatus(store.record, store.IsUp)
 		b.Stores = append(b.Stores, status)
+		if status.State == "down" && store.isIsolated() {
+			status.State = "unreachable"
+		}
 		status.Statistics = store.statistics.CloneVT()
 		if !store.IsUp || status.Statistics == nil {
 			counts := ranges.GetStoreCounts(store.NodeID)
-			status.Statistics = &pb.StoreStatistics{
-				ReplicaCount: uint32(counts.ReplicaCount), LeaderCount: uint32(counts.LeaderCount),
+			status.Statistics = &pb.StoreStatistics{ReplicaCount: uint32(counts.ReplicaCount)}
+			if store.IsUp && !store.isStarting() {
+				status.Statistics.LeaderCount = uint32(counts.LeaderCount)
 			}
 		}
 		b.LockCount += status.Statistics.LockCount
 		b.HottestKeys, status.Statistics.HotKeys = append(b.HottestKeys, status.Statistics.HotKeys...), nil
-		switch {
-		case status.State == "down":
-			b.addProblem(
-				"store %d at %s is down: restart it, or run `perkv node remove %[1]d`; its replicas are rebuilt "+
-					"after %[3]s if enough other stores are up",
-				store.NodeID,
-				status.Address,
-				time.Duration(b.Settings.StoreRepairDelayMs)*time.Millisecond,
-			)
-		case status.State == "draining" && b.UnavailableRangeCount > 0:
-			b.addProblem(
-				"the removal of store %d cannot finish while one of its ranges is unavailable: keep it running, "+
-					"and restart the stores that are down",
-				store.NodeID,
-			)
-		case status.State == "replaced" && b.UnavailableRangeCount > 0 && isStoreNeeded(ranges, stores, store.NodeID):
-			b.addProblem("unavailable ranges need store %d, which was replaced at %s: start a store, at that or another "+
-				"address, on the data directory that contains node-%[1]d, and keep every other directory until they serve",
-				store.NodeID, status.Address)
-		case status.Statistics.IsDiskFull:
-			b.addProblem("the disk of store %d at %s is full: free space or add a store", store.NodeID, status.Address)
-		case status.Statistics.IsDiskSlow:
-			b.addProblem("the disk of store %d at %s is slow, so the store leads no ranges: check or replace the disk",
-				store.NodeID, status.Address)
-		}
+		b.addStoreProblem(store, stores)
 	}
+	b.addBrokenLinks(stores)
 	slices.SortFunc(
 		b.HottestKeys,
 		func(x, y *pb.HotKey) int { return cmp.Compare(y.WritesPerSecond, x.WritesPerSecond) },
@@ -170,19 +162,70 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 	b.HottestKeys = b.HottestKeys[:min(len(b.HottestKeys), hottestCount)]
 }
 
-// isStoreNeeded reports whether nodeID is a voter of a range of whose voters no majority is up.
-func isStoreNeeded(ranges *directory.Directory, stores []storeView, nodeID kv.NodeID) bool {
-	isUp := map[kv.NodeID]bool{}
-	for _, store := range stores {
-		isUp[store.NodeID] = store.IsUp
-	}
-	return slices.ContainsFunc(ranges.ListAllRanges(), func(entry *directory.Range) bool {
-		if !slices.Contains(entry.Voters, nodeID) {
-			return false
-		}
-		upVoters := slices.DeleteFunc(slices.Clone(entry.Voters), func(voter kv.NodeID) bool { return !isUp[voter] })
-		return len(upVoters) <= len(entry.Voters)/2
+// addStoreProblem adds the most important problem of store, if it has one.
+func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
+	nodeID, address := store.NodeID, store.record.Address
+	repairDelay := time.Duration(b.Settings.StoreRepairDelayMs) * time.Millisecond
+	isDraining := store.record.Phase == pb.NodePhase_NODE_PHASE_DRAINING
+	hasSuccessors := b.current.CheckRemainingStores(nodeID, countUsableStores(stores, nodeID)) == nil
+	// An unreported range may have a replica on any store.
+	isNeeded := len(b.health.gaps) > 0 || slices.ContainsFunc(b.health.unavailable, func(entry *directory.Range) bool {
+		return slices.Contains(entry.Voters, nodeID)
 	})
+	switch fault := store.describeReachability(); {
+	case state.IsRetired(store.record):
+		if isNeeded {
+			b.addProblem("unavailable ranges need store %d, which was replaced at %s: start a store, at that or another "+
+				"address, on the data directory that contains node-%[1]d, and keep every other directory until they serve",
+				nodeID, address)
+		}
+	case fault != "":
+		b.addProblem("%s", fault)
+	case store.isInCrashLoop() || !store.IsUp && store.isStarting():
+		b.addProblem("store %d at %s is down: it has restarted, but has not recovered or keeps failing: read its log, and "+
+			"keep its data directory; its replicas are rebuilt after %s if enough other stores are up", nodeID, address, repairDelay)
+	case !store.IsUp && isNeeded:
+		b.addProblem("store %d at %s is down, and unavailable ranges need it: restart it with its data directory",
+			nodeID, address)
+	case !store.IsUp && isDraining:
+		b.addProblem("store %d at %s is down during its removal: keep its data directory while it is listed", nodeID, address)
+	case !store.IsUp && !hasSuccessors:
+		b.addProblem("store %d at %s is down: restart it, or add a store, since too few are left to rebuild its replicas",
+			nodeID, address)
+	case !store.IsUp:
+		b.addProblem("store %d at %s is down: restart it, or run `perkv node remove %[1]d`; its replicas are rebuilt "+
+			"after %[3]s", nodeID, address, repairDelay)
+	case store.statistics.GetIsDiskFull():
+		b.addProblem("the disk of store %d at %s is full: free space or add a store", nodeID, address)
+	case store.statistics.GetIsDiskSlow():
+		b.addProblem("the disk of store %d at %s is slow, so the store leads no ranges: check or replace the disk",
+			nodeID, address)
+	case store.isStarting() || store.statistics.GetIsCatchingUp():
+		b.addProblem("store %d at %s has restarted and is catching up: keep the other stores running", nodeID, address)
+	}
+	switch {
+	case isDraining && b.UnavailableRangeCount > 0:
+		b.addProblem("the removal of store %d cannot finish while a range is unavailable: keep it running, "+
+			"and restart the stores that are down", nodeID)
+	case isDraining && !hasSuccessors:
+		b.addProblem("the removal of store %d cannot finish with fewer than replica_count=%d other usable stores: "+
+			"keep it running, and repair or add a store", nodeID, b.Settings.ReplicaCount)
+	}
+}
+
+// addBrokenLinks names the pairs of stores that are up and cannot reach each other.
+func (b statusBuilder) addBrokenLinks(stores []storeView) {
+	storeCount := 0
+	for _, store := range stores {
+		peerIDs := slices.DeleteFunc(slices.Sorted(slices.Values(store.UnreachablePeers)), func(peerID kv.NodeID) bool {
+			return peerID < store.NodeID || !b.availability.isUp[peerID]
+		})
+		if store.IsUp && len(peerIDs) > 0 && storeCount < maxNamedCount {
+			storeCount++
+			b.addProblem("store %d at %s and the stores %v cannot reach each other: check the network between them",
+				store.NodeID, store.record.Address, peerIDs)
+		}
+	}
 }
 
 func describeMissingStores(current state.State, stores []storeView) string {
@@ -196,53 +239,60 @@ func describeMissingStores(current state.State, stores []storeView) string {
 		"start more with `perkv store --join`", readyCount, current.GetSettings().ReplicaCount)
 }
 
-func (l *leader) getSummary() directory.Summary {
-	current := l.getState()
-	return summarizeRanges(current, &l.directory, l.listStores(current))
-}
-
-func summarizeRanges(current state.State, ranges *directory.Directory, stores []storeView) directory.Summary {
-	isUp := map[kv.NodeID]bool{}
-	for _, store := range stores {
-		isUp[store.NodeID] = store.IsUp
-	}
-	summary := ranges.GetSummary(int(current.GetSettings().ReplicaCount), isUp)
-	summary.UnavailableCount += countSuspendedRanges(current, ranges, isUp)
-	return summary
-}
-
 func (b statusBuilder) addRanges(ranges *directory.Directory, stores []storeView) {
-	summary := summarizeRanges(b.current, ranges, stores)
-	b.RangeCount, b.IsDirectoryComplete = uint32(summary.RangeCount), summary.IsComplete
-	b.UnderReplicatedRangeCount = uint32(summary.UnderReplicatedCount)
-	b.UnavailableRangeCount = uint32(summary.UnavailableCount)
-	switch {
-	case b.current.FirstRange == nil:
+	b.RangeCount, b.IsDirectoryComplete = uint32(b.health.RangeCount), b.health.IsComplete
+	b.UnderReplicatedRangeCount = uint32(b.health.UnderReplicatedCount)
+	b.UnavailableRangeCount = uint32(b.health.UnavailableCount)
+	if b.current.FirstRange == nil {
 		b.addProblem("%s", describeMissingStores(b.current, stores))
-	case summary.RangeCount == 0:
-		b.addProblem("no range has reported a leader yet: a majority of the stores of each range must be running")
-	case !summary.IsComplete:
-		b.addProblem("some keys have no reported leader: if this lasts, restart the stores that are down")
 	}
-	if summary.UnavailableCount > 0 {
-		b.addProblem(
-			"%d ranges have lost a majority of their replicas: restart the stores that are down or replaced with their "+
-				"data directories; if a majority is lost for good, restore a backup into a new cluster",
-			summary.UnavailableCount,
-		)
-	}
-	if summary.UnderReplicatedCount > 0 {
+	b.addUnavailableRanges()
+	if rangeCount := b.health.UnderReplicatedCount - len(b.health.gaps); rangeCount > 0 {
 		b.addProblem("%d ranges have fewer than replica_count=%d replicas on stores that are up: restart those stores "+
-			"or add others", summary.UnderReplicatedCount, b.Settings.ReplicaCount)
+			"or add others", rangeCount, b.Settings.ReplicaCount)
 	}
 	var hottest []*directory.Range
 	for _, entry := range ranges.ListAllRanges() {
-		if entry.Load > 0 && (len(hottest) < hottestCount || entry.Load > hottest[hottestCount-1].Load) {
+		if entry.Load > 0 && (len(hottest) < hottestCount || entry.Load > hottest[hottestCount-1].Load) &&
+			b.availability.hasLeader(entry) {
 			hottest = append(hottest[:min(len(hottest), hottestCount-1)], entry)
 			slices.SortStableFunc(hottest, func(x, y *directory.Range) int { return cmp.Compare(y.Load, x.Load) })
 		}
 	}
-	b.HottestRanges = newRangeStatuses(b.current, hottest)
+	b.HottestRanges = newRangeStatuses(b.current, b.availability, hottest)
+}
+
+// addUnavailableRanges adds a problem for each cause, and names the first gaps and ranges.
+func (b statusBuilder) addUnavailableRanges() {
+	gaps, ranges := b.health.gaps, b.health.unavailable
+	for _, gap := range gaps[:min(len(gaps), maxNamedCount)] {
+		b.addProblem("the keys in %s are unavailable, because no store has reported their ranges: restart the stores "+
+			"that are down or replaced with their data directories", formatSpan(gap.StartKey, gap.EndKey))
+	}
+	lostCount := len(slices.DeleteFunc(slices.Clone(ranges), b.availability.hasMajority))
+	if lostCount > 0 {
+		b.addProblem("%d ranges have lost a majority of their replicas: restart the stores that are down or replaced with "+
+			"their data directories; if a majority is lost for good, restore a backup into a new cluster", lostCount)
+	}
+	if len(ranges) > lostCount {
+		b.addProblem("%d ranges have no leader that can commit, although most of their stores are up: restart the others, "+
+			"check the network and the disks, and keep every data directory", len(ranges)-lostCount)
+	}
+	for _, entry := range ranges[:min(len(ranges), maxNamedCount)] {
+		b.addProblem("range %d with the keys in %s is unavailable: voters=%v, down or unreachable=%v",
+			entry.Descriptor.RangeId, formatSpan(entry.Descriptor.StartKey, entry.Descriptor.EndKey), entry.Voters,
+			b.availability.listDownVoters(entry))
+	}
+	if len(ranges) > maxNamedCount {
+		b.addProblem("%d more ranges are unavailable: see `perkv range list`", len(ranges)-maxNamedCount)
+	}
+}
+
+func formatSpan(startKey, endKey []byte) string {
+	if len(endKey) == 0 {
+		return fmt.Sprintf("[%.64q, max)", startKey)
+	}
+	return fmt.Sprintf("[%.64q, %.64q)", startKey, endKey)
 }
 
 func (b statusBuilder) addSafePoints(uptimeMs uint64, unsettled *pb.KeySpan) {

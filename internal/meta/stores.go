@@ -21,16 +21,32 @@ const (
 	// was slow or full.
 	catchUpDelayMs   = 2000
 	diskFaultDelayMs = 10_000
+	// A process that sends heartbeats for less than stableRunMs has had a short run.
+	stableRunMs = 10_000
 )
+
+// crashLoopRunCount consecutive short runs are a crash loop.
+const crashLoopRunCount = 3
 
 // storeActivity is what a leader has heard of one store.
 type storeActivity struct {
-	contactUptimeMs uint64
+	reachability
+	contactUptimeMs uint64              // Of the last heartbeat, or of the first registration.
 	leaderUptimeMs  uint64              // From when the store may receive leaders.
 	statistics      *pb.StoreStatistics // Nil before the first heartbeat of the term and after a restart.
 	position        *pb.LogPosition
 	directoryTerm   uint64
+
+	restartUptimeMs  uint64 // Of the last registration of an existing id in this term, or 0.
+	runUptimeMs      uint64 // Of the first heartbeat after it.
+	shortRunCount    int
+	shortRunUptimeMs uint64 // When the first of the consecutive short runs began.
 }
+
+// isStarting reports whether the store has restarted and has sent no heartbeat since.
+func (a storeActivity) isStarting() bool { return a.restartUptimeMs != 0 && a.statistics == nil }
+
+func (a storeActivity) isInCrashLoop() bool { return a.shortRunCount >= crashLoopRunCount }
 
 func (a storeActivity) getSilenceMs(uptimeMs uint64) uint64 {
 	return uptimeMs - min(a.contactUptimeMs, uptimeMs)
@@ -68,9 +84,18 @@ func (t *storeTable) getActivityLocked(nodeID kv.NodeID) storeActivity {
 func (t *storeTable) recordRegistration(nodeID kv.NodeID, isRestart bool, uptimeMs uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	activity := storeActivity{contactUptimeMs: uptimeMs, position: t.activities[nodeID].position}
+	previous := t.getActivityLocked(nodeID)
+	activity := storeActivity{contactUptimeMs: uptimeMs, position: previous.position}
 	if isRestart {
+		// A process that fails while it opens its files registers at every start, so that is no sign of life.
+		activity.contactUptimeMs, activity.restartUptimeMs = previous.contactUptimeMs, uptimeMs
 		activity.leaderUptimeMs = uptimeMs + catchUpDelayMs
+		activity.shortRunCount, activity.shortRunUptimeMs = previous.shortRunCount, previous.shortRunUptimeMs
+		if previous.runUptimeMs != 0 && previous.contactUptimeMs < previous.runUptimeMs+stableRunMs {
+			if activity.shortRunCount++; activity.shortRunCount == 1 {
+				activity.shortRunUptimeMs = previous.runUptimeMs
+			}
+		}
 	}
 	t.activities[nodeID] = activity
 }
@@ -86,7 +111,16 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 	} else if activity.getSilenceMs(uptimeMs) >= downDelayMs {
 		activity.leaderUptimeMs = max(activity.leaderUptimeMs, uptimeMs+catchUpDelayMs)
 	}
+	if activity.isStarting() {
+		activity.runUptimeMs = uptimeMs
+	} else if uptimeMs >= activity.runUptimeMs+stableRunMs {
+		activity.shortRunCount = 0
+	}
+	if activity.getSilenceMs(uptimeMs) >= suspectDelayMs {
+		activity.probeFailureCount, activity.brokenLinks = 0, nil // The silence explains them.
+	}
 	activity.contactUptimeMs, activity.statistics, activity.directoryTerm = uptimeMs, statistics, request.DirectoryTerm
+	t.updateLinksLocked(&activity, uptimeMs)
 	t.activities[request.NodeId] = activity
 	t.recordPositionLocked(request.NodeId, request.Position)
 	for _, position := range request.PeerPositions {
@@ -126,7 +160,8 @@ func (t *storeTable) listChanges(
 type storeView struct {
 	placement.Store
 	storeActivity
-	record *pb.NodeRecord
+	record      *pb.NodeRecord
+	isolationMs uint64 // For how long no peer has been able to reach the store. See addReachability.
 }
 
 // listStores returns the stores that are not removed, by id.
@@ -135,23 +170,37 @@ func (l *leader) listStores(current state.State) []storeView {
 	var views []storeView
 	hasPredecessor := map[string]bool{} // By address: a replaced store with a lower id may return.
 	for record := range current.ListStores() {
-		activity := l.stores.getActivity(record.NodeId)
-		silenceMs, statistics := activity.getSilenceMs(uptimeMs), activity.statistics
 		store := placement.Store{NodeID: record.NodeId, Zone: record.Zone}
-		store.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
-		store.IsUp = silenceMs < downDelayMs && !state.IsRetired(record)
-		store.IsLeaving = record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE ||
-			silenceMs >= max(downDelayMs, current.GetSettings().StoreRepairDelayMs)
-		store.EvictsLeaders = store.IsLeaving || statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() ||
-			statistics.GetIsStopping()
-		isHealthy := statistics != nil && silenceMs < suspectDelayMs && !store.EvictsLeaders
-		store.AcceptsReplicas, store.AcceptsLeaders = isHealthy, isHealthy && uptimeMs >= activity.leaderUptimeMs
 		if !state.IsRetired(record) {
 			store.IsProvisional = hasPredecessor[record.Address]
 		} else if !slices.Contains(current.LostNodeIds, record.NodeId) {
 			hasPredecessor[record.Address] = true
 		}
-		views = append(views, storeView{store, activity, record})
+		views = append(views, storeView{Store: store, storeActivity: l.stores.getActivity(record.NodeId), record: record})
+	}
+	addReachability(views, uptimeMs)
+	for index := range views {
+		views[index].setPlacement(uptimeMs, current.GetSettings().StoreRepairDelayMs)
 	}
 	return views
+}
+
+// setPlacement derives what the planner may do with the store.
+func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
+	silenceMs, statistics := v.getSilenceMs(uptimeMs), v.statistics
+	if silenceMs >= downDelayMs { // The store is down, whatever was known of its connections.
+		v.isolationMs, v.probeFailureCount = 0, 0
+	}
+	faultMs := max(silenceMs, v.isolationMs)
+	v.IsUp = faultMs < downDelayMs && !state.IsRetired(v.record)
+	if v.isInCrashLoop() {
+		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.shortRunUptimeMs))
+	}
+	v.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
+	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs)
+	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping()
+	v.EvictsLeaders = v.IsLeaving || isImpaired
+	v.AcceptsRepairs = v.IsUp && statistics != nil && faultMs < suspectDelayMs && v.hasAnsweredProbe && !isImpaired
+	v.AcceptsReplicas = v.AcceptsRepairs && !v.IsLeaving
+	v.AcceptsLeaders = v.AcceptsReplicas && uptimeMs >= v.leaderUptimeMs
 }

@@ -35,6 +35,7 @@ type peer struct {
 	incarnation       atomic.Uint64
 	isDisconnected    atomic.Bool // From the last heartbeat. It is no peerStatus, because it must not affect elections.
 	isCatchingUp      atomic.Bool // Likewise.
+	isWatched         atomic.Bool // See SetWatchedPeers.
 
 	isFenced, hasFrameSinceFence atomic.Bool // See fencer.
 
@@ -89,7 +90,10 @@ func (p *peer) isSilent() bool {
 func (p *peer) isReachable() bool { return p.getStatus()&peerUnreachable == 0 }
 
 // isMonitored reports whether this node and the peer exchange heartbeats.
-func (p *peer) isMonitored() bool { return p.groupCount.Load() > 0 || p.subscriptionTicks.Load() > 0 }
+func (p *peer) isMonitored() bool { return p.isNeeded() || p.subscriptionTicks.Load() > 0 }
+
+// isNeeded reports whether this node asks the peer for heartbeats.
+func (p *peer) isNeeded() bool { return p.groupCount.Load() > 0 || p.isWatched.Load() }
 
 func (p *peer) setAddress(address []byte) {
 	if current := p.route.Load(); len(address) > 0 && (current == nil || current.address != string(address)) {
@@ -184,7 +188,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 
 func (p *peer) sendHeartbeat() {
 	body, _ := (&pb.RaftHeartbeat{
-		NeedsHeartbeats: p.groupCount.Load() > 0, IsReceiverSilent: p.isSilent(),
+		NeedsHeartbeats: p.isNeeded(), IsReceiverSilent: p.isSilent(),
 		IsStalled: p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
 		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(),

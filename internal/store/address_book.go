@@ -66,17 +66,22 @@ func (b *addressBook) refreshAddresses(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		b.mutex.RLock()
-		request := &pb.GetNodesRequest{NodeIds: slices.Collect(maps.Keys(b.addresses))}
-		b.mutex.RUnlock()
-		response := new(pb.GetNodesResponse)
-		if b.meta.Call(ctx, transport.MethodGetNodes, request, response) != nil {
-			continue
-		}
-		b.mutex.Lock()
-		for _, node := range response.Nodes {
-			b.addresses[node.NodeId] = node.Address
-		}
-		b.mutex.Unlock()
+		b.fetchAddresses(ctx)
+	}
+}
+
+// fetchAddresses updates every address. They stay as they are if meta does not answer.
+func (b *addressBook) fetchAddresses(ctx context.Context) {
+	b.mutex.RLock()
+	request := &pb.GetNodesRequest{NodeIds: slices.Collect(maps.Keys(b.addresses))}
+	b.mutex.RUnlock()
+	response := new(pb.GetNodesResponse)
+	if b.meta.Call(ctx, transport.MethodGetNodes, request, response) != nil {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, node := range response.Nodes {
+		b.addresses[node.NodeId] = node.Address
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
@@ -13,6 +14,11 @@ func (s *store) serveChangeReplicas(ctx context.Context, request *pb.ChangeRepli
 	view, err := s.findLeader(ctx, request.Key)
 	if err != nil {
 		return err
+	}
+	// This store may already have told meta that the range has no replica on that node.
+	if slices.Contains(s.reporter.removalCheck.Load().GetNodeIds(), request.AddNodeId) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"node_id=%d is being removed: expected a store that stays in the cluster", request.AddNodeId)
 	}
 	if request.AddNodeId != 0 {
 		s.addresses.getAddress(request.AddNodeId) // Starts the look-up.

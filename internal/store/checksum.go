@@ -94,20 +94,17 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 		return err
 	}
 	response.Range = view.descriptor
+	s.addresses.fetchAddresses(s.getCallContext()) // A voter may just have moved to another address.
 	var requests sync.WaitGroup
 	for _, voter := range view.descriptor.Membership.Voters {
 		result := &pb.ReplicaChecksum{NodeId: kv.GetNodeID(voter)}
 		response.Replicas = append(response.Replicas, result)
 		requests.Go(func() {
-			peer := s.pool.GetPeer(s.addresses.waitForAddress(ctx, result.NodeId), transport.LaneBulk)
 			request := &pb.GetChecksumRequest{RangeId: view.descriptor.RangeId, CheckId: command.CheckId}
-			answer := new(pb.ReplicaChecksum)
-			if err := peer.Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout); err != nil {
+			var err error
+			if result.Checksum, err = s.fetchChecksum(ctx, result.NodeId, request); err != nil {
 				result.Failure = err.Error()
-			} else if answer.NodeId != result.NodeId {
-				result.Failure = fmt.Sprintf("node_id=%d has taken its address", answer.NodeId)
 			}
-			result.Checksum = answer.Checksum
 		})
 	}
 	requests.Wait()
@@ -115,4 +112,16 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 		return result.Failure != "" || result.Checksum != response.Replicas[0].Checksum
 	})
 	return nil
+}
+
+func (s *store) fetchChecksum(ctx context.Context, nodeID kv.NodeID, request *pb.GetChecksumRequest) (uint64, error) {
+	address, answer := s.addresses.waitForAddress(ctx, nodeID), new(pb.ReplicaChecksum)
+	err := s.pool.GetPeer(address, transport.LaneBulk).Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout)
+	if err != nil {
+		return 0, err
+	}
+	if answer.NodeId != nodeID {
+		return 0, fmt.Errorf("address %s serves node_id=%d: expected node_id=%d", address, answer.NodeId, nodeID)
+	}
+	return answer.Checksum, nil
 }

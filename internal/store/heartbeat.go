@@ -20,6 +20,8 @@ const (
 	minHeartbeatInterval = 5 * time.Millisecond
 	// leaderlessDelay is how long a replica has no leader before the store asks meta whether it was removed.
 	leaderlessDelay = 3 * time.Second
+	// servingInterval is the least time between two lists of the ranges that can commit.
+	servingInterval = time.Second
 	// maxReportedKeySize bounds the range bounds in one heartbeat, which must fit in a message.
 	maxReportedKeySize = 2 << 20
 )
@@ -35,6 +37,9 @@ type reporter struct {
 	settledSpans spanReport // For a read safe point.
 	vacatedSpans spanReport // For the id of removalCheck.
 	removalCheck atomic.Pointer[pb.RemovalCheck]
+
+	servingRangeIDs   atomic.Pointer[[]kv.RangeID] // Nil once a heartbeat has taken them.
+	reachabilityFault atomic.Pointer[string]       // From the last response, or nil before the first.
 
 	// Owned by sendHeartbeats.
 	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
@@ -152,19 +157,31 @@ func (s *store) sendHeartbeat() error {
 	return s.applyHeartbeatResponse(response)
 }
 
-// describeStore sets the statistics and the leaderless ranges of request.
+// describeStore sets the statistics, and the serving and leaderless ranges of request.
 func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics := s.statistics.summary.Load().CloneVT()
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
 	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil
+	statistics.UnreachablePeerIds, statistics.ReachablePeerCount = s.host.ListUnreachablePeers()
+	request.ServingIntervalMs = uint32(max(servingInterval, s.getScanInterval()).Milliseconds())
+	if rangeIDs := s.reporter.servingRangeIDs.Swap(nil); rangeIDs != nil {
+		request.ServingRangeIds = *rangeIDs
+	}
 	if time.Since(s.reporter.scanTime) >= s.getScanInterval() {
 		request.LeaderlessRanges = s.scanReplicas()
 	}
 	statistics.ReplicaCount = uint32(len(s.replicas.listReplicas()))
 	statistics.LeaderCount, statistics.LockCount = s.reporter.leaderCount, s.reporter.lockCount
 	request.Statistics = statistics
+}
+
+// collectServingRanges runs apart from the heartbeats, which a blocked event loop must not stop.
+func (s *store) collectServingRanges() {
+	if rangeIDs, err := s.host.ListServingGroups(); err == nil {
+		s.reporter.servingRangeIDs.Store(&rangeIDs)
+	}
 }
 
 // scanReplicas updates the reporter's counts, and returns some of the ranges that have long had no leader.
@@ -197,6 +214,8 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 	s.metaPositions.mergePositions(response.MetaPositions)
 	s.host.SetDownPeers(response.DownNodeIds)
 	s.reporter.removalCheck.Store(response.RemovalCheck)
+	s.reporter.reachabilityFault.Store(new(response.ReachabilityFault))
+	s.host.SetWatchedPeers(response.WatchedPeerIds)
 	for _, descriptor := range response.NewerRanges {
 		if view := s.replicas.findSameRange(descriptor); view != nil {
 			view.group.RemoveIfExcluded(descriptor.Membership)

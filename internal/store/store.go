@@ -167,6 +167,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.runReplicaScans(safePointInterval, s.collectGarbage)
 	s.runReplicaScans(safePointInterval, s.answerRemovalCheck)
 	s.runReplicaScans(loadInterval, s.measureRanges)
+	s.runReplicaScans(servingInterval, s.collectServingRanges)
 	s.logger.Info("store is serving", "address", s.config.AdvertiseAddress, "replica_count", len(ranges))
 	return nil
 }
@@ -311,6 +312,9 @@ func (s *store) newDiskFullError() error {
 }
 
 func (s *store) checkHealth() error {
+	if fault := s.reporter.reachabilityFault.Load(); fault != nil && *fault != "" {
+		return errors.New(*fault)
+	}
 	if err := s.checkAwaitedPeers(); err != nil {
 		return err
 	}

@@ -1063,8 +1063,8 @@ type StoreStatistics struct {
 	CpuCount             uint32                 `protobuf:"varint,14,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	ReplicationLatencyUs uint32                 `protobuf:"varint,20,opt,name=replication_latency_us,json=replicationLatencyUs,proto3" json:"replication_latency_us,omitempty"`  // Mean from a proposal to its application, or 0 without enough samples.
 	IsCatchingUp         bool                   `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                          // The store has restarted, and one of its voters has not caught up with a leader since.
-	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Stores that share a range with this one, but exchange no frames with it.
-	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other stores that share a range with this one.
+	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Monitored stores that exchange no frames with this one.
+	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1227,23 +1227,25 @@ func (x *StoreStatistics) GetReachablePeerCount() uint32 {
 
 // StoreHeartbeatRequest is sent several times a second, and at once after an election, split or membership change.
 type StoreHeartbeatRequest struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Position         *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Statistics       *StoreStatistics       `protobuf:"bytes,3,opt,name=statistics,proto3" json:"statistics,omitempty"`
-	Ranges           []*RangeReport         `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`                                             // Led ranges that changed since the last acknowledged heartbeat.
-	DirectoryTerm    uint64                 `protobuf:"varint,5,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`         // StoreHeartbeatResponse.directory_term for which every led range has been reported.
-	LeaderlessRanges []*RangeDescriptor     `protobuf:"bytes,6,rep,name=leaderless_ranges,json=leaderlessRanges,proto3" json:"leaderless_ranges,omitempty"` // Local replicas that have had no leader for several seconds.
-	SettledTs        uint64                 `protobuf:"varint,7,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"`                     // settled_spans hold no lock that started before settled_ts, a former read_safe_point.
-	SettledSpans     []*KeySpan             `protobuf:"bytes,8,rep,name=settled_spans,json=settledSpans,proto3" json:"settled_spans,omitempty"`
-	FormerNodeIds    []uint32               `protobuf:"varint,9,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"` // Former ids of this store whose data is still on disk.
-	MetaPositions    []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
-	Address          string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
-	PeerPositions    []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`       // Of the store's peers, which may acknowledge writes without reaching meta.
-	RemovalCheckId   uint64                 `protobuf:"varint,13,opt,name=removal_check_id,json=removalCheckId,proto3" json:"removal_check_id,omitempty"` // The RemovalCheck that vacated_spans answer.
-	VacatedSpans     []*KeySpan             `protobuf:"bytes,14,rep,name=vacated_spans,json=vacatedSpans,proto3" json:"vacated_spans,omitempty"`          // Of ranges without a replica on its nodes, whose leadership was confirmed after it.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	NodeId            uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Position          *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Statistics        *StoreStatistics       `protobuf:"bytes,3,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	Ranges            []*RangeReport         `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`                                             // Led ranges that changed since the last acknowledged heartbeat.
+	DirectoryTerm     uint64                 `protobuf:"varint,5,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`         // StoreHeartbeatResponse.directory_term for which every led range has been reported.
+	LeaderlessRanges  []*RangeDescriptor     `protobuf:"bytes,6,rep,name=leaderless_ranges,json=leaderlessRanges,proto3" json:"leaderless_ranges,omitempty"` // Local replicas that have had no leader for several seconds.
+	SettledTs         uint64                 `protobuf:"varint,7,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"`                     // settled_spans hold no lock that started before settled_ts, a former read_safe_point.
+	SettledSpans      []*KeySpan             `protobuf:"bytes,8,rep,name=settled_spans,json=settledSpans,proto3" json:"settled_spans,omitempty"`
+	FormerNodeIds     []uint32               `protobuf:"varint,9,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"` // Former ids of this store whose data is still on disk.
+	MetaPositions     []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
+	Address           string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
+	PeerPositions     []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`                 // Of the store's peers, which may acknowledge writes without reaching meta.
+	RemovalCheckId    uint64                 `protobuf:"varint,13,opt,name=removal_check_id,json=removalCheckId,proto3" json:"removal_check_id,omitempty"`           // The RemovalCheck that vacated_spans answer.
+	VacatedSpans      []*KeySpan             `protobuf:"bytes,14,rep,name=vacated_spans,json=vacatedSpans,proto3" json:"vacated_spans,omitempty"`                    // Of ranges without a replica on its nodes, whose leadership was confirmed after it.
+	ServingRangeIds   []uint64               `protobuf:"varint,60,rep,packed,name=serving_range_ids,json=servingRangeIds,proto3" json:"serving_range_ids,omitempty"` // Led ranges that can commit. Sent once in each serving_interval_ms.
+	ServingIntervalMs uint32                 `protobuf:"varint,61,opt,name=serving_interval_ms,json=servingIntervalMs,proto3" json:"serving_interval_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatRequest) Reset() {
@@ -1374,20 +1376,36 @@ func (x *StoreHeartbeatRequest) GetVacatedSpans() []*KeySpan {
 	return nil
 }
 
+func (x *StoreHeartbeatRequest) GetServingRangeIds() []uint64 {
+	if x != nil {
+		return x.ServingRangeIds
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatRequest) GetServingIntervalMs() uint32 {
+	if x != nil {
+		return x.ServingIntervalMs
+	}
+	return 0
+}
+
 type StoreHeartbeatResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryTerm   uint64                 `protobuf:"varint,1,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`                // When it changes, the store reports every range that it leads.
-	ReadSafePoint   uint64                 `protobuf:"varint,2,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`              // Reads and prewrites below it are refused, and older locks are settled.
-	GcSafePoint     uint64                 `protobuf:"varint,3,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`                    // At most read_safe_point. Versions that are invisible at and above it are collected.
-	FirstRange      *RangeDescriptor       `protobuf:"bytes,4,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`                          // Sent to its initial replicas until they exist.
-	NewerRanges     []*RangeDescriptor     `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                       // Current descriptors of leaderless_ranges.
-	ReleasedNodeIds []uint32               `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"` // former_node_ids that no range includes any more.
-	MetaPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
-	Cluster         *GetClusterResponse    `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	RemovalCheck    *RemovalCheck          `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
-	DownNodeIds     []uint32               `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"` // Stores that send no heartbeats.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryTerm     uint64                 `protobuf:"varint,1,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`                // When it changes, the store reports every range that it leads.
+	ReadSafePoint     uint64                 `protobuf:"varint,2,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`              // Reads and prewrites below it are refused, and older locks are settled.
+	GcSafePoint       uint64                 `protobuf:"varint,3,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`                    // At most read_safe_point. Versions that are invisible at and above it are collected.
+	FirstRange        *RangeDescriptor       `protobuf:"bytes,4,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`                          // Sent to its initial replicas until they exist.
+	NewerRanges       []*RangeDescriptor     `protobuf:"bytes,5,rep,name=newer_ranges,json=newerRanges,proto3" json:"newer_ranges,omitempty"`                       // Current descriptors of leaderless_ranges.
+	ReleasedNodeIds   []uint32               `protobuf:"varint,6,rep,packed,name=released_node_ids,json=releasedNodeIds,proto3" json:"released_node_ids,omitempty"` // former_node_ids that no range includes any more.
+	MetaPositions     []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`
+	Cluster           *GetClusterResponse    `protobuf:"bytes,50,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	RemovalCheck      *RemovalCheck          `protobuf:"bytes,8,opt,name=removal_check,json=removalCheck,proto3" json:"removal_check,omitempty"`
+	DownNodeIds       []uint32               `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`          // Stores that send no heartbeats.
+	WatchedPeerIds    []uint32               `protobuf:"varint,60,rep,packed,name=watched_peer_ids,json=watchedPeerIds,proto3" json:"watched_peer_ids,omitempty"` // The running unreachable_peer_ids. They stay monitored without a shared range.
+	ReachabilityFault string                 `protobuf:"bytes,61,opt,name=reachability_fault,json=reachabilityFault,proto3" json:"reachability_fault,omitempty"`  // Why other nodes cannot use the store, or empty.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeatResponse) Reset() {
@@ -1488,6 +1506,20 @@ func (x *StoreHeartbeatResponse) GetDownNodeIds() []uint32 {
 		return x.DownNodeIds
 	}
 	return nil
+}
+
+func (x *StoreHeartbeatResponse) GetWatchedPeerIds() []uint32 {
+	if x != nil {
+		return x.WatchedPeerIds
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatResponse) GetReachabilityFault() string {
+	if x != nil {
+		return x.ReachabilityFault
+	}
+	return ""
 }
 
 // RemovalCheck asks the range leaders for proof that no range has a replica on the leaving stores node_ids.
@@ -1911,8 +1943,9 @@ type NodeStatus struct {
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress   string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`           // "up", "down", "draining" or "replaced".
-	Statistics    *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"` // Stores only.
+	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                   // "up", "down", "unreachable", "draining" or "replaced".
+	Statistics    *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`         // Stores only.
+	IsLive        bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"` // The node runs and is reachable. The state of a draining node does not tell.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1989,11 +2022,19 @@ func (x *NodeStatus) GetStatistics() *StoreStatistics {
 	return nil
 }
 
+func (x *NodeStatus) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
+	}
+	return false
+}
+
 type RangeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *RangeRoute            `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`
+	IsAvailable   bool                   `protobuf:"varint,60,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2047,6 +2088,13 @@ func (x *RangeStatus) GetLoad() float64 {
 		return x.Load
 	}
 	return 0
+}
+
+func (x *RangeStatus) GetIsAvailable() bool {
+	if x != nil {
+		return x.IsAvailable
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -2417,7 +2465,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x120\n" +
 	"\x14unreachable_peer_ids\x18\x16 \x03(\rR\x12unreachablePeerIds\x120\n" +
-	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\"\xdb\x05\n" +
+	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\"\xb7\x06\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -2436,7 +2484,9 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
 	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
-	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\"\xa1\x04\n" +
+	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\x12*\n" +
+	"\x11serving_range_ids\x18< \x03(\x04R\x0fservingRangeIds\x12.\n" +
+	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\"\xfa\x04\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -2448,7 +2498,9 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12;\n" +
 	"\acluster\x182 \x01(\v2!.perkv.cluster.GetClusterResponseR\acluster\x12@\n" +
 	"\rremoval_check\x18\b \x01(\v2\x1b.perkv.cluster.RemovalCheckR\fremovalCheck\x12\"\n" +
-	"\rdown_node_ids\x18\x14 \x03(\rR\vdownNodeIds\"9\n" +
+	"\rdown_node_ids\x18\x14 \x03(\rR\vdownNodeIds\x12(\n" +
+	"\x10watched_peer_ids\x18< \x03(\rR\x0ewatchedPeerIds\x12-\n" +
+	"\x12reachability_fault\x18= \x01(\tR\x11reachabilityFault\"9\n" +
 	"\fRemovalCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"/\n" +
@@ -2473,7 +2525,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x14ScatterRangesRequest\x12*\n" +
 	"\x04span\x18\x01 \x01(\v2\x16.perkv.cluster.KeySpanR\x04span\"<\n" +
 	"\x15ScatterRangesResponse\x12#\n" +
-	"\rpending_count\x18\x01 \x01(\rR\fpendingCount\"\xcc\x01\n" +
+	"\rpending_count\x18\x01 \x01(\rR\fpendingCount\"\xe5\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -2483,12 +2535,14 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12>\n" +
 	"\n" +
 	"statistics\x18\x06 \x01(\v2\x1e.perkv.cluster.StoreStatisticsR\n" +
-	"statistics\"q\n" +
+	"statistics\x12\x17\n" +
+	"\ais_live\x18< \x01(\bR\x06isLive\"\x94\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\"\x90\x06\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\x12!\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\x90\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +

@@ -42,13 +42,21 @@ func (c *Coverage) AddSpan(startKey, endKey []byte) {
 
 // FindGap returns the first span that is not covered, or nil if every key is.
 func (c *Coverage) FindGap() *pb.KeySpan {
-	start, end, found := c.spans.Min()
-	switch {
-	case !found || start != "":
-		return &pb.KeySpan{EndKey: []byte(start)}
-	case end == "":
-		return nil
+	for gap := range c.listGaps {
+		return gap
 	}
-	nextStart, _, _ := c.spans.GetAt(1)
-	return &pb.KeySpan{StartKey: []byte(end), EndKey: []byte(nextStart)}
+	return nil
+}
+
+// listGaps yields the spans that are not covered, in order.
+func (c *Coverage) listGaps(yield func(*pb.KeySpan) bool) {
+	gapStart, hasMore := "", true
+	c.spans.Scan(func(start, end string) bool {
+		hasMore = (start == "" || yield(&pb.KeySpan{StartKey: []byte(gapStart), EndKey: []byte(start)})) && end != ""
+		gapStart = end
+		return hasMore
+	})
+	if hasMore {
+		yield(&pb.KeySpan{StartKey: []byte(gapStart)})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,10 +105,10 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 		delete(d.slots, string(old.StartKey))
 		d.updateCounts(other, -1)
 		if bytes.Compare(old.StartKey, descriptor.StartKey) < 0 {
-			d.insertRange(other.newRemainder(old.StartKey, descriptor.StartKey))
+			d.insertRange(other.newRemainder(old.StartKey, descriptor.StartKey, now))
 		}
 		if len(descriptor.EndKey) > 0 && kv.IsBeforeEnd(descriptor.EndKey, old.EndKey) {
-			d.insertRange(other.newRemainder(descriptor.EndKey, old.EndKey))
+			d.insertRange(other.newRemainder(descriptor.EndKey, old.EndKey, now))
 		}
 	}
 	d.insertRange(entry)
@@ -257,6 +258,13 @@ func (d *Directory) HasGap() bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.coverage.FindGap() != nil
+}
+
+// ListGaps returns the spans without an entry, in order.
+func (d *Directory) ListGaps() []*pb.KeySpan {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.Collect(d.coverage.listGaps)
 }
 
 // GetStoreCounts returns the number of replicas and leaders on nodeID.

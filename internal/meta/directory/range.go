@@ -22,6 +22,7 @@ type Range struct {
 	// IsRemainder marks the part of a split range whose new descriptor is not reported yet. Descriptor is then the old
 	// one, with its bounds narrowed to that part.
 	IsRemainder          bool
+	SplitTime            time.Time // When the entry became a remainder.
 	PreviousLeader       kv.NodeID
 	LeaderChangeTime     time.Time // Zero until one reported leader follows another.
 	MembershipChangeTime time.Time // When the directory learnt of the membership. Zero if a split inherited it.
@@ -40,9 +41,11 @@ func (r *Range) GetLoad(now time.Time) float64 {
 func (r *Range) IsConfirmed() bool { return r.Leader != 0 && !r.IsRemainder }
 
 // newRemainder returns the part [startKey, endKey) of r.
-func (r *Range) newRemainder(startKey, endKey []byte) *Range {
+func (r *Range) newRemainder(startKey, endKey []byte, now time.Time) *Range {
 	remainder := *r
-	remainder.IsRemainder = true
+	if !r.IsRemainder {
+		remainder.IsRemainder, remainder.SplitTime = true, now
+	}
 	remainder.Descriptor = &pb.RangeDescriptor{
 		RangeId: r.Descriptor.RangeId, StartKey: startKey, EndKey: endKey,
 		Version: r.Descriptor.Version, Membership: r.Descriptor.Membership,

@@ -29,11 +29,14 @@ type Store struct {
 	IsUp            bool
 	IsLeaving       bool // Draining, replaced, or down for longer than the repair delay.
 	AcceptsReplicas bool
+	AcceptsRepairs  bool // A healthy store takes a replica that no other store can take, even while it is draining.
 	AcceptsLeaders  bool
 	EvictsLeaders   bool // The store must hand over the ranges that it leads.
 	// IsProvisional means that the store may be running on an empty directory in place of its predecessor's, whose
 	// return would stop it.
 	IsProvisional bool
+	// UnreachablePeers are the stores that exchange no frames with this one, so it cannot copy a range to them.
+	UnreachablePeers []kv.NodeID
 
 	ReplicationLatency time.Duration // Recent mean from a proposal to its application, or 0 if unknown.
 	// LeaderPenalty is added to the store's leader score, as a fraction of the mean score. Executor.RunRound sets it.
@@ -49,6 +52,8 @@ type Cluster struct {
 	Ranges       []*directory.Range // In key order.
 	InFlight     map[kv.RangeID]Action
 	Deferred     map[kv.RangeID]bool // Ranges whose last action failed a moment ago.
+	// FailedTargets holds the stores to which recent actions have failed to copy a range. Its repair prefers others.
+	FailedTargets map[kv.RangeID][]kv.NodeID
 	// HasGap suspends the balancing of replicas while Ranges is incomplete, as after a restart of all nodes: the stores
 	// of the missing ranges would seem to have room.
 	HasGap bool

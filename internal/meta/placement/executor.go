@@ -61,6 +61,7 @@ type failure struct {
 	descriptor *pb.RangeDescriptor
 	count      int
 	retryTime  time.Time
+	targets    []kv.NodeID // The stores that the failed actions were to add.
 }
 
 // NewExecutor returns an Executor without actions.
@@ -74,16 +75,19 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 	cluster := &Cluster{
 		Now: time.Now(), ReplicaCount: replicaCount, Stores: stores, Layout: layout,
 		InFlight: map[kv.RangeID]Action{}, Deferred: map[kv.RangeID]bool{},
+		FailedTargets: map[kv.RangeID][]kv.NodeID{},
 	}
 	e.penalties.updatePenalties(stores, cluster.Now)
-	isUp := map[kv.NodeID]bool{0: true}
+	isUp, unreachablePeers := map[kv.NodeID]bool{0: true}, map[kv.NodeID][]kv.NodeID{}
 	for _, store := range stores {
-		isUp[store.NodeID] = store.IsUp
+		isUp[store.NodeID], unreachablePeers[store.NodeID] = store.IsUp, store.UnreachablePeers
 	}
 	e.mutex.Lock()
 	for rangeID, running := range e.inFlight {
 		cluster.InFlight[rangeID] = running.Action
-		if slices.ContainsFunc(running.Steps, func(step Step) bool { return !isUp[step.AddNodeID] }) {
+		if slices.ContainsFunc(running.Steps, func(step Step) bool {
+			return !isUp[step.AddNodeID] || slices.Contains(unreachablePeers[running.Range.Leader], step.AddNodeID)
+		}) {
 			running.cancel()
 		}
 	}
@@ -92,7 +96,7 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 		func(_ kv.RangeID, f *failure) bool { return cluster.Now.Sub(f.retryTime) > time.Minute },
 	)
 	for rangeID, failure := range e.failures {
-		cluster.Deferred[rangeID] = cluster.Now.Before(failure.retryTime)
+		cluster.Deferred[rangeID], cluster.FailedTargets[rangeID] = cluster.Now.Before(failure.retryTime), failure.targets
 	}
 	scatters := e.listActiveScatters(cluster.Now)
 	e.mutex.Unlock()
@@ -152,12 +156,15 @@ func (e *Executor) startAction(roundContext context.Context, action Action) {
 			delete(e.failures, descriptor.RangeId)
 			return
 		}
-		failureCount := 1
+		failureCount, targets := 1, subtractNodes(action.Voters, action.Range.Voters)
 		if previous := e.failures[descriptor.RangeId]; previous != nil {
 			failureCount += previous.count
+			if len(subtractNodes(targets, previous.targets)) > 0 || len(targets) == 0 { // Otherwise a new cycle begins.
+				targets = append(subtractNodes(previous.targets, targets), targets...)
+			}
 		}
 		delay := min(minRetryDelay<<min(failureCount-1, 16), maxRetryDelay)
-		e.failures[descriptor.RangeId] = &failure{descriptor, failureCount, time.Now().Add(delay)}
+		e.failures[descriptor.RangeId] = &failure{descriptor, failureCount, time.Now().Add(delay), targets}
 	})
 }
 

@@ -31,6 +31,9 @@ type voterQuery struct {
 	isOptional bool
 	// provisionalLimit is the number of provisional stores that may be added to current.
 	provisionalLimit int
+	excluded         []kv.NodeID // Stores that may not be added to current.
+	// includesDraining admits the leaving stores that accept repairs.
+	includesDraining bool
 }
 
 // selectVoters returns the voter set in nodeIDs with the lowest sum of scores, and that sum, or nil and infinity.
@@ -40,7 +43,10 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 	for _, nodeID := range nodeIDs {
 		store := p.getStore(nodeID)
 		isAvailable := store.AcceptsReplicas && (!query.isOptional || p.hasCopyBudget(nodeID, ReasonBalance))
-		if !store.IsLeaving && (isAvailable || slices.Contains(query.current, nodeID)) {
+		isAvailable = (isAvailable || query.includesDraining && store.AcceptsRepairs) &&
+			!slices.Contains(query.excluded, nodeID)
+		isAdmitted := !store.IsLeaving || query.includesDraining && store.AcceptsRepairs
+		if isAdmitted && (isAvailable || slices.Contains(query.current, nodeID)) {
 			p.candidates = append(p.candidates, nodeID)
 		}
 	}
@@ -205,7 +211,7 @@ func (p *planner) repairRanges(copysets []*copyset) {
 func (p *planner) hasLeftoverLearner(state *rangeState) bool {
 	return p.cluster.Now.Sub(state.MembershipChangeTime) >= learnerTimeout+getMaxCopyTime(state.Range) ||
 		slices.ContainsFunc(directory.ListNodes(state.Descriptor.Membership.Learners), func(nodeID kv.NodeID) bool {
-			return p.getStore(nodeID).IsLeaving
+			return p.getStore(nodeID).IsLeaving || slices.Contains(p.getStore(state.leader).UnreachablePeers, nodeID)
 		})
 }
 
@@ -229,11 +235,11 @@ func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 			func(id kv.NodeID) bool { return !p.getStore(id).IsUp },
 		)
 	}
-	voters, _ := p.selectGroupVoters(query, state.replicaWeight+repairCopyPenalty*p.meanReplicaScore)
-	// Redundancy matters more than the layout and then the zones.
-	for ; voters == nil && reason == ReasonRepair && query.zoneLimit <= p.replicaCount; query.zoneLimit++ {
-		voters, _ = p.selectVoters(p.nodeIDs, query)
-		voters = slices.Sorted(slices.Values(voters))
+	unreachable, failed := p.getStore(state.leader).UnreachablePeers, p.cluster.FailedTargets[state.Descriptor.RangeId]
+	query.excluded = slices.Concat(unreachable, failed)
+	voters := p.selectRepairVoters(state, reason, query)
+	if query.excluded = unreachable; voters == nil && len(failed) > 0 {
+		voters = p.selectRepairVoters(state, reason, query)
 	}
 	lacksBudget := func(nodeID kv.NodeID) bool { return !p.hasCopyBudget(nodeID, reason) }
 	if voters == nil || slices.ContainsFunc(subtractNodes(voters, state.voters), lacksBudget) {
@@ -241,6 +247,26 @@ func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 	}
 	p.addAction(state, reason, voters, p.selectLeader(state, voters))
 	return true
+}
+
+// selectRepairVoters returns the sorted voters for state, or nil. In a repair, redundancy matters more than the layout,
+// then the zones, and then the progress of a drain.
+func (p *planner) selectRepairVoters(state *rangeState, reason Reason, query voterQuery) []kv.NodeID {
+	voters, _ := p.selectGroupVoters(query, state.replicaWeight+repairCopyPenalty*p.meanReplicaScore)
+	if voters != nil || reason != ReasonRepair {
+		return voters
+	}
+	for ; voters == nil && query.zoneLimit <= p.replicaCount; query.zoneLimit++ {
+		voters, _ = p.selectVoters(p.nodeIDs, query)
+	}
+	if query.includesDraining = true; voters == nil {
+		var nodeIDs []kv.NodeID
+		for _, store := range p.cluster.Stores {
+			nodeIDs = append(nodeIDs, store.NodeID)
+		}
+		voters, _ = p.selectVoters(nodeIDs, query)
+	}
+	return slices.Sorted(slices.Values(voters))
 }
 
 // balanceReplicas moves ranges from the copysets with the highest scores, one range of each copyset in turn. A move
@@ -282,8 +308,10 @@ func (p *planner) moveRange(set *copyset, tolerance float64) bool {
 		return false
 	}
 	discount := state.replicaWeight + tolerance*p.meanReplicaScore
-	voters, score := p.selectGroupVoters(
-		voterQuery{current: set.voters, discount: discount, zoneLimit: p.zoneLimit, isOptional: true}, discount)
+	voters, score := p.selectGroupVoters(voterQuery{
+		current: set.voters, discount: discount, zoneLimit: p.zoneLimit, isOptional: true,
+		excluded: p.getStore(state.leader).UnreachablePeers,
+	}, discount)
 	if score+minGain >= p.sumReplicaScores(set.voters)-discount*float64(len(set.voters)) {
 		return false
 	}

@@ -1,0 +1,160 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A store's heartbeats prove only that it can dial meta. The leader therefore also dials each store, and the stores
+// report the peers with which they exchange no frames.
+const (
+	storeProbeInterval = time.Second
+	// maxProbeFailureCount consecutive failures are a fault. A store that has died is suspect before that.
+	maxProbeFailureCount = 3
+)
+
+// reachability is the part of a storeActivity that describes connections to the store.
+type reachability struct {
+	hasAnsweredProbe     bool // The last one.
+	probeFailureCount    int
+	probeFailureUptimeMs uint64 // Of the first of those failures.
+	peerContactUptimeMs  uint64 // Of the last heartbeat with a reachable peer.
+	// brokenLinks maps each running store that this one cannot reach to the uptime of the first report. It is immutable.
+	brokenLinks map[kv.NodeID]uint64
+}
+
+func (r reachability) isFailingProbes() bool { return r.probeFailureCount >= maxProbeFailureCount }
+
+// probeStore reports whether the store of record answers at its registered address.
+func (l *leader) probeStore(ctx context.Context, record *pb.NodeRecord) bool {
+	peer, holder := l.server.pool.GetPeer(record.Address, transport.LaneBulk), &pb.NodeRecord{}
+	return peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) == nil &&
+		holder.RegistrationToken == record.RegistrationToken && holder.Address == record.Address
+}
+
+// runStoreProbes probes each store that has recently been heard, and a store that has just registered at once.
+// It also updates reachabilityFaults.
+func (l *leader) runStoreProbes(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	type probeStart struct {
+		record *pb.NodeRecord // Every registration replaces it.
+		time   time.Time
+	}
+	starts := map[kv.NodeID]probeStart{}
+	for {
+		uptimeMs, faults := l.clock.readUptimeMs(), map[kv.NodeID]string{}
+		for _, view := range l.listStores(l.getState()) {
+			if fault := view.describeReachability(); fault != "" {
+				faults[view.NodeID] = fault
+			}
+			record, last := view.record, starts[view.NodeID]
+			if state.IsRetired(record) || last.record == record && time.Since(last.time) < storeProbeInterval ||
+				view.getSilenceMs(uptimeMs) >= suspectDelayMs {
+				continue
+			}
+			starts[record.NodeId] = probeStart{record, time.Now()}
+			probes.Go(func() {
+				hasAnswered := l.probeStore(ctx, record)
+				l.stores.recordProbe(record.NodeId, hasAnswered, l.clock.readUptimeMs())
+			})
+		}
+		l.reachabilityFaults.Store(&faults)
+		if retry.Sleep(ctx, probeInterval) != nil {
+			return
+		}
+	}
+}
+
+func (t *storeTable) recordProbe(nodeID kv.NodeID, hasAnswered bool, uptimeMs uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	activity := t.getActivityLocked(nodeID)
+	if activity.hasAnsweredProbe = hasAnswered; hasAnswered {
+		activity.probeFailureCount = 0
+	} else if activity.probeFailureCount++; activity.probeFailureCount == 1 {
+		activity.probeFailureUptimeMs = uptimeMs
+	}
+	t.activities[nodeID] = activity
+}
+
+// updateLinksLocked sets the links of activity from its statistics. A peer that sends no heartbeats has no broken link.
+func (t *storeTable) updateLinksLocked(activity *storeActivity, uptimeMs uint64) {
+	if activity.statistics.ReachablePeerCount > 0 {
+		activity.peerContactUptimeMs = uptimeMs
+	}
+	previous := activity.brokenLinks
+	activity.brokenLinks = map[kv.NodeID]uint64{}
+	for _, peerID := range activity.statistics.UnreachablePeerIds {
+		if peer := t.getActivityLocked(peerID); peer.getSilenceMs(uptimeMs) >= suspectDelayMs || peer.isStarting() {
+			continue
+		}
+		if sinceUptimeMs, isKnown := previous[peerID]; isKnown {
+			activity.brokenLinks[peerID] = sinceUptimeMs
+		} else {
+			activity.brokenLinks[peerID] = uptimeMs
+		}
+	}
+}
+
+// addReachability sets UnreachablePeers and isolationMs of views, which are ordered by id.
+//
+// A store is isolated if it leads nothing and reaches no peer, and either a store that does reach a peer cannot reach it,
+// or it is empty and fails the probes. Of two stores that have no other running peer, neither is isolated.
+func addReachability(views []storeView, uptimeMs uint64) {
+	recordEvidence := func(view *storeView, sinceUptimeMs uint64) {
+		if view.statistics != nil && view.statistics.ReachablePeerCount == 0 && view.statistics.LeaderCount == 0 {
+			view.isolationMs = max(view.isolationMs, uptimeMs-min(uptimeMs, max(sinceUptimeMs, view.peerContactUptimeMs)))
+		}
+	}
+	for index := range views {
+		view := &views[index]
+		if view.getSilenceMs(uptimeMs) >= suspectDelayMs {
+			continue
+		}
+		if view.isFailingProbes() && view.statistics.GetReplicaCount() == 0 {
+			recordEvidence(view, view.probeFailureUptimeMs)
+		}
+		for peerID, sinceUptimeMs := range view.brokenLinks {
+			peerIndex, isListed := slices.BinarySearchFunc(views, peerID, func(other storeView, nodeID kv.NodeID) int {
+				return int(other.NodeID) - int(nodeID)
+			})
+			if !isListed || view.contactUptimeMs < sinceUptimeMs+downDelayMs {
+				continue
+			}
+			peer := &views[peerIndex]
+			if !slices.Contains(view.UnreachablePeers, peerID) {
+				view.UnreachablePeers = append(view.UnreachablePeers, peerID)
+				peer.UnreachablePeers = append(peer.UnreachablePeers, view.NodeID)
+			}
+			if view.statistics.GetReachablePeerCount() > 0 {
+				recordEvidence(peer, sinceUptimeMs)
+			}
+		}
+	}
+}
+
+func (v storeView) isIsolated() bool { return v.isolationMs >= downDelayMs }
+
+// describeReachability returns why the store cannot be reached and what to do, or "".
+func (v storeView) describeReachability() string {
+	const remedy = "check its --advertise address, the firewall and its certificate"
+	switch {
+	case v.isFailingProbes():
+		return fmt.Sprintf("store %d sends heartbeats, but the meta leader cannot reach it at %s: %s",
+			v.NodeID, v.record.Address, remedy)
+	case v.isIsolated():
+		return fmt.Sprintf("store %d sends heartbeats, but no other store can reach it at %s: %s",
+			v.NodeID, v.record.Address, remedy)
+	}
+	return ""
+}

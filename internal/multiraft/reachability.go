@@ -1,0 +1,45 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// ListUnreachablePeers returns the monitored peers with which this node exchanges no frames, and the number of the others.
+func (h *Host) ListUnreachablePeers() (nodeIDs []kv.NodeID, reachableCount uint32) {
+	for _, p := range h.listPeers() {
+		switch {
+		case !p.isMonitored():
+		case p.isReachable():
+			reachableCount++
+		default:
+			nodeIDs = append(nodeIDs, p.nodeID)
+		}
+	}
+	return nodeIDs, reachableCount
+}
+
+// SetWatchedPeers keeps nodeIDs monitored even if they share no group with this node. It replaces the previous set.
+func (h *Host) SetWatchedPeers(nodeIDs []kv.NodeID) {
+	for _, p := range h.listPeers() {
+		p.isWatched.Store(slices.Contains(nodeIDs, p.nodeID))
+	}
+}
+
+// ListServingGroups returns the groups that this node leads with a quorum that can commit now.
+func (h *Host) ListServingGroups() (groupIDs []uint64, err error) {
+	if h.isStalled.Load() {
+		return nil, nil
+	}
+	err = h.visitGroups(func(g *Group) {
+		canAppend := func(f *follower) bool { return f.isProvenLive() && f.match >= g.appliedIndex }
+		if g.isServing() && g.hasFollowerQuorum(g.voters, canAppend) {
+			groupIDs = append(groupIDs, g.id)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return groupIDs, nil
+}

@@ -1,0 +1,216 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const repairTimeout = time.Minute
+
+// runRepairScenario runs script on four stores with eight ranges and a repair delay of 10 s.
+func runRepairScenario(t *testing.T, script func(s *scenario.Scenario, stores []*testcluster.Node)) {
+	config := testcluster.Config{MetaCount: 1, StoreCount: 4, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		keys := []string{"1", "2", "3", "4", "5", "6", "7"}
+		s.SplitRanges(keys...)
+		s.SetValues("value", keys...)
+		script(s, s.ListStores())
+	})
+}
+
+// isVoterOfAnyRange reads the directory.
+func isVoterOfAnyRange(s *scenario.Scenario, nodeID kv.NodeID) bool {
+	routes, err := s.ListRanges(s.Context)
+	s.Require(err)
+	return slices.ContainsFunc(routes, func(route *pb.RangeRoute) bool {
+		return slices.Contains(route.Range.Membership.Voters, kv.FindReplica(route.Range.Membership, nodeID))
+	})
+}
+
+// waitForRepair calls step, which must take some time, until nodeID is a voter of no range.
+func waitForRepair(s *scenario.Scenario, nodeID kv.NodeID, step func()) {
+	s.T.Helper()
+	for deadline := time.Now().Add(repairTimeout); isVoterOfAnyRange(s, nodeID); step() {
+		if time.Now().After(deadline) {
+			s.T.Fatalf("node_id=%d is still a voter after %s", nodeID, repairTimeout)
+		}
+	}
+}
+
+func sleepOneSecond() { time.Sleep(time.Second) }
+
+// addUnreachableStore adds a store that exchanges no frames with peers.
+func addUnreachableStore(s *scenario.Scenario, peers []*testcluster.Node) *testcluster.Node {
+	s.Network.PartitionHosts([]string{fmt.Sprint("store", len(s.ListStores()))}, listHostNames(peers))
+	added, err := s.AddNode(testcluster.RoleStore)
+	s.Require(err)
+	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+		return status.Stores[len(status.Stores)-1].Address == added.Address
+	})
+	sleepOneSecond() // Meta probes it, and then selects it as a target.
+	return added
+}
+
+func TestRepairAvoidsAnUnreachableEmptyStore(t *testing.T) {
+	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
+		added, lostID := addUnreachableStore(s, stores), s.FindNodeID(stores[0])
+		stores[0].Kill()
+		waitForRepair(s, lostID, sleepOneSecond)
+		for range 40 { // The fault stays known although the store shares no range any more.
+			status, err := s.GetStatus(s.Context)
+			if s.Require(err); !hasProblem(status, "reach it at "+added.Address) || added.CheckHealth() == nil {
+				t.Fatalf("problems=%q, health=%v: expected the unreachable store in both", status.Problems, added.CheckHealth())
+			}
+			sleepOneSecond()
+		}
+		s.Network.HealPartitions()
+		addedID := s.FindNodeID(added)
+		s.WaitForStatus(func(*pb.GetStatusResponse) bool { return isVoterOfAnyRange(s, addedID) })
+	})
+}
+
+func TestDrainAvoidsAnUnreachableEmptyStore(t *testing.T) {
+	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
+		addUnreachableStore(s, stores)
+		drainedID := s.FindNodeID(stores[0])
+		s.Require(s.RemoveNode(s.Context, drainedID))
+		waitForRepair(s, drainedID, sleepOneSecond)
+		stores[0].Kill()
+		_ = stores[0].TakeExitError() // It may already have exited as removed.
+	})
+}
+
+func TestRepairPrefersATargetThatHasNotFailed(t *testing.T) {
+	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
+		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: to == "store4" && len(frame.Payload) > 32<<10} // Every snapshot is larger.
+		})
+		value := make([]byte, 256<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+		s.SetValues(string(value), "0", "1", "2", "3", "4", "5", "6", "7")
+		_, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		lostID := s.FindNodeID(stores[0])
+		stores[0].Kill()
+		waitForRepair(s, lostID, sleepOneSecond)
+	})
+}
+
+func TestStoreThatFailsProbesDoesNotPermitARemoval(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: to == "store3" && frame.Method == transport.MethodProbeStore}
+		})
+		added, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		s.WaitForProblem("cannot reach it at " + added.Address)
+		s.RequireCode(s.RemoveNode(s.Context, s.FindNodeID(s.ListStores()[0])), pb.Code_CODE_INVALID_ARGUMENT)
+	})
+}
+
+func TestVoterThatReachesOnlyMetaIsReportedAndRepaired(t *testing.T) {
+	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
+		isolated, isolatedID := stores[0], s.FindNodeID(stores[0])
+		s.Network.PartitionHosts([]string{isolated.Name}, listHostNames(stores[1:]))
+		s.RequireDuration(10*time.Second, func() {
+			s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+				return findStoreStatus(status, isolatedID).State == "unreachable" && status.UnderReplicatedRangeCount > 0 &&
+					isolated.CheckHealth() != nil
+			})
+		})
+		waitForRepair(s, isolatedID, sleepOneSecond)
+		s.Network.HealPartitions()
+		waitForNoProblems(s)
+	})
+}
+
+func TestBrokenLinkIsReportedAndIsolatesNoStore(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		stores := s.ListStores()
+		s.Network.PartitionHosts([]string{stores[0].Name}, []string{stores[1].Name})
+		s.WaitForProblem("cannot reach each other")
+		time.Sleep(10 * time.Second)
+		status, err := s.GetStatus(s.Context)
+		if s.Require(err); len(status.Problems) != 1 {
+			t.Errorf("problems=%q: expected only the link", status.Problems)
+		}
+		s.Network.HealPartitions()
+		waitForNoProblems(s)
+	})
+}
+
+func TestStoreInACrashLoopIsReportedAndRepaired(t *testing.T) {
+	for name, sendsHeartbeats := range map[string]bool{"before heartbeats": false, "after heartbeats": true} {
+		t.Run(name, func(t *testing.T) {
+			runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
+				faulty, faultyID := stores[0], s.FindNodeID(stores[0])
+				s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+					return simnet.Action{Drop: !sendsHeartbeats && from == faulty.Name && frame.Method == transport.MethodStoreHeartbeat}
+				})
+				waitForRepair(s, faultyID, func() {
+					faulty.Kill()
+					sleepOneSecond()
+					s.Require(faulty.Start())
+					sleepOneSecond()
+				})
+				s.WaitForProblem("keeps failing")
+				s.Network.SetFilter(nil)
+				waitForNoProblems(s)
+			})
+		})
+	}
+}
+
+func TestDrainingStoreTakesReplicasThatNoOtherCan(t *testing.T) {
+	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
+		drainingID, lostID := s.FindNodeID(stores[0]), s.FindNodeID(stores[1])
+		stores[1].Kill() // It counts as up for the removal.
+		s.Require(s.RemoveNode(s.Context, drainingID))
+		waitForRepair(s, lostID, sleepOneSecond)
+		s.WaitForProblem(fmt.Sprintf("the removal of store %d cannot finish", drainingID))
+
+		stores[0].Kill()
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+			store := findStoreStatus(status, drainingID)
+			return store.State == "draining" && !store.IsLive && hasProblem(status, store.Address+" is down")
+		})
+		_, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return findStoreStatus(status, drainingID) == nil })
+	})
+}
+
+func TestNoReplicaMovesToAStoreWhoseRemovalIsEnding(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		stores := s.ListStores()
+		added, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		addedID, leader := s.FindNodeID(added), s.FindLeader("a")
+		isVacated := make(chan struct{}, 1)
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			var heartbeat pb.StoreHeartbeatRequest
+			if frame.Method != transport.MethodStoreHeartbeat || frame.IsReply() ||
+				heartbeat.UnmarshalVT(frame.Payload) != nil || len(heartbeat.VacatedSpans) == 0 {
+				return simnet.Action{}
+			}
+			syncutil.SendSignal(isVacated)
+			return simnet.Action{Delay: 500 * time.Millisecond}
+		})
+		s.Require(s.RemoveNode(s.Context, addedID))
+		<-isVacated
+		sourceID := s.FindNodeID(scenario.ExcludeNodes(stores, leader)[0])
+		s.RequireCode(s.MoveReplica(s.Context, []byte("a"), sourceID, addedID), pb.Code_CODE_INVALID_ARGUMENT)
+		added.Kill()
+	})
+}

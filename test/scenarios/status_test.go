@@ -1,0 +1,225 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func hasProblem(status *pb.GetStatusResponse, text string) bool {
+	return strings.Contains(strings.Join(status.Problems, "\n"), text)
+}
+
+func findStoreStatus(status *pb.GetStatusResponse, nodeID kv.NodeID) *pb.NodeStatus {
+	for _, store := range status.Stores {
+		if store.NodeId == nodeID {
+			return store
+		}
+	}
+	return nil
+}
+
+func listHostNames(nodes []*testcluster.Node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+func waitForNoProblems(s *scenario.Scenario) {
+	s.T.Helper()
+	s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Problems) == 0 })
+}
+
+// waitForUnavailableRanges also expects the gauge of the alert to have the same count.
+func waitForUnavailableRanges(s *scenario.Scenario, rangeCount uint32) (status *pb.GetStatusResponse) {
+	s.T.Helper()
+	s.RequireDuration(15*time.Second, func() {
+		status = s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return status.UnavailableRangeCount == rangeCount })
+	})
+	if gauge := s.SumMetric("perkv_meta_unavailable_ranges", s.ListMetaMembers()...); gauge != float64(rangeCount) {
+		s.T.Fatalf("perkv_meta_unavailable_ranges=%v: expected %d", gauge, rangeCount)
+	}
+	return status
+}
+
+func TestUnreportedRangesCountAsUnavailable(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SplitRanges("m")
+		for _, n := range s.ListStores() {
+			n.Kill()
+		}
+		waitForUnavailableRanges(s, 2)
+		s.RestartNodes(s.ListMetaMembers()...)
+		if status := waitForUnavailableRanges(s, 1); !hasProblem(status, `keys in ["", max) are unavailable`) {
+			t.Errorf("problems=%q: expected the unreported span", status.Problems)
+		}
+		s.RestartNodes(s.ListStores()...)
+	})
+}
+
+func TestRangeThatCannotCommitIsUnavailableWhileItsStoresAreUp(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario.Scenario, []*testcluster.Node){
+		"partition": func(s *scenario.Scenario, stores []*testcluster.Node) {
+			s.Network.PartitionHosts(listHostNames(stores), listHostNames(stores))
+		},
+		"hung disks": func(s *scenario.Scenario, stores []*testcluster.Node) {
+			for _, n := range stores {
+				n.HangSyncs()
+			}
+			_ = s.WriteValues(s.WithTimeout(time.Second), "value", "unchecked") // Only starts the syncs.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				s.SplitRanges("m")
+				defer func() {
+					for _, n := range s.ListStores() {
+						n.ResumeSyncs()
+					}
+				}()
+				injectFault(s, s.ListStores())
+				status := waitForUnavailableRanges(s, 2)
+				if !hasProblem(status, `keys in ["m", max) is unavailable`) || hasProblem(status, "restore a backup") {
+					t.Errorf("problems=%q: expected the range, and no advice to restore", status.Problems)
+				}
+			})
+		})
+	}
+}
+
+func TestRangeOfAStaleReportIsUnavailable(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		stores := s.ListStores()
+		deposed, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		deposedID := s.FindNodeID(deposed)
+		for _, n := range stores {
+			n.Kill()
+		}
+		s.RestartNodes(s.ListMetaMembers()...)
+		s.Require(s.Admin.Meta.Call(s.Context, transport.MethodStoreHeartbeat, &pb.StoreHeartbeatRequest{
+			NodeId: deposedID, Address: deposed.Address, Ranges: []*pb.RangeReport{{
+				Range: &pb.RangeDescriptor{RangeId: 1, Version: 1, Membership: kv.NewMembership(deposedID)}, Term: 6,
+			}},
+		}, &pb.StoreHeartbeatResponse{}))
+		waitForUnavailableRanges(s, 1)
+		s.RestartNodes(s.ListMetaMembers()...) // Discards the report, whose membership version equals the real one.
+		s.RestartNodes(stores...)
+	})
+}
+
+func TestSplitsAndLeaderTransfersCauseNoProblem(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		for index := range 20 {
+			key := fmt.Appendf(nil, "%02d", index)
+			s.Require(s.SplitRange(s.Context, key))
+			s.Require(s.TransferLeader(s.Context, key, s.FindNodeID(s.ListStores()[index%3])))
+			for range 10 {
+				status, err := s.GetStatus(s.Context)
+				if s.Require(err); len(status.Problems) > 0 {
+					t.Fatalf("problems=%q: expected none", status.Problems)
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+	})
+}
+
+func TestStatusNamesAStoreThatIsCatchingUp(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		restarted := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
+		s.Require(restarted.Stop())
+		s.SetValues(strings.Repeat("v", 64<<10), "a")
+		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: to == restarted.Name && len(frame.Payload) > 64<<10}
+		})
+		s.Require(restarted.Start())
+		expectedProblem := restarted.Address + " has restarted and is catching up"
+		s.WaitForProblem(expectedProblem)
+		for range 50 {
+			status, err := s.GetStatus(s.Context)
+			if s.Require(err); !hasProblem(status, expectedProblem) {
+				t.Fatalf("problems=%q: expected %q", status.Problems, expectedProblem)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		s.Network.SetFilter(nil)
+		waitForNoProblems(s)
+	})
+}
+
+func TestDeadStoresLeadNothingAndGetNoRefusedAdvice(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		for range 200 {
+			s.SetValues("value", "a")
+		}
+		leader := s.FindLeader("a")
+		leaderID, follower := s.FindNodeID(leader), scenario.ExcludeNodes(s.ListStores(), leader)[0]
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.HottestRanges) > 0 })
+		leader.Kill()
+		follower.Kill()
+		status := s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return hasProblem(status, leader.Address+" is down") })
+		if findStoreStatus(status, leaderID).Statistics.LeaderCount > 0 || len(status.HottestRanges) > 0 {
+			t.Errorf("status={%v}: expected no leader and no load", status)
+		}
+		waitForUnavailableRanges(s, 1)
+		ranges, err := (&admin.Session{Connection: s.Admin}).ListRanges(s.Context)
+		if s.Require(err); ranges[0].LeaderNodeID != 0 || ranges[0].Load != 0 || ranges[0].IsAvailable {
+			t.Errorf("range=%+v: expected an unavailable range without leader and load", ranges[0])
+		}
+		s.Require(leader.Start())
+		s.RequireCode(s.RemoveNode(s.Context, s.FindNodeID(follower)), pb.Code_CODE_INVALID_ARGUMENT)
+		if status = waitForUnavailableRanges(s, 0); hasProblem(status, "node remove") {
+			t.Errorf("problems=%q: expected no advice that is refused", status.Problems)
+		}
+		s.Require(follower.Start())
+	})
+}
+
+func TestRangeCheckFailsForADeadStoreWhoseAddressIsTaken(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader := s.FindLeader("a")
+		followers := scenario.ExcludeNodes(s.ListStores(), leader)
+		dead, moved := followers[0], followers[1]
+		deadID, deadDisk, movedDisk := s.FindNodeID(dead), stopAndCopyDisk(dead), stopAndCopyDisk(moved)
+		dead.RestoreDisk(movedDisk)
+		s.Require(dead.Start())
+		s.SetValues("value", "a")
+		check, err := (&admin.Session{Connection: s.Admin}).CheckRange(s.Context, nil)
+		s.Require(err)
+		failed := slices.DeleteFunc(check.Replicas, func(replica admin.ReplicaCheck) bool { return replica.Failure == "" })
+		if check.IsConsistent || len(failed) != 1 || failed[0].NodeID != deadID {
+			t.Errorf("is_consistent=%t, failed=%+v: expected only node_id=%d to fail", check.IsConsistent, failed, deadID)
+		}
+		moved.RestoreDisk(deadDisk)
+		s.Require(moved.Start())
+	})
+}
+
+func stopAndCopyDisk(n *testcluster.Node) *vfs.MemFS {
+	_ = n.Stop() // A failure leaves the disk as after a crash.
+	return n.CopyDisk()
+}
+
+func TestRangeCheckStartsBelowASplitAtTheLowestKey(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SplitRanges("\x00")
+		check, err := (&admin.Session{Connection: s.Admin}).CheckRange(s.Context, nil)
+		if s.Require(err); string(check.NextKey) != "\x00" {
+			t.Errorf("check=%+v: expected the first range", check)
+		}
+	})
+}

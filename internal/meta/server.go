@@ -75,6 +75,7 @@ func NewServer(config node.Config) (*Server, error) {
 	s.setClusterID(identity.ClusterID)
 	s.metrics = newMetrics(s)
 	s.registerHandlers()
+	s.listener.EnableForwarding(s.pool)
 	return s, nil
 }
 

@@ -126,10 +126,14 @@ func (c *Client) CallOnce(ctx context.Context, method transport.Method, request,
 		return ErrClosed
 	}
 	leader := c.leader.Load()
-	err := c.pool.GetPeer(leader.address, transport.LaneBulk).Call(ctx, method, request, response, callTimeout)
+	peer := c.pool.GetPeer(leader.address, transport.LaneBulk)
+	err := peer.CheckReachable()
+	if err == nil {
+		err = peer.Call(ctx, method, request, response, callTimeout)
+	}
 	// A caller whose deadlines are shorter than the transport's failure detection must find a new leader too.
 	if err != nil && !errors.Is(err, context.Canceled) {
-		c.handleFailure(leader, err)
+		err = c.handleFailure(leader, err)
 	}
 	if heartbeat, ok := response.(*pb.StoreHeartbeatResponse); ok && err == nil && heartbeat.Cluster != nil {
 		c.cluster.Store(heartbeat.Cluster)

@@ -9,8 +9,10 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// handleFailure follows the leader hint in err, or asks every member for the leader. It does not block.
-func (c *Client) handleFailure(failed *member, err error) {
+// handleFailure follows the leader hint in err, or asks every member for the leader. It does not block. It returns the
+// error for the caller.
+func (c *Client) handleFailure(failed *member, err error) error {
+	err = c.pool.ConvertHandshakeError(err, c.listMemberAddresses)
 	coded := kv.ConvertError(err)
 	switch {
 	case coded.LeaderAddress != "" && coded.LeaderAddress != failed.address:
@@ -20,10 +22,11 @@ func (c *Client) handleFailure(failed *member, err error) {
 	case IsTransient(err), coded.Code == pb.Code_CODE_INTERNAL:
 		c.probeMembers(failed)
 	}
+	return err
 }
 
 // probeMembers asks all other members in parallel, so that a silent one delays nothing. An answer that names the
-// failed member is ignored: followers name a dead leader until the election ends.
+// failed member changes no leader: followers name a dead one until the election ends. But they may reach a live one.
 func (c *Client) probeMembers(failed *member) {
 	c.probeMutex.Lock()
 	isDue := time.Since(c.lastProbeTime) >= probeInterval && c.leader.Load() == failed
@@ -39,8 +42,9 @@ func (c *Client) probeMembers(failed *member) {
 			continue
 		}
 		c.requestCluster(c.newMember(address), func(cluster *pb.GetClusterResponse) {
-			if cluster.LeaderAddress != "" && cluster.LeaderAddress != failed.address &&
-				c.leader.CompareAndSwap(failed, c.newMember(cluster.LeaderAddress)) {
+			if cluster.LeaderAddress == failed.address {
+				c.pool.OfferProxy(failed.address, address)
+			} else if cluster.LeaderAddress != "" && c.leader.CompareAndSwap(failed, c.newMember(cluster.LeaderAddress)) {
 				c.cluster.Store(cluster)
 			}
 		})
@@ -49,12 +53,16 @@ func (c *Client) probeMembers(failed *member) {
 
 // listAddresses returns the known members and the configured endpoints, each once.
 func (c *Client) listAddresses() []string {
-	addresses := slices.Clone(c.endpoints)
+	addresses := slices.Concat(c.endpoints, c.listMemberAddresses())
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+func (c *Client) listMemberAddresses() (addresses []string) {
 	for _, node := range c.GetCluster().Members {
 		addresses = append(addresses, node.Address)
 	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
+	return addresses
 }
 
 // requestCluster calls accept, on a transport goroutine, if target answers as a member of this cluster.

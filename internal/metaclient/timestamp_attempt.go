@@ -64,12 +64,12 @@ func (c *Client) sendRequest(
 ) {
 	b, attempt, response := &c.batcher, &batch.attempt, &pb.GetTimestampsResponse{}
 	isRelayed := method == transport.MethodRelayTimestamps
-	target.peer.StartCall(method, request, response, c.getTimestampTimeout(), func(err error) {
+	complete := func(err error) {
 		if err == nil && response.IsUnconfirmed && !request.IsConfirmedByCaller {
 			err = kv.NewError(pb.Code_CODE_INTERNAL, "%s answered is_unconfirmed: expected a confirmation", target.address)
 		}
 		if err != nil && !isRelayed {
-			c.handleFailure(target, err)
+			err = c.handleFailure(target, err)
 		}
 		b.mutex.Lock()
 		switch {
@@ -96,7 +96,12 @@ func (c *Client) sendRequest(
 			b.planner.adoptDirective(c.pool, response.Directive)
 			c.finishAttemptAndUnlock(batch, response.LastTs)
 		}
-	})
+	}
+	if err := target.peer.CheckReachable(); err != nil {
+		complete(err)
+		return
+	}
+	target.peer.StartCall(method, request, response, c.getTimestampTimeout(), complete)
 }
 
 // askVoters sends an attestation request to each follower in mask.
@@ -107,7 +112,7 @@ func (c *Client) askVoters(batch *timestampBatch, mask uint64, sendTime time.Tim
 		follower := attempt.voters.followers[index]
 		follower.peer.StartCall(transport.MethodAttestTerm, follower.request, nil, probeTimeout, func(err error) {
 			if kv.HasCode(err, pb.Code_CODE_NOT_LEADER) {
-				c.handleFailure(attempt.leader, err)
+				err = c.handleFailure(attempt.leader, err)
 			}
 			b.mutex.Lock()
 			if follower.isSuspect = err != nil; err == nil {

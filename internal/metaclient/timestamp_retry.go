@@ -29,7 +29,7 @@ func (c *Client) retryBatch(batch *timestampBatch) {
 			c.completeBatchAndUnlock(batch, lastTS, nil)
 			return
 		}
-		c.handleFailure(leader, err)
+		err = c.handleFailure(leader, err)
 		b.mutex.Lock()
 		b.lastFailure = err
 		if batch.waiterCount == 0 || batch.isCompleted || !IsTransient(err) {

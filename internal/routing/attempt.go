@@ -63,10 +63,12 @@ func (r *Router) callRoute(
 	target := route.target.Load()
 	peer, timeout, err := r.selectPeer(target, method, request)
 	if err == nil {
+		err = peer.CheckReachable()
+	}
+	if err == nil {
 		err = peer.Call(ctx, method, request, response, timeout*time.Duration(timeoutFactor))
 	}
-	r.recordResult(route, target, err)
-	return err
+	return r.recordResult(route, target, err)
 }
 
 // StartRoute is CallRoute without the wait. It invokes done exactly once, possibly before it returns; done must not
@@ -75,11 +77,11 @@ func (r *Router) StartRoute(
 	route *Route, method transport.Method, request, response transport.Message, done func(error),
 ) {
 	target := route.target.Load()
-	complete := func(err error) {
-		r.recordResult(route, target, err)
-		done(err)
-	}
+	complete := func(err error) { done(r.recordResult(route, target, err)) }
 	peer, timeout, err := r.selectPeer(target, method, request)
+	if err == nil {
+		err = peer.CheckReachable()
+	}
 	if err != nil {
 		complete(err)
 		return
@@ -87,20 +89,27 @@ func (r *Router) StartRoute(
 	peer.StartCall(method, request, response, timeout, complete)
 }
 
-// recordResult updates the cache from the result of an attempt on target.
-func (r *Router) recordResult(route *Route, target *node, err error) {
+// recordResult updates the cache from the result of an attempt on target, and returns the error for the caller.
+func (r *Router) recordResult(route *Route, target *node, err error) error {
 	if err == nil {
 		if route.failureCount.Load() != 0 {
 			route.failureCount.Store(0)
 		}
-		return
+		return nil
 	}
-	coded, ok := errors.AsType[*pb.Error](err)
-	if !ok { // The caller's context ended.
-		return
+	err = r.pool.ConvertHandshakeError(err, route.listAddresses)
+	if coded, ok := errors.AsType[*pb.Error](err); ok {
+		r.recordFailure(route, target, coded)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		r.scheduleRefresh(route) // The caller's deadlines may all be shorter than the timeout of an attempt.
 	}
+	return err
+}
+
+func (r *Router) recordFailure(route *Route, target *node, coded *pb.Error) {
 	if len(coded.Routes) > 0 {
 		r.cache.updateRoutes(coded.Routes, false)
+		r.offerProxy(route, coded.Routes[0].LeaderNodeId, target)
 	}
 	switch coded.Code {
 	case pb.Code_CODE_NOT_SENT, pb.Code_CODE_OUTCOME_UNKNOWN, pb.Code_CODE_NOT_LEADER, pb.Code_CODE_RANGE_MISMATCH,
@@ -112,5 +121,14 @@ func (r *Router) recordResult(route *Route, target *node, err error) {
 	if coded.Code == pb.Code_CODE_RANGE_MISMATCH || target.endpoint.Load() == nil ||
 		int(route.failureCount.Load()) >= len(route.replicas) {
 		r.scheduleRefresh(route)
+	}
+}
+
+// offerProxy lets follower, which has named the leader of route, forward the calls to it if this process cannot reach it.
+func (r *Router) offerProxy(route *Route, leaderID kv.NodeID, follower *node) {
+	for _, replica := range route.replicas {
+		if leader := replica.endpoint.Load(); replica.id == leaderID && leader != nil {
+			r.pool.OfferProxy(leader.address, follower.endpoint.Load().address)
+		}
 	}
 }

@@ -45,6 +45,16 @@ func (r *Route) isLocal() bool {
 	return endpoint != nil && endpoint.peer.IsLocal()
 }
 
+// listAddresses returns the known addresses of the replicas.
+func (r *Route) listAddresses() (addresses []string) {
+	for _, replica := range r.replicas {
+		if endpoint := replica.endpoint.Load(); endpoint != nil {
+			addresses = append(addresses, endpoint.address)
+		}
+	}
+	return addresses
+}
+
 // setLeader follows a report that leader leads in term, unless a later term is known. A report for the known term
 // counts only from a replica, because the directory repeats a dead leader until its successor reports.
 func (r *Route) setLeader(leader *node, term uint64, isFromDirectory bool) {

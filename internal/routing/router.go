@@ -1,4 +1,5 @@
 // Package routing sends requests to range leaders. It caches routes, follows redirects and retries with backoff.
+// It reaches a leader to which this process has no connection through a follower.
 //
 // Invariants of the cache:
 //  1. Routes are disjoint, and an older descriptor or term never replaces a newer one.

@@ -174,6 +174,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 
 func (s *store) registerHandlers() {
 	s.registerNewWork()
+	s.listener.EnableForwarding(s.pool)
 	transport.Handle(s.listener, transport.MethodRelayTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{ServeInline: s.meta.RelayTimestamps})
 	transport.HandleFunc(s.listener, transport.MethodCommit, s.serveCommit)

@@ -26,7 +26,8 @@ func GetClientHoldName(ownerSecret string) string {
 func getRequiredRole(method Method) security.Role {
 	switch method {
 	case MethodGet, MethodScan, MethodGetTimestamps, MethodLocateRanges, MethodGetCluster, MethodGetNodes,
-		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps:
+		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps,
+		MethodForward, MethodPing:
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,

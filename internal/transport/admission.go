@@ -86,9 +86,10 @@ func (a *admissionControl) recordConnection(isPaced bool) {
 }
 
 // isQueuedWork reports whether requests of method count towards the queueing delay. Reservations wait by design.
-// Keep-alives multiply under overload, so they would inflate the completion rate and hide the delay.
+// Keep-alives multiply under overload, so they would inflate the completion rate and hide the delay. A forwarded
+// request waits at another server.
 func isQueuedWork(method Method) bool {
-	return method != MethodReserveKeys && method != MethodKeepAlive
+	return method != MethodReserveKeys && method != MethodKeepAlive && method != MethodForward
 }
 
 func (a *admissionControl) getPendingCount() int64 {

@@ -35,7 +35,7 @@ func (r callResult) decodeInto(response Message) error {
 	return remoteError
 }
 
-// pendingCall waits for a reply, through either waiter or done. Whoever removes it from the table completes it.
+// pendingCall waits for a reply, through waiter, done or receiveResult. Whoever removes it from the table completes it.
 type pendingCall struct {
 	id       uint64 // Zero in a free slot.
 	method   Method
@@ -45,14 +45,19 @@ type pendingCall struct {
 	waiter   chan callResult
 	response Message
 	done     func(error)
+
+	receiveResult func(callResult)
 }
 
 func (c *pendingCall) deliverResult(result callResult) {
-	if c.waiter != nil {
+	switch {
+	case c.waiter != nil:
 		c.waiter <- result // The caller decodes, which keeps that work off the reader goroutine.
-		return
+	case c.receiveResult != nil:
+		c.receiveResult(result)
+	default:
+		c.done(result.decodeInto(c.response))
 	}
-	c.done(result.decodeInto(c.response))
 }
 
 // callTable maps call ids to pending calls without hashing or allocation.

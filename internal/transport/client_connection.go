@@ -51,9 +51,14 @@ func (p *Peer) runConnections(connection *clientConnection) {
 		callError := p.newDownError(err)
 		p.connection, p.downError = nil, callError
 		// After a reset or an orderly close, the server may already be back, so the next call waits for a dial.
-		isIdle := wasConnected && !errors.Is(err, errSilentServer) || time.Since(demandTime) > redialDuration
+		wasReset := wasConnected && !errors.Is(err, errSilentServer)
+		isIdle := wasReset || time.Since(demandTime) > redialDuration
 		if isIdle {
 			p.downError = nil
+		}
+		failure := &connectionFailure{callError, isSilence(err)}
+		if p.failure.Store(failure); wasReset {
+			p.clearFailureLocked()
 		}
 		calls := p.calls.removeCalls(func(call *pendingCall) bool { return !call.isLocal })
 		p.mutex.Unlock()
@@ -65,6 +70,9 @@ func (p *Peer) runConnections(connection *clientConnection) {
 		if !wasDown {
 			p.pool.config.Logger.Info("connection failed", "address", p.address, "error", err)
 		}
+		if !wasDown && !wasReset && failure.isSilence {
+			p.pool.reportSilence(p.address, failure)
+		}
 		failCalls(calls, callError)
 		if isIdle {
 			return
@@ -74,9 +82,12 @@ func (p *Peer) runConnections(connection *clientConnection) {
 }
 
 // newDownError returns the error for a request that was not sent because of err.
-func (p *Peer) newDownError(err error) *pb.Error {
+func (p *Peer) newDownError(err error) error {
 	if coded, ok := errors.AsType[*pb.Error](err); ok {
-		return p.newError(coded.Code, "%s", coded.Message)
+		if coded = p.newError(coded.Code, "%s", coded.Message); coded.Code == pb.Code_CODE_PERMISSION_DENIED {
+			return &markedError{coded, errHandshakeDenied}
+		}
+		return coded
 	}
 	return p.newError(pb.Code_CODE_NOT_SENT, "not connected: %v", err)
 }
@@ -126,6 +137,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}
 	p.mutex.Lock()
 	p.connection, p.downError, connection.abort = connection, nil, abort
+	p.clearFailureLocked()
 	if current := pool.clusterID.Load(); current != clusterID {
 		connection.queue.pushControlFrame(FrameClusterID, current)
 	}
@@ -135,6 +147,11 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	recordRead := func() {
 		connection.hasReceived.Store(true)
 		pacing.recordRead()
+		if p.failure.Load() != nil {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.clearFailureLocked()
+		}
 	}
 	abort(readFrames(stream, recordRead, p.handleFrame))
 	return context.Cause(ctx)

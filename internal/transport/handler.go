@@ -55,6 +55,7 @@ func (p *messagePool[T]) releaseMessage(message *T) {
 // methodHandler is a Handler without its type parameters.
 type methodHandler struct {
 	serveRemote  func(payload []byte, responder Responder)
+	checkRequest func(payload []byte, responder Responder) error // Decodes and authorizes a request without serving it.
 	acceptsLocal func(request, response Message) bool
 	serveLocal   func(ctx context.Context, request, response Message) error
 }
@@ -86,6 +87,9 @@ func Handle[Request, Response any, RequestPointer MessagePointer[Request], Respo
 			if err != nil {
 				responder.Reply(nil, err)
 			}
+		},
+		checkRequest: func(payload []byte, responder Responder) error {
+			return decodeRequest(payload, RequestPointer(new(Request)), responder)
 		},
 		acceptsLocal: func(request, response Message) bool {
 			_, isRequest := request.(RequestPointer)

@@ -34,6 +34,12 @@ const (
 	MethodReleaseKeys  Method = 34
 )
 
+// Methods that both stores and meta members serve. See Server.EnableForwarding.
+const (
+	MethodForward Method = 60 // A call for another node, and its reply.
+	MethodPing    Method = 61 // Empty, Empty.
+)
+
 // Methods that meta members serve.
 const (
 	MethodGetCluster       Method = 64 // Empty, GetClusterResponse.

@@ -12,6 +12,7 @@ import (
 
 // Peer is one multiplexed connection. While calls are pending it pings the server; if no byte arrives for about
 // 600 ms, they fail with CODE_OUTCOME_UNKNOWN, and new calls fail at once with CODE_NOT_SENT until the server answers.
+// Calls go through a proxy instead if one reaches the server: see Pool.OfferProxy.
 // Every method encodes its message before it returns.
 //
 // A Peer is idle (connection and downError are nil), dialing or connected (connection is set), or down (downError is
@@ -19,7 +20,12 @@ import (
 type Peer struct {
 	pool    *Pool
 	address string
+	lane    Lane
 	isPaced atomic.Bool
+
+	failure       atomic.Pointer[connectionFailure] // Changed under mutex.
+	proxy         atomic.Pointer[Peer]              // Not nil only while failure is not.
+	probedProxies sync.Map                          // The keys are the proxies with a probe in flight.
 
 	// callerMutex precedes mutex for callers, of which thousands may wait. The reader needs mutex for every reply, and
 	// would otherwise get one turn in a thousand just when the replies are overdue.
@@ -27,7 +33,7 @@ type Peer struct {
 
 	mutex        sync.Mutex
 	connection   *clientConnection
-	downError    *pb.Error
+	downError    error
 	hasDemand    bool // Whether a call was refused with downError since the last dial.
 	lastDialTime time.Time
 	calls        callTable
@@ -38,6 +44,13 @@ type Peer struct {
 // Call sends request and waits for the reply. A positive timeout bounds the wait coarsely, without a timer for each
 // call, and ends it with CODE_OUTCOME_UNKNOWN. Call does not touch response after it returns.
 func (p *Peer) Call(ctx context.Context, method Method, request, response Message, timeout time.Duration) error {
+	if proxy := p.selectProxy(); proxy != nil {
+		return p.callThroughProxy(ctx, proxy, method, request, response, timeout)
+	}
+	return p.callDirectly(ctx, method, request, response, timeout)
+}
+
+func (p *Peer) callDirectly(ctx context.Context, method Method, request, response Message, timeout time.Duration) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -80,6 +93,15 @@ func (p *Peer) IsLocal() bool {
 
 // StartCall is Call without the wait. It invokes done exactly once, possibly before it returns; done must not block.
 func (p *Peer) StartCall(method Method, request, response Message, timeout time.Duration, done func(error)) {
+	if proxy := p.selectProxy(); proxy != nil {
+		proxy.startDirectCall(MethodForward, p.newForwardRequest(method, request, timeout), response, timeout,
+			func(err error) { done(p.recordProxyResult(proxy, err)) })
+		return
+	}
+	p.startDirectCall(method, request, response, timeout, done)
+}
+
+func (p *Peer) startDirectCall(method Method, request, response Message, timeout time.Duration, done func(error)) {
 	call := pendingCall{method: method, timeout: timeout, response: response, done: done}
 	if err := p.sendFrame(method, request, &call); err != nil {
 		done(err)
@@ -106,11 +128,7 @@ func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) erro
 		p.hasDemand = true
 		return p.downError
 	}
-	if p.connection == nil {
-		connection := p.newConnection()
-		p.connection = connection
-		p.pool.goroutines.Go(func() { p.runConnections(connection) })
-	}
+	p.startConnectionLocked()
 	queue := p.connection.queue
 	if queue.getSize()+size > maxSendQueueBytes {
 		return p.newError(pb.Code_CODE_NOT_SENT, "send queue is full: the limit is %d bytes", maxSendQueueBytes)
@@ -126,6 +144,15 @@ func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) erro
 	p.connection.isAnswerDue = true
 	p.startSweepLocked()
 	return nil
+}
+
+// startConnectionLocked dials if the Peer, which is not down, is idle.
+func (p *Peer) startConnectionLocked() {
+	if p.connection == nil {
+		connection := p.newConnection()
+		p.connection = connection
+		p.pool.goroutines.Go(func() { p.runConnections(connection) })
+	}
 }
 
 func (p *Peer) checkCapacityLocked() error {

@@ -79,7 +79,7 @@ func (p *Pool) GetPeer(address string, lane Lane) *Peer {
 	defer p.mutex.Unlock()
 	peers := maps.Clone(*p.peers.Load())
 	if peers[key] == nil {
-		peers[key] = &Peer{pool: p, address: address, isClosed: p.ctx.Err() != nil}
+		peers[key] = &Peer{pool: p, address: address, lane: lane, isClosed: p.ctx.Err() != nil}
 		p.peers.Store(&peers)
 	}
 	return peers[key]

@@ -1,7 +1,7 @@
 // Package transport carries requests, replies and one-way messages as length-prefixed frames over multiplexed TCP or
 // TLS connections. Frames that are queued together share one write.
 //
-// Every failure is a *pb.Error, except that a call whose ctx ends returns ctx.Err(). CODE_NOT_SENT proves that the
+// Every failure holds a *pb.Error, except that a call whose ctx ends returns ctx.Err(). CODE_NOT_SENT proves that the
 // peer did not receive the request; after CODE_OUTCOME_UNKNOWN or a ctx error it may have.
 //
 // A received message aliases a buffer that is allocated for that message alone, so the receiver may keep its bytes.

@@ -143,12 +143,11 @@ func TestOP4cLeaderWithoutTheOracleIsBypassed(t *testing.T) {
 	})
 }
 
-func TestOP4cLeaderWithoutTheClientFailsRequestsByTheirDeadline(t *testing.T) {
+func TestOP4cClientWithoutAnyReplicaFailsRequestsByTheirDeadline(t *testing.T) {
 	const timeout = 3 * time.Second
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
-		leader := s.FindLeader("a")
-		s.Network.PartitionHosts([]string{leader.Name}, []string{scenario.ClientHost})
+		s.Network.PartitionHosts([]string{"store0", "store1", "store2"}, []string{scenario.ClientHost})
 		s.RequireDuration(timeout, func() {
 			if err := s.WriteValues(s.WithTimeout(timeout), "new", "a"); !errors.Is(err, client.ErrUnavailable) {
 				s.T.Fatalf("the write returned %v: expected ErrUnavailable", err)

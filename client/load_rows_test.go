@@ -8,13 +8,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -261,33 +259,15 @@ func TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			config := testcluster.Config{StoreCount: 4, Seed: seed, SyncDelay: 2 * time.Millisecond}
-			// The memtables hold every replayed load. A write stall holds a mutex of Pebble, which stops virtual time.
-			config.ConfigureNode = func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 256 << 20 }
 			runWithCluster(t, config, func(f *fixture) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				var dropCount atomic.Int64
 				f.filterFrames(transport.MethodLoadRows, func(simnet.FrameInfo) simnet.Action {
-					action := simnet.Action{Duplicate: rand.IntN(4) == 0, Drop: rand.IntN(10) == 0}
-					if action.Drop && !action.Duplicate {
-						dropCount.Add(1)
-					}
-					return action
+					return simnet.Action{Duplicate: rand.IntN(4) == 0, Drop: rand.IntN(10) == 0}
 				})
 				var expected []client.KeyValue
 				for round := range 8 {
-					// A frame that is lost on a live connection costs the timeout of an attempt, which grows to 80 s.
-					ctx, cancel := context.WithTimeout(f.Context(), time.Hour)
-					f.Cleanup(cancel)
-					f.ctx = ctx
-					startTime := time.Now()
 					expected = append(expected, f.raceWithLoad(random, newRows(string(rune('a'+3*round)), tableRowCount))...)
-					elapsed, lostCount := time.Since(startTime), dropCount.Swap(0)
-					if elapsed > 30*time.Second+time.Duration(lostCount)*80*time.Second {
-						f.Fatalf("round %d took %s with %d lost frames: expected at most 30 s, and 80 s for each",
-							round, elapsed, lostCount)
-					}
 				}
-				f.ctx = f.newDeadline(time.Minute)
 				f.requireSuccess(f.cluster.WaitUntilHealthy(f.ctx))
 				f.requireRows(f.openSnapshot(), expected)
 				f.requireSuccess(f.cluster.CheckAllRanges(f.ctx))

@@ -20,6 +20,7 @@ const (
 	defaultRetryTimeout = 2 * time.Minute
 	workersPerStore     = 4
 	maxDefaultWorkers   = 32
+	progressSize        = 4 << 10 // The bytes of scanned rows for which the clock is read once.
 )
 
 // The phases that Options.ReportProgress receives.
@@ -35,9 +36,11 @@ type Options struct {
 	FS           vfs.FS
 	Directory    string
 	Concurrency  int           // Ranges in progress at once. 0 selects 4 for each store, and at most 32.
-	RetryTimeout time.Duration // How long one step may fail before the job does. 0 selects 2 minutes.
+	RetryTimeout time.Duration // How long the job may make no progress. 0 selects 2 minutes.
 	// ReportProgress, if not nil, is called from many goroutines. The sizes of PhaseBackup are estimates.
 	ReportProgress func(phase string, completedSize, totalSize int64)
+
+	progress *progressClock // Set by loadStatus.
 }
 
 // Summary describes a backup.
@@ -63,6 +66,7 @@ func (o *Options) newProgressCounter(phase string, totalSize int64) func(size in
 
 // loadStatus returns the status of the cluster, and sets the default of Concurrency from it.
 func (o *Options) loadStatus(ctx context.Context, session *admin.Session) (status admin.Status, err error) {
+	o.progress = &progressClock{startTime: time.Now()}
 	err = o.retryStep(ctx, func(ctx context.Context) error {
 		loaded, err := session.GetStatus(ctx)
 		if err == nil {
@@ -84,9 +88,10 @@ func runInParallel(ctx context.Context, concurrency, count int, run func(ctx con
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// retryStep repeats the idempotent step until it succeeds, fails permanently or exceeds RetryTimeout.
+// retryStep repeats the idempotent step until it succeeds or fails permanently, or the job has made no progress for
+// RetryTimeout.
 func (o *Options) retryStep(ctx context.Context, step func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.RetryTimeout, defaultRetryTimeout))
+	ctx, cancel := o.progress.newContext(ctx, cmp.Or(o.RetryTimeout, defaultRetryTimeout))
 	defer cancel()
 	backoff := retry.Backoff{Initial: 10 * time.Millisecond, Maximum: time.Second}
 	for {
@@ -101,19 +106,24 @@ func isTransient(err error) bool {
 		errors.Is(err, client.ErrCommitUnknown)
 }
 
-// scanSpan visits the rows of [startKey, endKey) once each. RetryTimeout applies to the time without a row.
+// scanSpan visits the rows of [startKey, endKey) once each. Rows count as progress.
 func (o *Options) scanSpan(
 	ctx context.Context, snapshot *client.Snapshot, startKey, endKey []byte, visit func(client.KeyValue) error,
 ) error {
 	for {
 		var lastKey []byte
 		var visitErr error
+		unrecordedSize := progressSize
 		err := o.retryStep(ctx, func(ctx context.Context) error {
 			for row, err := range snapshot.ScanRange(ctx, startKey, endKey, client.ScanOptions{}) {
 				if err != nil && lastKey != nil {
 					return errInterruptedScan
 				} else if err != nil {
 					return err
+				}
+				if unrecordedSize += len(row.Key) + len(row.Value); unrecordedSize >= progressSize {
+					unrecordedSize = 0
+					o.progress.recordProgress()
 				}
 				if lastKey, visitErr = row.Key, visit(row); visitErr != nil {
 					break

@@ -237,7 +237,8 @@ func (j *restoreJob) loadFile(ctx context.Context, reader *fileReader, index int
 	if j.isResumed {
 		rows, err = j.skipLoadedRows(ctx, index, rows)
 	}
-	if err == nil && len(rows) > 0 {
+	for err == nil && len(rows) > 0 {
+		part := rows[:countPartRows(rows)]
 		err = j.retryStep(ctx, func(ctx context.Context) error {
 			snapshot, err := j.session.Client.OpenSnapshot(ctx)
 			if err != nil {
@@ -247,13 +248,28 @@ func (j *restoreJob) loadFile(ctx context.Context, reader *fileReader, index int
 			if err := j.checkOwnership(ctx, snapshot); err != nil {
 				return err
 			}
-			return j.session.Client.LoadRows(ctx, rows, client.LoadOptions{Snapshot: snapshot})
+			return j.session.Client.LoadRows(ctx, part, client.LoadOptions{Snapshot: snapshot})
 		})
+		if rows = rows[len(part):]; err == nil {
+			j.progress.recordProgress()
+		}
 	}
 	if err == nil {
 		j.addProgress(j.manifest.Files[index].DataSize)
 	}
 	return err
+}
+
+// countPartRows returns the length of the prefix of the non-empty rows that one step loads. It is about one request.
+func countPartRows(rows []client.KeyValue) int {
+	const partSize = 4 << 20
+	size := 0
+	for index, row := range rows {
+		if size += len(row.Key) + len(row.Value); size >= partSize {
+			return index + 1
+		}
+	}
+	return len(rows)
 }
 
 // skipLoadedRows returns the rows of the file at index that an earlier run has not loaded.

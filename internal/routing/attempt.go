@@ -97,6 +97,9 @@ func (r *Router) recordResult(route *Route, target *node, err error) error {
 		}
 		return nil
 	}
+	if errors.Is(err, transport.ErrSendQueueFull) { // Sending the request to a follower would only load the link.
+		return err
+	}
 	err = r.pool.ConvertHandshakeError(err, route.listAddresses)
 	if coded, ok := errors.AsType[*pb.Error](err); ok {
 		r.recordFailure(route, target, coded)

@@ -115,7 +115,8 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 				if internalCount++; internalCount >= maxInternalCount {
 					return cause
 				}
-			case pb.Code_CODE_OUTCOME_UNKNOWN: // A large request on a slow link needs a longer timeout.
+			}
+			if errors.Is(cause, transport.ErrTimeout) { // The store may need longer than the timeout for every attempt.
 				timeoutFactor = min(timeoutFactor+1, maxTimeoutFactor)
 			}
 			if call.isSheddable() && !gate.AdmitRetry(ctx, cause) {

@@ -47,6 +47,10 @@ type pendingCall struct {
 	done     func(error)
 
 	receiveResult func(callResult)
+
+	// See Peer.checkTimeoutLocked.
+	pingID      uint64 // The ping whose pong the call awaits, or 0.
+	isDelivered bool
 }
 
 func (c *pendingCall) deliverResult(result callResult) {

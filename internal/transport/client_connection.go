@@ -164,6 +164,11 @@ func (p *Peer) handleFrame(header FrameHeader, payload []byte) error {
 			call.deliverResult(callResult{payload: payload, isError: header.Kind == FrameError})
 		}
 	case FramePong:
+		if header.ID != 0 {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.lastPongID = max(p.lastPongID, header.ID)
+		}
 	default:
 		return fmt.Errorf("malformed frame: the server sent kind %d", header.Kind)
 	}

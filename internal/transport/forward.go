@@ -109,7 +109,7 @@ func (s *Server) authorizeForwarding(pool *Pool, request *forwardRequest, respon
 // of the request may have been forwarded.
 func (p *Peer) forwardCall(request *forwardRequest, responder Responder) {
 	call := pendingCall{
-		method: request.method, timeout: min(cmp.Or(request.timeout, maxForwardTimeout), maxForwardTimeout),
+		method: request.method, timeout: min(cmp.Or(2*request.timeout, maxForwardTimeout), maxForwardTimeout), // The caller's ends first.
 		receiveResult: func(result callResult) {
 			if result.err != nil {
 				responder.Reply(nil, kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "forwarding failed: %v", result.err))

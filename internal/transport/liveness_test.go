@@ -1,10 +1,13 @@
 package transport_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
@@ -117,4 +120,24 @@ func TestIdleConnectionIsNotProbed(t *testing.T) {
 		}
 		requireNoError(t, callEcho(t, f.peer, "b", 0))
 	})
+}
+
+func TestTimeoutExcludesTheQueuesOfASlowLink(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, direction := range [][2]string{{"client", "server"}, {"server", "client"}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.network.SetLink(direction[0], direction[1], simnet.Link{Latency: time.Millisecond, BytesPerSecond: 256 << 10})
+			start := time.Now()
+			var calls errgroup.Group
+			for range 4 {
+				calls.Go(func() error { return callEcho(t, f.peer, strings.Repeat("a", 1<<20), timeout) })
+			}
+			synctest.Wait()
+			if err := f.peer.Call(t.Context(), methodBlock, &rawMessage{}, nil, timeout); !errors.Is(err, transport.ErrTimeout) {
+				t.Errorf("err=%v: expected ErrTimeout for the call without a reply", err)
+			}
+			requireElapsed(t, start, 16*time.Second, 16*time.Second+timeout)
+			requireNoError(t, calls.Wait())
+		})
+	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,9 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// ErrSendQueueFull marks a CODE_NOT_SENT that says nothing about the server.
+var ErrSendQueueFull = errors.New("send queue is full")
 
 // Peer is one multiplexed connection. While calls are pending it pings the server; if no byte arrives for about
 // 600 ms, they fail with CODE_OUTCOME_UNKNOWN, and new calls fail at once with CODE_NOT_SENT until the server answers.
@@ -31,18 +35,20 @@ type Peer struct {
 	// would otherwise get one turn in a thousand just when the replies are overdue.
 	callerMutex sync.Mutex
 
-	mutex        sync.Mutex
-	connection   *clientConnection
-	downError    error
-	hasDemand    bool // Whether a call was refused with downError since the last dial.
-	lastDialTime time.Time
-	calls        callTable
-	isSweeping   bool
-	isClosed     bool
+	mutex                  sync.Mutex
+	connection             *clientConnection
+	downError              error
+	hasDemand              bool // Whether a call was refused with downError since the last dial.
+	lastDialTime           time.Time
+	calls                  callTable
+	isSweeping             bool
+	lastPingID, lastPongID uint64
+	isClosed               bool
 }
 
 // Call sends request and waits for the reply. A positive timeout bounds the wait coarsely, without a timer for each
-// call, and ends it with CODE_OUTCOME_UNKNOWN. Call does not touch response after it returns.
+// call, and ends it with CODE_OUTCOME_UNKNOWN and ErrTimeout. Transfers on a slow link extend it.
+// Call does not touch response after it returns.
 func (p *Peer) Call(ctx context.Context, method Method, request, response Message, timeout time.Duration) error {
 	if proxy := p.selectProxy(); proxy != nil {
 		return p.callThroughProxy(ctx, proxy, method, request, response, timeout)
@@ -131,7 +137,8 @@ func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) erro
 	p.startConnectionLocked()
 	queue := p.connection.queue
 	if queue.getSize()+size > maxSendQueueBytes {
-		return p.newError(pb.Code_CODE_NOT_SENT, "send queue is full: the limit is %d bytes", maxSendQueueBytes)
+		coded := p.newError(pb.Code_CODE_NOT_SENT, "send queue is full: the limit is %d bytes", maxSendQueueBytes)
+		return &markedError{coded, ErrSendQueueFull}
 	}
 	header := FrameHeader{PayloadSize: size, Kind: FrameMessage, Method: method}
 	if call != nil {

@@ -110,7 +110,7 @@ func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error
 	case FramePing:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.queue.pushControlFrame(FramePong, 0)
+		c.queue.pushControlFrame(FramePong, header.ID)
 	case FrameClusterID:
 		c.clusterID = header.ID
 	default:

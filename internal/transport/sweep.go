@@ -7,6 +7,9 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+// ErrTimeout marks the error of a call that the server has not answered within its timeout.
+var ErrTimeout = errors.New("call timed out")
+
 var errSilentServer = errors.New("the server does not answer pings")
 
 // startSweepLocked starts the goroutine that enforces timeouts and liveness. It runs only while an answer is due.
@@ -34,25 +37,52 @@ func (p *Peer) startSweepLocked() {
 
 // sweepCalls fails the expired calls, checks liveness, and reports whether another sweep is needed.
 func (p *Peer) sweepCalls() bool {
-	now, hasRemoteCalls := time.Now(), false
+	now, hasRemoteCalls, needsPing := time.Now(), false, false
 	p.mutex.Lock()
 	expired := p.calls.removeCalls(func(call *pendingCall) bool {
 		hasRemoteCalls = hasRemoteCalls || !call.isLocal
-		if call.deadline.IsZero() {
-			call.deadline = now.Add(call.timeout)
-		}
-		return call.timeout > 0 && !now.Before(call.deadline)
+		isExpired := call.timeout > 0 && p.checkTimeoutLocked(call, now)
+		needsPing = needsPing || call.pingID > p.lastPingID
+		return isExpired
 	})
+	if needsPing {
+		p.lastPingID++
+		p.connection.queue.pushControlFrame(FramePing, p.lastPingID)
+	}
 	isAnswerDue := p.connection != nil && p.connection.checkLiveness(hasRemoteCalls)
 	isSweeping := isAnswerDue || p.calls.getCount() > 0
 	p.isSweeping = isSweeping
 	p.mutex.Unlock()
 
 	for _, call := range expired {
-		call.deliverResult(callResult{err: p.newError(pb.Code_CODE_OUTCOME_UNKNOWN,
-			"no reply to method %d within the timeout of %v", call.method, call.timeout)})
+		call.deliverResult(callResult{err: &markedError{p.newError(pb.Code_CODE_OUTCOME_UNKNOWN,
+			"no reply to method %d within the timeout of %v", call.method, call.timeout), ErrTimeout}})
 	}
 	return isSweeping
+}
+
+// checkTimeoutLocked reports whether call has expired. Time in the queues of a slow link must not count, because a retry
+// would only lengthen them. A ping and its pong travel through the same queues: the pong to one at half of the timeout
+// proves that the server has the request, and the pong to one at the deadline that no reply is on its way.
+func (p *Peer) checkTimeoutLocked(call *pendingCall, now time.Time) bool {
+	if call.deadline.IsZero() {
+		call.deadline = now.Add(call.timeout)
+	}
+	switch {
+	case call.isLocal, p.connection == nil, p.connection.abort == nil, call.timeout < maxSilentSweeps*sweepInterval:
+		return !now.Before(call.deadline) // A short timeout must not wait for the detection of silence.
+	case call.pingID > p.lastPongID:
+		return false
+	case call.pingID != 0 && call.isDelivered:
+		return true
+	case call.pingID != 0:
+		call.pingID, call.isDelivered = 0, true
+		call.deadline = now.Add(max(call.deadline.Sub(now), call.timeout/2-sweepInterval))
+	}
+	if remainingTime := call.deadline.Sub(now); remainingTime <= 0 || !call.isDelivered && remainingTime <= call.timeout/2 {
+		call.pingID = p.lastPingID + 1
+	}
+	return false
 }
 
 // checkLiveness pings or aborts a silent connection, and reports whether an answer is still due. One-way messages

@@ -1,0 +1,14 @@
+# A restore over a slow link failed with "no progress"
+
+- **Found by:** a model-run test of the operator's tools, over a link of 20 Mbit/s.
+- **Symptom:** a restore of 150 MiB sent 276 MiB and failed after 121 s. Backups and large reads crossed such a link several times.
+- **Cause:** an attempt's timeout included the time in the connection's queues. The expired request was still transmitted, and its
+  retry waited behind it. A restore also gave each file of 16 MiB one `--retry-timeout`, however much the other workers loaded.
+- **Fix:** pings now carry an id, which their pongs repeat. A call expires only after one pong has shown that the server has had the
+  request for half of the timeout, and a second that no reply is queued. A full send queue no longer changes the route. The workers of
+  a backup or restore share one progress clock, which each loaded part and scanned row renews.
+- **Related:** every unknown outcome lengthened the next attempt's timeout, so a lost frame after a few failovers cost up to 80 s. Only
+  a timeout does so now, and `TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults` has its first deadline and memory limit again.
+- **Cost:** two more pings for a call that times out, and its timeout ends one round trip and up to 25 ms later.
+- **Test:** `TestTimeoutExcludesTheQueuesOfASlowLink`, `TestRestoreAndBackupOverASlowLinkSendEachRowOnce`,
+  `TestRestoreWithoutProgressFailsAtTheRetryTimeout`.

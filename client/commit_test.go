@@ -370,7 +370,7 @@ func TestTransactionBeyondTheLockMemoryFailsAndReleasesIt(t *testing.T) {
 			f.requireSuccess(transaction.LockKey(fmt.Appendf(nil, "k%04000d", i)))
 		}
 		_, err := transaction.Commit(f.ctx)
-		f.requireError(err, client.ErrOverloaded)
+		f.requireError(err, client.ErrTooLarge)
 		f.requireSuccess(f.ctx.Err())
 		f.commitWrites("next", "a", "k")
 	})

@@ -83,6 +83,7 @@ func (c *Coordinator) newCommitState(transaction *Transaction) *commitState {
 		StartTS: transaction.StartTS, PrimaryKey: transaction.Mutations[0].Key, LockTTL: lockTTL,
 		BatchIDs: transaction.BatchIDs, ReservationOwner: transaction.ReservationOwner,
 		IsFirstStep: transaction.IsFirstStep, IsLeaderTimed: true,
+		IsLarge: len(state.mutations) > MaxSmallKeyCount && len(transaction.BatchIDs) == 0,
 	}
 	state.keepAlive.primaryKey, state.keepAlive.startTS = state.PrimaryKey, state.StartTS
 	state.keepAlive.interval = lockTTL / 3
@@ -101,6 +102,13 @@ func (c *Coordinator) prewriteTransaction(
 		state.MaxWait = timeout
 	}
 	mutations := state.mutations
+	if state.IsLarge {
+		release, err := c.reserveLockMemory(ctx, state.StartTS, mutations)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	switch {
 	case crashPoint == CrashAfterSecondaryPrewrite || crashPoint == CrashAfterPrimaryPrewrite:
 		route, err := c.router.LocateKey(ctx, state.PrimaryKey)

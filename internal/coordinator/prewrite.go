@@ -23,6 +23,7 @@ type Prewrite struct {
 	ReservationOwner uint64
 	IsFirstStep      bool
 	IsLeaderTimed    bool
+	IsLarge          bool
 }
 
 // prewriteState records what the requests of a Prewrite did.
@@ -60,7 +61,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 	}{request: pb.PrewriteRequest{
 		StartTs: s.StartTS, PrimaryKey: s.PrimaryKey, Mutations: mutations, ReservationOwner: s.ReservationOwner,
 		LockTtlMs: kv.ConvertToMilliseconds(s.LockTTL), MaxWaitMs: kv.ConvertToMilliseconds(s.MaxWait),
-		IsFirstStep: s.IsFirstStep && len(s.locked) == 0, IsLeaderTimed: s.IsLeaderTimed,
+		IsFirstStep: s.IsFirstStep && len(s.locked) == 0, IsLeaderTimed: s.IsLeaderTimed, IsLarge: s.IsLarge,
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
 	if findMutation(mutations, s.PrimaryKey) >= 0 {

@@ -25,13 +25,22 @@ func IsBulkRead(keyCount int) bool { return keyCount > foregroundKeyCount }
 
 // GetValue reads key at readTS.
 func (c *Coordinator) GetValue(ctx context.Context, readTS kv.Timestamp, key []byte) ([]byte, bool, error) {
+	return c.readKey(ctx, readTS, key, false)
+}
+
+// GetNewestValue is GetValue at a new timestamp, except that an undecided transaction may still commit below currentTS.
+func (c *Coordinator) GetNewestValue(ctx context.Context, currentTS kv.Timestamp, key []byte) ([]byte, bool, error) {
+	return c.readKey(ctx, currentTS, key, true)
+}
+
+func (c *Coordinator) readKey(ctx context.Context, readTS kv.Timestamp, key []byte, skipsPush bool) ([]byte, bool, error) {
 	// One allocation holds both messages and the backing arrays of their repeated fields.
 	read := &struct {
 		request      pb.GetRequest
 		response     pb.GetResponse
 		keys, values [1][]byte
 	}{}
-	read.keys[0] = key
+	read.keys[0], read.request.SkipsPush = key, skipsPush
 	read.request.ReadTs, read.request.Keys, read.response.Values = readTS, read.keys[:], read.values[:0]
 	if err := c.router.CallKey(ctx, key, transport.MethodGet, &read.request, &read.response); err != nil {
 		return nil, false, err

@@ -34,7 +34,7 @@ func (s *service) newHTTPServer() *http.Server {
 
 func (s *service) newHTTPHandler() http.HandlerFunc {
 	options := connect.WithHandlerOptions(
-		connect.WithCompression("gzip", nil, nil),                  // The byte limits then apply to what a request really holds.
+		connect.WithCompression("gzip", nil, nil), // The byte limits then apply to what a request really holds.
 		connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 	)
 	reflector, errorWriter := grpcreflect.NewStaticReflector(pb.GatewayName), connect.NewErrorWriter(options)
@@ -96,12 +96,12 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 
 func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if refusal, ok := ctx.Value(refusalWriterKey{}).(*refusalWriter); ok {
-			refusal.hasCallStarted = true
-		}
 		ctx, cancel := s.limitTime(ctx)
 		defer cancel()
-		response, err := next(ctx, request)
+		response, err := next(ctx, request) // It fails without starting the call if ctx has ended.
+		if refusal, ok := ctx.Value(refusalWriterKey{}).(*refusalWriter); ok {
+			refusal.hasCallSucceeded = err == nil
+		}
 		return response, convertError(err)
 	}
 }

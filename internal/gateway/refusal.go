@@ -65,19 +65,19 @@ func (f *transactionFinder) abortTransactions() {
 	}
 }
 
-// refusalWriter aborts the transactions of a request before it writes a response for a call that has not started.
+// refusalWriter aborts the transactions of a request before it writes a response for a call that has not succeeded.
 type refusalWriter struct {
 	http.ResponseWriter
-	finder         *transactionFinder
-	body           *meteredBody // Its reader writes to finder.
-	hasCallStarted bool
+	finder           *transactionFinder
+	body             *meteredBody // Its reader writes to finder.
+	hasCallSucceeded bool
 }
 
 // refusalWriterKey is the context key of the *refusalWriter of an HTTP request, if it has one.
 type refusalWriterKey struct{}
 
 func (w *refusalWriter) abortIfRefused() {
-	if !w.hasCallStarted {
+	if !w.hasCallSucceeded {
 		w.body.releaseBytes()
 		_, _ = io.Copy(io.Discard, w.body.reader) // ReadTimeout ends it. The ids in a part of the body count too.
 		w.finder.abortTransactions()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -150,6 +151,28 @@ func TestMalformedOrBlockedRequestRollsBackItsTransaction(t *testing.T) {
 		requireReason(t, err, pb.Reason_REASON_TRANSACTION_NOT_FOUND)
 		h.cluster.Network.HealPartitions()
 		h.requireRolledBack("a call that waited for a read", begun.TransactionId)
+	})
+}
+
+type delayedReader struct{ io.Reader }
+
+func (r delayedReader) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Second)
+	return r.Reader.Read(buffer)
+}
+
+func TestRequestThatTimesOutInTransferRollsBackItsTransaction(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		id := h.beginWithMutations(newSetMutation("a", "1")).TransactionId
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+			"http://"+gatewayAddress+pb.GatewayBufferMutationsProcedure,
+			delayedReader{strings.NewReader(fmt.Sprintf(`{"transactionId": %q}`, id))})
+		requireSuccess(t, err)
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Connect-Timeout-Ms": {"100"}}
+		response, err := h.httpClient.Do(request)
+		requireSuccess(t, err)
+		response.Body.Close()
+		h.requireRolledBack("a late request", id)
 	})
 }
 

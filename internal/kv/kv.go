@@ -33,6 +33,9 @@ const (
 	MaxTransactionKeyCount = 500_000
 )
 
+// MaxShortValueSize is the size up to which a lock holds its value in memory.
+const MaxShortValueSize = 255
+
 // NewTimestamp returns the first timestamp of t's millisecond, or 0 for a time before 1970.
 func NewTimestamp(t time.Time) Timestamp {
 	const maxUnixMilli = 1<<(64-LogicalBits) - 1 // In the year 4199. A later time must not wrap around into the past.

@@ -67,6 +67,21 @@ func TestConnectNamesTheCauseOfFailure(t *testing.T) {
 	}
 }
 
+func TestConnectSucceedsBesideSilentEndpointsWithinAShortDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := fakecluster.Start(t)
+		cluster.Network.IsolateHost("meta1")
+		cluster.Network.IsolateHost("meta3")
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		client, err := metaclient.Connect(ctx, cluster.NewPool(t), []string{"meta1:1", "meta2:1", "meta3:1"}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.Close()
+	})
+}
+
 func TestTimestampsAreUniqueFreshAndPipelined(t *testing.T) {
 	runWithClient(t, func(t *testing.T, cluster *fakecluster.Cluster, client *metaclient.Client) {
 		for range 30 { // The first round trip included a handshake.

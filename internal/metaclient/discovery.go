@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
@@ -43,7 +44,7 @@ type endpointAnswer struct {
 }
 
 // findCluster returns the address and the answer of an endpoint of the cluster with expectedID or, if that is 0, of the
-// cluster that most endpoints belong to.
+// cluster that most endpoints belong to. Endpoints that are silent for half of the time until ctx ends do not count.
 func findCluster(
 	ctx context.Context, pool *transport.Pool, endpoints []string, expectedID uint64,
 ) (string, *pb.GetClusterResponse, error) {
@@ -55,10 +56,30 @@ func findCluster(
 	}
 	var answers []endpointAnswer
 	tally := ClusterTally{}
-	for range endpoints {
+	var halfTime <-chan time.Time
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		halfTime = time.After(time.Until(deadline) / 2)
+	}
+	for countsPending := true; ; {
+		pendingCount := len(endpoints) - len(answers)
+		if !countsPending {
+			pendingCount = 0
+		}
+		selectedID := tally.SelectCluster(pendingCount)
+		for _, answer := range answers {
+			if answer.err == nil && answer.cluster.ClusterId == selectedID {
+				return answer.address, answer.cluster, nil
+			}
+		}
+		if len(answers) == len(endpoints) {
+			return "", nil, newDiscoveryError(answers)
+		}
 		var next endpointAnswer
 		select {
 		case next = <-pending:
+		case <-halfTime:
+			countsPending = false
+			continue
 		case <-ctx.Done():
 			return "", nil, retry.NewError(ctx, fmt.Sprintf("connect to endpoints %q", endpoints), nil)
 		}
@@ -75,14 +96,7 @@ func findCluster(
 				next.cluster.ClusterId, expectedID)
 		}
 		answers = append(answers, next)
-		selectedID := tally.SelectCluster(len(endpoints) - len(answers))
-		for _, answer := range answers {
-			if answer.err == nil && answer.cluster.ClusterId == selectedID {
-				return answer.address, answer.cluster, nil
-			}
-		}
 	}
-	return "", nil, newDiscoveryError(answers)
 }
 
 // newDiscoveryError has CODE_WRONG_CLUSTER only if the endpoints disagree, or most of them are of an unexpected cluster.

@@ -8,7 +8,7 @@ import (
 )
 
 // maxShortValueSize is the size up to which a value travels in the lock and the commit record.
-const maxShortValueSize = 255
+const maxShortValueSize = kv.MaxShortValueSize
 
 // decoder reads fields from data. After a malformed field it is empty and returns zero values.
 type decoder struct {
@@ -148,6 +148,7 @@ func (c *commitRecord) decode(encoded []byte, commitTS kv.Timestamp) error {
 type byteArena struct {
 	block       []byte
 	retiredSize int // Of the earlier blocks.
+	maxSize     int // ReadOptions.MaxSize, which readLongValue checks.
 }
 
 // reserve returns an empty slice with capacity size.

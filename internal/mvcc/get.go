@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -23,6 +24,24 @@ type ReadOptions struct {
 	// IgnoredStartTS holds the transactions that are known not to commit at or before ReadTS.
 	IgnoredStartTS map[kv.Timestamp]struct{}
 	BypassCache    bool // Do not fill the version cache.
+	SkipsPush      bool // See pb.GetRequest.
+	// MaxSize, if not 0, bounds the bytes that the read copies. One that needs more fails with a *SizeError.
+	MaxSize int
+}
+
+// SizeError reports that a page exceeds ReadOptions.MaxSize.
+type SizeError struct {
+	Size int // It suffices for the page, unless that holds a much larger value.
+}
+
+func (e *SizeError) Error() string { return fmt.Sprintf("the page needs up to %d bytes", e.Size) }
+
+// checkPageSize reports whether a page of size bytes may grow by a value of valueSize bytes. A maxSize of 0 is no limit.
+func checkPageSize(size, valueSize, maxSize int) error {
+	if maxSize == 0 || min(size, pageSize)+valueSize <= maxSize {
+		return nil
+	}
+	return &SizeError{pageSize + min(2*valueSize+pageSize/4, kv.MaxValueSize)} // The slack makes a third attempt rare.
 }
 
 // isBlockedBy reports whether lock, which may be nil, must be resolved before its key is read. getLock looks a key up
@@ -58,12 +77,16 @@ func (r *Range) GetValues(keys [][]byte, options ReadOptions, response *pb.GetRe
 	for _, value := range response.Values {
 		page.size += len(value) + rowOverhead
 	}
+	page.arena.retiredSize, page.arena.maxSize = page.size, options.MaxSize
 	expectedCount := min(len(keys), pageSize/rowOverhead)
 	response.Values = slices.Grow(response.Values, expectedCount)
 	response.Found = slices.Grow(response.Found, expectedCount)
 	for chunk := range slices.Chunk(keys, keysPerIterator) {
 		if lock, err := r.readChunk(reader, chunk, &options, &page); lock != nil || err != nil || page.size >= pageSize {
 			return lock, err
+		}
+		if err := checkPageSize(page.size, 0, options.MaxSize); err != nil {
+			return nil, err
 		}
 		reader.resetIterator()
 	}

@@ -84,8 +84,11 @@ func (l *Lock) copyBytes() {
 	l.Key, l.shortValue = memory[:keySize:keySize], memory[keySize:]
 }
 
+// LockOverhead is the memory of a lock beyond its key and its short value.
+const LockOverhead = int(unsafe.Sizeof(Lock{}) + unsafe.Sizeof(lockEntry{}))
+
 func (l *Lock) getMemorySize() int64 {
-	return int64(int(unsafe.Sizeof(*l)+unsafe.Sizeof(lockEntry{})) + len(l.Key) + len(l.shortValue) + 8*len(l.BatchIDs))
+	return int64(LockOverhead + len(l.Key) + len(l.shortValue) + 8*len(l.BatchIDs))
 }
 
 // getLongPrimaryKey returns the address of the primary key, which the locks of one effect share, or nil if it is short.

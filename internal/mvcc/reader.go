@@ -105,6 +105,9 @@ func (p *pointReader) loadVersion(key []byte, arena *byteArena) (result version,
 }
 
 func (p *pointReader) readLongValue(key []byte, record *commitRecord, arena *byteArena) ([]byte, error) {
+	if err := checkPageSize(arena.retiredSize+len(arena.block), int(record.longValueSize), arena.maxSize); err != nil {
+		return nil, err
+	}
 	found, err := p.hasRecord(columnData, key, record.startTS)
 	switch safePoint := p.engine.GetSafePoint(); {
 	case err != nil:

@@ -23,6 +23,7 @@ const (
 // returns the rows before the first of them, and some of those locks, in scan order.
 func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *ScanPage) ([]*Lock, error) {
 	response.prepareRows(request)
+	response.arena.maxSize = options.MaxSize
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil, nil
 	}
@@ -223,7 +224,7 @@ func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) erro
 	if s.size >= pageSize || len(response.Keys) == int(s.request.Limit) {
 		s.lastKey = key
 	}
-	return nil
+	return checkPageSize(s.size, 0, response.arena.maxSize)
 }
 
 func (s *scanner) readValue(key []byte, record *commitRecord) ([]byte, error) {

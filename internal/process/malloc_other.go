@@ -5,5 +5,6 @@ package process
 // LimitMallocArenas does nothing in a build that does not use glibc's malloc.
 func LimitMallocArenas() {}
 
-// GetRuntimeMemoryLimit returns memoryLimit. Without cgo, the Go runtime counts all of a process's memory.
-func GetRuntimeMemoryLimit(memoryLimit int64) int64 { return memoryLimit }
+// GetRuntimeMemoryLimit returns the part of a process's memoryLimit that the Go runtime may use. Its limit is soft, and
+// omits the program's own pages.
+func GetRuntimeMemoryLimit(memoryLimit int64) int64 { return memoryLimit - min(memoryLimit/8, 512<<20) }

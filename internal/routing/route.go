@@ -79,6 +79,9 @@ func (r *Route) inheritLeader(previous *Route) {
 	}
 }
 
+// IsFailing reports whether attempts have gone around the replicas twice since the last success.
+func (r *Route) IsFailing() bool { return int(r.failureCount.Load()) >= 2*len(r.replicas) }
+
 // skipTarget selects the next replica if failed still is the target, so concurrent failures advance by one step.
 // The cursor is independent of hints: a replica that keeps naming a dead leader cannot hide the others.
 func (r *Route) skipTarget(failed *node) {

@@ -175,7 +175,10 @@ func (l *credentialLoader) reloadFiles() error {
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(next.certificate.Certificate...))
 	if err == nil {
-		err = next.verifyChain(chain, x509.ExtKeyUsageAny)
+		err = next.verifyChain(chain, x509.ExtKeyUsageClientAuth)
+	}
+	if err == nil && l.role == RoleNode {
+		err = next.verifyChain(chain, x509.ExtKeyUsageServerAuth)
 	}
 	if err != nil && l.current != nil && l.current.isTrusted {
 		return fmt.Errorf("verify %s.crt against ca.crt: %w", name, err)

@@ -32,6 +32,12 @@ func TestReloadRefusesACertificateThatCallersWouldReject(t *testing.T) {
 		"other host dropped":      {func(template *x509.Certificate) { template.DNSNames = []string{host} }, true},
 		"advertised host dropped": {func(template *x509.Certificate) { template.DNSNames = nil }, false},
 		"not yet valid":           {func(template *x509.Certificate) { template.NotBefore = time.Now().Add(time.Hour) }, false},
+		"only for servers": {func(template *x509.Certificate) {
+			template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		}, false},
+		"only for clients": {func(template *x509.Certificate) {
+			template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := createDirectory(t, host, "db2.example.com")

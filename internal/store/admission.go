@@ -15,13 +15,13 @@ import (
 // never refuses the prewrite of a transaction that has read, or of a batch.
 func (s *store) registerNewWork() {
 	transport.Handle(s.listener, transport.MethodGet, transport.Handler[pb.GetRequest, pb.GetResponse]{
-		Serve: s.serveGet, ResetRequest: resetGetRequest,
+		ServeWithMemory: s.serveGet, ResetRequest: resetGetRequest,
 		ServeInline: func(request *pb.GetRequest, responder transport.Responder) bool {
 			return refuseRead(responder, request.ReadTs, request.IsBackground) || s.serveCachedGet(request, responder)
 		},
 	})
 	transport.Handle(s.listener, transport.MethodScan, transport.Handler[pb.ScanRequest, mvcc.ScanPage]{
-		Serve: s.serveScan, ResetRequest: (*pb.ScanRequest).Reset, ResetResponse: (*mvcc.ScanPage).ReleaseRows,
+		ServeWithMemory: s.serveScan, ResetRequest: (*pb.ScanRequest).Reset, ResetResponse: (*mvcc.ScanPage).ReleaseRows,
 		ServeInline: func(request *pb.ScanRequest, responder transport.Responder) bool {
 			return refuseRead(responder, request.ReadTs, request.IsBackground)
 		},

@@ -68,7 +68,9 @@ func (c *cachedReply) sendReply(confirmationError error) {
 	cachedReplyPool.Put(c)
 }
 
-func (s *store) serveGet(ctx context.Context, request *pb.GetRequest, response *pb.GetResponse) error {
+func (s *store) serveGet(
+	ctx context.Context, request *pb.GetRequest, response *pb.GetResponse, memory *transport.ReplyMemory,
+) error {
 	if err := validateKeys(request.Keys); err != nil {
 		return err
 	}
@@ -82,9 +84,15 @@ func (s *store) serveGet(ctx context.Context, request *pb.GetRequest, response *
 			sample = view.recordRead(request.Keys)
 		}
 		response.Values, response.Found = nil, nil
-		options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: request.IsBackground}
-		err = view.runRead(ctx, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
-			return view.readValues(request.Keys, options, response)
+		options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: request.IsBackground, SkipsPush: request.SkipsPush}
+		err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
+			locks, err := view.readValues(request.Keys, options, response)
+			if err != nil {
+				response.Values, response.Found = nil, nil
+			} else if memory.IsReserved() && len(response.Found) > 0 {
+				return nil, nil // The next request waits for the locks, without the memory.
+			}
+			return locks, err
 		})
 		if err != errViewChanged { //nolint:errorlint // Never wrapped.
 			sample.finishSample()

@@ -24,6 +24,7 @@ const (
 // statusQuery says what a look-up at a primary must achieve if the transaction is undecided.
 type statusQuery struct {
 	readTS           kv.Timestamp // If not 0, the transaction must not commit at or before it.
+	skipsPush        bool         // It may, if it is undecided after readTS was issued.
 	rollbackIfAbsent bool
 	isForced         bool // The transaction must be rolled back.
 }
@@ -122,6 +123,9 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 	request := &pb.CheckStatusRequest{
 		PrimaryKey: lock.PrimaryKey, StartTs: lock.StartTS, ReadTs: query.readTS,
 		RollbackIfAbsent: query.rollbackIfAbsent, ForceRollback: query.isForced,
+	}
+	if query.skipsPush && !lock.IsLeaderTimed { // A leader-timed primary answers a reader without a push.
+		request.ReadTs = 0
 	}
 	status := new(pb.CheckStatusResponse)
 	err := s.router.CallKey(s.getCallContext(), lock.PrimaryKey, transport.MethodCheckStatus, request, status)

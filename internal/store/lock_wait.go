@@ -114,7 +114,7 @@ func (v *rangeView) settleLocksForRead(
 // transaction is usually only slow, and on a hot key each step of the settlement waits for a successor's latch.
 func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOptions) error {
 	var statuses map[kv.Timestamp]*pb.CheckStatusResponse
-	query, result := statusQuery{readTS: options.ReadTS}, make(chan error, 1)
+	query, result := statusQuery{readTS: options.ReadTS, skipsPush: options.SkipsPush}, make(chan error, 1)
 	v.store.tasks.Go(func() {
 		var err error
 		statuses, err = v.store.settleLocks(locks, query)

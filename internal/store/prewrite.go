@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -87,21 +88,17 @@ func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {
 // Requests that remove locks are never refused.
 func (s *store) admitPrewrite(request *pb.PrewriteRequest) error {
 	isGrowing := func(mutation *pb.Mutation) bool { return mutation.Kind != pb.MutationKind_MUTATION_KIND_DELETE }
-	return s.admitWrite(slices.ContainsFunc(request.Mutations, isGrowing))
+	return cmp.Or(s.admitWrite(slices.ContainsFunc(request.Mutations, isGrowing)), s.checkLockMemory(request))
 }
 
 // admitWrite is the check of admitPrewrite, for a write that needs disk space if isGrowing is set.
 func (s *store) admitWrite(isGrowing bool) error {
-	switch lockSize := s.engine.GetLockSize(); {
+	switch {
 	case isGrowing && s.isDiskFull.Load():
 		return s.newDiskFullError()
 	case s.engine.IsBacklogged():
 		return kv.NewError(pb.Code_CODE_OVERLOADED, "store %s is behind on flushes and compactions: retry later",
 			s.config.AdvertiseAddress)
-	case lockSize > s.config.MemoryLimit/4:
-		return kv.NewError(pb.Code_CODE_OVERLOADED,
-			"locks on store %s use %d bytes, over a quarter of --memory-limit: retry later or use smaller transactions",
-			s.config.AdvertiseAddress, lockSize)
 	}
 	return nil
 }

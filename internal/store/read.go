@@ -2,20 +2,39 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/transport"
 )
+
+// readWithinMemory repeats read, with more memory each time, until its page fits. read discards a page that does not.
+func readWithinMemory(ctx context.Context, memory *transport.ReplyMemory, options mvcc.ReadOptions,
+	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),
+) ([]*mvcc.Lock, error) {
+	for {
+		options.MaxSize = memory.GetSize()
+		locks, err := read(options)
+		excess, isExcess := errors.AsType[*mvcc.SizeError](err)
+		if !isExcess {
+			return locks, err
+		}
+		if err := memory.Reserve(ctx, excess.Size); err != nil {
+			return nil, err
+		}
+	}
+}
 
 // runRead repeats read until it meets no lock. The leadership confirmation overlaps the first read and the look-up
 // of its lock, and precedes every use of their results.
-func (v *rangeView) runRead(ctx context.Context, options mvcc.ReadOptions,
+func (v *rangeView) runRead(ctx context.Context, memory *transport.ReplyMemory, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),
 ) error {
 	confirmation := v.startConfirmation()
 	var commitsLater <-chan struct{}
 	readAndLookUp := func() ([]*mvcc.Lock, error) {
-		locks, err := read(options)
+		locks, err := readWithinMemory(ctx, memory, options, read)
 		if len(locks) > 0 {
 			commitsLater = v.startLookup(locks[0], options.ReadTS)
 		}

@@ -6,25 +6,30 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // partialPageRowCount is the number of rows from which a page that a lock cut short is returned as it is.
 const partialPageRowCount = 128
 
-func (s *store) serveScan(ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage) error {
+func (s *store) serveScan(
+	ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage, memory *transport.ReplyMemory,
+) error {
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil
 	}
 	for {
-		if err := s.scanRange(ctx, request, response); err != errViewChanged { //nolint:errorlint // Never wrapped.
+		if err := s.scanRange(ctx, request, response, memory); err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
 		}
 	}
 }
 
 // scanRange reads one page from the range in which the scan begins.
-func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage) error {
+func (s *store) scanRange(
+	ctx context.Context, request *pb.ScanRequest, response *mvcc.ScanPage, memory *transport.ReplyMemory,
+) error {
 	var located *rangeView
 	if request.IsReverse {
 		located = s.replicas.findByEndKey(request.EndKey)
@@ -44,14 +49,16 @@ func (s *store) scanRange(ctx context.Context, request *pb.ScanRequest, response
 		sample = view.recordRead([][]byte{clamped.StartKey})
 	}
 	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
-	err = view.runRead(ctx, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
+	err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
 		readPage := func() { locks, err = view.columns.Scan(clamped, options, response) }
 		if request.IsBackground {
 			s.scans.runPage(readPage)
 		} else {
 			readPage()
 		}
-		if len(response.Keys) >= partialPageRowCount {
+		if err != nil {
+			response.ReleaseRows()
+		} else if len(response.Keys) >= partialPageRowCount || memory.IsReserved() && len(response.Keys) > 0 {
 			return nil, err // The next page starts at the lock, so these rows are not read twice.
 		}
 		return locks, err

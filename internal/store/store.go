@@ -71,6 +71,8 @@ type store struct {
 	statistics    *statistics
 	metrics       *node.ScopedRegisterer
 
+	lockReservations lockReservationQueue
+
 	readSafePoint, gcSafePoint atomic.Uint64
 	availableBytes             atomic.Uint64
 	isOracleUnavailable        atomic.Bool // The last request to the oracle failed.
@@ -183,6 +185,7 @@ func (s *store) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodCheckStatus, s.serveCheckStatus)
 	transport.HandleFunc(s.listener, transport.MethodKeepAlive, s.serveKeepAlive)
 	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
+	transport.HandleFunc(s.listener, transport.MethodReserveLockMemory, s.serveReserveLockMemory)
 	transport.HandleFunc(s.listener, transport.MethodLoadRows, s.serveLoadRows)
 	transport.HandleFunc(s.listener, transport.MethodSplitRange, s.serveSplitRange)
 	transport.HandleFunc(s.listener, transport.MethodChangeReplicas, s.serveChangeReplicas)

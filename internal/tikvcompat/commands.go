@@ -2,6 +2,7 @@ package tikvcompat
 
 import (
 	"context"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -20,10 +21,17 @@ type storeService struct {
 	tikvpb.UnimplementedTikvServer
 	Config
 	epochRefusals epochRefusalTable
+	probes        probeLimiter
 }
 
 // executeCommand answers request. An error must fail the call or the stream that carried it.
 func (s *storeService) executeCommand(callCtx context.Context, request *commandRequest) (*commandResponse, error) {
+	release, refusal := s.probes.admitCommand(s.Cluster.Router, request)
+	if refusal != nil {
+		time.Sleep(refusalDelay)
+		return refusal, nil
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(callCtx, s.RequestTimeout)
 	defer cancel()
 	response := &commandResponse{}

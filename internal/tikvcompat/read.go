@@ -45,8 +45,12 @@ func (s *storeService) resolveReadTS(ctx context.Context, request readRequest) (
 func (s *storeService) getValue(ctx context.Context, request *kvrpcpb.GetRequest) *kvrpcpb.GetResponse {
 	response, isFound := &kvrpcpb.GetResponse{}, false
 	readTS, err := s.resolveReadTS(ctx, request)
+	getValue := s.Cluster.Coordinator.GetValue
+	if request.Version == latestTimestamp {
+		getValue = s.Cluster.Coordinator.GetNewestValue
+	}
 	if err == nil {
-		response.Value, isFound, err = s.Cluster.Coordinator.GetValue(ctx, readTS, request.Key)
+		response.Value, isFound, err = getValue(ctx, readTS, request.Key)
 	}
 	if err == nil && isFound {
 		err = checkValue(request.Key, response.Value)

@@ -8,7 +8,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
-	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 )
@@ -21,15 +20,11 @@ func TestScanOutlastsTheRequestTimeout(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		shared, err := connection.Open(t.Context(), cluster.GetHostNetwork("front-end"), nil, cluster.Endpoints)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer shared.Close()
+		service := startService(t, cluster, requestTimeout)
+		defer service.Cluster.Close()
 		for _, store := range cluster.ListStores() {
 			cluster.Network.SetLink("front-end", store.Name, simnet.Link{Latency: requestTimeout / 10})
 		}
-		service := &storeService{Config: Config{Cluster: shared, RequestTimeout: requestTimeout}}
 		scanRange := func(clientTimeout time.Duration) *kvrpcpb.ScanResponse {
 			command, err := service.executeCommand(t.Context(), &commandRequest{Cmd: &tikvpb.BatchCommandsRequest_Request_Scan{
 				Scan: &kvrpcpb.ScanRequest{

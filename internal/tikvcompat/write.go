@@ -21,6 +21,7 @@ import (
 // Bounds on the time for which a lock outlives its last prewrite or heartbeat.
 const (
 	minimumLockTTL = 100 * time.Millisecond
+	usualLockTTL   = 3500 * time.Millisecond // Above what client-go adds to the age of a small transaction.
 	maximumLockTTL = 2 * time.Minute
 )
 
@@ -42,7 +43,10 @@ func (s *storeService) getTransactionAge(startTS kv.Timestamp) time.Duration {
 }
 
 // convertLockTTL converts TiKV's TTL, in milliseconds from startTS, to a duration from now.
-func (s *storeService) convertLockTTL(startTS kv.Timestamp, ttlMS uint64) time.Duration {
+func (s *storeService) convertLockTTL(ctx context.Context, startTS kv.Timestamp, ttlMS uint64) time.Duration {
+	if ttlMS > uint64((s.getTransactionAge(startTS) + usualLockTTL).Milliseconds()) {
+		_, _ = s.fetchTimestamp(ctx, epochTimeout) // The age may be too low. After a failure, the lock lives longer.
+	}
 	age := s.getTransactionAge(startTS)
 	ttlMS = min(ttlMS, uint64((age + maximumLockTTL).Milliseconds()))
 	return max(time.Duration(ttlMS)*time.Millisecond-age, minimumLockTTL)
@@ -60,16 +64,20 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 		err = s.admitWrite(ctx, request.Context, request.StartVersion)
 	}
 	isAdmitted := err == nil
+	isLarge := max(request.TxnSize, uint64(len(mutations))) > coordinator.MaxSmallKeyCount
 	if isAdmitted {
 		_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, coordinator.Prewrite{
 			StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock,
-			LockTTL: s.convertLockTTL(request.StartVersion, request.LockTtl),
+			LockTTL: s.convertLockTTL(ctx, request.StartVersion, request.LockTtl), IsLarge: isLarge,
 		}, mutations)
 	}
 	if err == nil {
 		return &kvrpcpb.PrewriteResponse{}
 	}
 	regionError, keyError := convertPrewriteError(request, err)
+	if isLarge && isOverload(err) { // Its own locks may be the overload, and the client would keep them while it retries.
+		regionError, keyError = nil, newAbortError(err)
+	}
 	if regionError != nil {
 		return &kvrpcpb.PrewriteResponse{RegionError: regionError}
 	}
@@ -179,7 +187,7 @@ func (s *storeService) keepLockAlive(
 	ctx context.Context, request *kvrpcpb.TxnHeartBeatRequest,
 ) *kvrpcpb.TxnHeartBeatResponse {
 	err := s.admitWrite(ctx, request.Context, request.StartVersion)
-	ttlMS, status := uint32(s.convertLockTTL(request.StartVersion, request.AdviseLockTtl).Milliseconds()), &pb.CheckStatusResponse{}
+	ttlMS, status := uint32(s.convertLockTTL(ctx, request.StartVersion, request.AdviseLockTtl).Milliseconds()), &pb.CheckStatusResponse{}
 	if err == nil {
 		err = s.Cluster.Router.CallKey(ctx, request.PrimaryLock, transport.MethodKeepAlive, &pb.KeepAliveRequest{
 			PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion, LockTtlMs: ttlMS,

@@ -31,7 +31,7 @@ func getRequiredRole(method Method) security.Role {
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
-		MethodScatterRanges, MethodLoadRows:
+		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost:

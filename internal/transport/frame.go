@@ -111,12 +111,14 @@ func readFrame(reader *bufio.Reader) (FrameHeader, []byte, error) {
 
 // observedReader invokes onProgress after each read that returns bytes.
 type observedReader struct {
-	source     io.Reader
-	onProgress func()
+	source          io.Reader
+	onProgress      func()
+	hasFilledBuffer bool
 }
 
-func (r observedReader) Read(buffer []byte) (int, error) {
+func (r *observedReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
+	r.hasFilledBuffer = r.hasFilledBuffer || count == len(buffer)
 	if count > 0 {
 		r.onProgress()
 	}
@@ -125,8 +127,12 @@ func (r observedReader) Read(buffer []byte) (int, error) {
 
 // readFrames passes each frame of source to handleFrame until either fails.
 func readFrames(source io.Reader, onProgress func(), handleFrame func(FrameHeader, []byte) error) error {
-	reader := bufio.NewReaderSize(observedReader{source, onProgress}, readBufferBytes)
+	observed := &observedReader{source: source, onProgress: onProgress}
+	reader := bufio.NewReaderSize(observed, initialReadBufferBytes)
 	for {
+		if observed.hasFilledBuffer && reader.Size() < readBufferBytes {
+			reader = bufio.NewReaderSize(reader, readBufferBytes) // Its reads bypass the initial buffer once that is empty.
+		}
 		header, payload, err := readFrame(reader)
 		if err == nil {
 			err = handleFrame(header, payload)

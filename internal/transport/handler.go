@@ -20,6 +20,8 @@ type MessagePointer[T any] interface {
 type Handler[Request, Response any] struct {
 	// Serve runs on a pooled goroutine and may block. ctx ends when the connection closes.
 	Serve func(ctx context.Context, request *Request, response *Response) error
+	// ServeWithMemory replaces Serve for a method whose replies may be large.
+	ServeWithMemory func(ctx context.Context, request *Request, response *Response, memory *ReplyMemory) error
 	// ServeInline, if not nil, is tried first for remote requests, on the connection's reader goroutine. It must not
 	// block. It returns true if it has called, or will call, responder.Reply, and false to pass the request to Serve.
 	// The requests that it retains are bounded only if it calls responder.RefuseIfOverloaded first.
@@ -65,11 +67,21 @@ func Handle[Request, Response any, RequestPointer MessagePointer[Request], Respo
 	server *Server, method Method, handler Handler[Request, Response],
 ) {
 	requests, responses := &messagePool[Request]{reset: handler.ResetRequest}, &messagePool[Response]{reset: handler.ResetResponse}
+	hasServe := handler.Serve != nil || handler.ServeWithMemory != nil
+	serve := func(ctx context.Context, c *serverConnection, request *Request, response *Response) (*ReplyMemory, error) {
+		if handler.Serve != nil {
+			return nil, handler.Serve(ctx, request, response)
+		}
+		memory := &ReplyMemory{server: server, connection: c}
+		return memory, handler.ServeWithMemory(ctx, request, response, memory)
+	}
 	serveJob := func(request Message, responder Responder) {
 		response := responses.acquireMessage()
-		responder.Reply(ResponsePointer(response), handler.Serve(responder.GetContext(), request.(RequestPointer), response))
+		memory, err := serve(responder.GetContext(), responder.connection, request.(RequestPointer), response)
+		responder.Reply(ResponsePointer(response), err)
 		responses.releaseMessage(response)
 		requests.releaseMessage(request.(RequestPointer))
+		memory.releaseAfterReply()
 	}
 	server.handlers[method].Store(&methodHandler{
 		serveRemote: func(payload []byte, responder Responder) {
@@ -79,7 +91,7 @@ func Handle[Request, Response any, RequestPointer MessagePointer[Request], Respo
 			case err != nil:
 			case handler.ServeInline != nil && handler.ServeInline(request, responder):
 				requests.releaseMessage(request)
-			case handler.Serve == nil:
+			case !hasServe:
 				err = newNoHandlerError(method)
 			default:
 				err = server.workers.submitJob(job{serveJob, request, len(payload), responder})
@@ -94,10 +106,12 @@ func Handle[Request, Response any, RequestPointer MessagePointer[Request], Respo
 		acceptsLocal: func(request, response Message) bool {
 			_, isRequest := request.(RequestPointer)
 			_, isResponse := response.(ResponsePointer)
-			return isRequest && isResponse && handler.Serve != nil
+			return isRequest && isResponse && hasServe
 		},
 		serveLocal: func(ctx context.Context, request, response Message) error {
-			return handler.Serve(ctx, request.(RequestPointer), response.(ResponsePointer))
+			memory, err := serve(ctx, nil, request.(RequestPointer), response.(ResponsePointer))
+			memory.releaseAfterReply()
+			return err
 		},
 	})
 }

@@ -23,6 +23,7 @@ const (
 	maxHandlerBytes    = 256 << 20
 	defaultMemoryLimit = 4 << 30
 
+	initialReadBufferBytes = 2 << 10 // Until one read fills it, so that quiet connections stay small.
 	readBufferBytes        = 64 << 10
 	maxRetainedBufferBytes = 1 << 20 // A larger write buffer is released after its write.
 	writeChunkBytes        = 256 << 10

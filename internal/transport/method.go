@@ -22,6 +22,8 @@ const (
 	MethodRaiseSafePoint Method = 15 // RaiseSafePointRequest, RaiseSafePointResponse.
 	MethodLoadRows       Method = 20 // LoadRowsRequest, Empty.
 
+	MethodReserveLockMemory Method = 27 // ReserveLockMemoryRequest, Empty.
+
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
 	MethodProbeStore       Method = 29 // Empty, NodeRecord: the address and registration token of the store.
 	MethodGetMetaPositions Method = 31 // MetaPositionsRequest, LogPositions.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/retry"
@@ -45,6 +46,7 @@ type Server struct {
 	connections  *connectionLimit
 	replySize    atomic.Int64 // Of the large replies that wait for a write.
 	maxReplySize int64
+	replyMemory  *semaphore.Weighted
 	warnings     *rate.Limiter
 
 	ctx        context.Context // Ends at Close.
@@ -65,6 +67,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
 	server.maxReplySize = max(cmp.Or(config.MemoryLimit, defaultMemoryLimit)/16, maxReplyQueueBytes/2)
 	server.connections = newConnectionLimit(min(cmp.Or(config.MaxConnectionCount, maxConnections), maxConnections))
+	server.replyMemory = semaphore.NewWeighted(server.getReplyMemorySize())
 	server.workers.initialize(server.ctx, &server.goroutines, budget)
 	server.admission.initialize(budget.handlerCount/2, config.Address)
 	server.goroutines.Go(server.acceptConnections)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -24,6 +26,8 @@ type serverConnection struct {
 	role   security.Role
 	pacing *pacedSocket
 
+	replyMemory *semaphore.Weighted // Its part of Server.replyMemory.
+
 	// Only the reader goroutine uses these.
 	clusterID    uint64
 	lastPongTime time.Time
@@ -36,7 +40,7 @@ type serverConnection struct {
 func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 	ctx, abort := context.WithCancelCause(s.ctx)
 	c := &serverConnection{server: s, socket: newDirectSocket(socket), ctx: ctx, pacing: detectPacing(socket)}
-	c.queue = newSendQueue(&c.mutex)
+	c.queue, c.replyMemory = newSendQueue(&c.mutex), s.newConnectionReplyMemory()
 	c.queue.sharedSize = &s.replySize
 	s.admission.recordConnection(c.pacing != nil)
 	s.goroutines.Add(1)

@@ -513,6 +513,7 @@ type PrewriteRequest struct {
 	// Only the primary's leader fetches the commit timestamp, when it serves the commit. Until then readers ignore the
 	// locks without a wait or a push. All prewrites of a transaction must agree.
 	IsLeaderTimed bool `protobuf:"varint,9,opt,name=is_leader_timed,json=isLeaderTimed,proto3" json:"is_leader_timed,omitempty"`
+	IsLarge       bool `protobuf:"varint,10,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"` // The transaction has many keys, so it may not use the lock memory that is kept for small ones.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +611,75 @@ func (x *PrewriteRequest) GetIsLeaderTimed() bool {
 	return false
 }
 
+func (x *PrewriteRequest) GetIsLarge() bool {
+	if x != nil {
+		return x.IsLarge
+	}
+	return false
+}
+
+// ReserveLockMemoryRequest queues or renews the reservation of a transaction on one store. It fails with CODE_OVERLOADED
+// until that is granted. A key_count of 0 ends it.
+type ReserveLockMemoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	KeyCount      uint32                 `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"` // Of the keys, and of the values that their locks hold.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveLockMemoryRequest) Reset() {
+	*x = ReserveLockMemoryRequest{}
+	mi := &file_perkvpb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveLockMemoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveLockMemoryRequest) ProtoMessage() {}
+
+func (x *ReserveLockMemoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveLockMemoryRequest.ProtoReflect.Descriptor instead.
+func (*ReserveLockMemoryRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReserveLockMemoryRequest) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *ReserveLockMemoryRequest) GetKeyCount() uint32 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *ReserveLockMemoryRequest) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type PrewriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Not 0 if the transaction has already committed.
@@ -619,7 +689,7 @@ type PrewriteResponse struct {
 
 func (x *PrewriteResponse) Reset() {
 	*x = PrewriteResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[6]
+	mi := &file_perkvpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +701,7 @@ func (x *PrewriteResponse) String() string {
 func (*PrewriteResponse) ProtoMessage() {}
 
 func (x *PrewriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[6]
+	mi := &file_perkvpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +714,7 @@ func (x *PrewriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteResponse.ProtoReflect.Descriptor instead.
 func (*PrewriteResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrewriteResponse) GetCommitTs() uint64 {
@@ -672,7 +742,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[7]
+	mi := &file_perkvpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +754,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[7]
+	mi := &file_perkvpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +767,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -739,7 +809,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[8]
+	mi := &file_perkvpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +821,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[8]
+	mi := &file_perkvpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +834,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResponse) GetCommitTs() uint64 {
@@ -802,7 +872,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[9]
+	mi := &file_perkvpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +884,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[9]
+	mi := &file_perkvpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +897,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RollbackRequest) GetStartTs() uint64 {
@@ -863,7 +933,7 @@ type LockResolution struct {
 
 func (x *LockResolution) Reset() {
 	*x = LockResolution{}
-	mi := &file_perkvpb_store_proto_msgTypes[10]
+	mi := &file_perkvpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +945,7 @@ func (x *LockResolution) String() string {
 func (*LockResolution) ProtoMessage() {}
 
 func (x *LockResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[10]
+	mi := &file_perkvpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +958,7 @@ func (x *LockResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResolution.ProtoReflect.Descriptor instead.
 func (*LockResolution) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockResolution) GetStartTs() uint64 {
@@ -921,7 +991,7 @@ type ResolveLocksRequest struct {
 
 func (x *ResolveLocksRequest) Reset() {
 	*x = ResolveLocksRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[11]
+	mi := &file_perkvpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1003,7 @@ func (x *ResolveLocksRequest) String() string {
 func (*ResolveLocksRequest) ProtoMessage() {}
 
 func (x *ResolveLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[11]
+	mi := &file_perkvpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1016,7 @@ func (x *ResolveLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocksRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocksRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResolveLocksRequest) GetResolutions() []*LockResolution {
@@ -971,7 +1041,7 @@ type CheckStatusRequest struct {
 
 func (x *CheckStatusRequest) Reset() {
 	*x = CheckStatusRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[12]
+	mi := &file_perkvpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1053,7 @@ func (x *CheckStatusRequest) String() string {
 func (*CheckStatusRequest) ProtoMessage() {}
 
 func (x *CheckStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[12]
+	mi := &file_perkvpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1066,7 @@ func (x *CheckStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStatusRequest.ProtoReflect.Descriptor instead.
 func (*CheckStatusRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckStatusRequest) GetPrimaryKey() []byte {
@@ -1057,7 +1127,7 @@ type CheckStatusResponse struct {
 
 func (x *CheckStatusResponse) Reset() {
 	*x = CheckStatusResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[13]
+	mi := &file_perkvpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1139,7 @@ func (x *CheckStatusResponse) String() string {
 func (*CheckStatusResponse) ProtoMessage() {}
 
 func (x *CheckStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[13]
+	mi := &file_perkvpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1152,7 @@ func (x *CheckStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStatusResponse.ProtoReflect.Descriptor instead.
 func (*CheckStatusResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckStatusResponse) GetState() TransactionState {
@@ -1139,7 +1209,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[14]
+	mi := &file_perkvpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1221,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[14]
+	mi := &file_perkvpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1234,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeepAliveRequest) GetPrimaryKey() []byte {
@@ -1199,7 +1269,7 @@ type ResolveBatchRequest struct {
 
 func (x *ResolveBatchRequest) Reset() {
 	*x = ResolveBatchRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[15]
+	mi := &file_perkvpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1281,7 @@ func (x *ResolveBatchRequest) String() string {
 func (*ResolveBatchRequest) ProtoMessage() {}
 
 func (x *ResolveBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[15]
+	mi := &file_perkvpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1294,7 @@ func (x *ResolveBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBatchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBatchRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveBatchRequest) GetAnchorKey() []byte {
@@ -1251,7 +1321,7 @@ type ResolveBatchResponse struct {
 
 func (x *ResolveBatchResponse) Reset() {
 	*x = ResolveBatchResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[16]
+	mi := &file_perkvpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1333,7 @@ func (x *ResolveBatchResponse) String() string {
 func (*ResolveBatchResponse) ProtoMessage() {}
 
 func (x *ResolveBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[16]
+	mi := &file_perkvpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1346,7 @@ func (x *ResolveBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBatchResponse.ProtoReflect.Descriptor instead.
 func (*ResolveBatchResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveBatchResponse) GetCommitTs() uint64 {
@@ -1306,7 +1376,7 @@ type LoadRowsRequest struct {
 
 func (x *LoadRowsRequest) Reset() {
 	*x = LoadRowsRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[17]
+	mi := &file_perkvpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1388,7 @@ func (x *LoadRowsRequest) String() string {
 func (*LoadRowsRequest) ProtoMessage() {}
 
 func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[17]
+	mi := &file_perkvpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1401,7 @@ func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRowsRequest.ProtoReflect.Descriptor instead.
 func (*LoadRowsRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LoadRowsRequest) GetReadTs() uint64 {
@@ -1365,7 +1435,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[18]
+	mi := &file_perkvpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1447,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[18]
+	mi := &file_perkvpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1460,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRangeRequest) GetKeys() [][]byte {
@@ -1412,7 +1482,7 @@ type ChangeReplicasRequest struct {
 
 func (x *ChangeReplicasRequest) Reset() {
 	*x = ChangeReplicasRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[19]
+	mi := &file_perkvpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1494,7 @@ func (x *ChangeReplicasRequest) String() string {
 func (*ChangeReplicasRequest) ProtoMessage() {}
 
 func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[19]
+	mi := &file_perkvpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1507,7 @@ func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ChangeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{19}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeReplicasRequest) GetKey() []byte {
@@ -1471,7 +1541,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[20]
+	mi := &file_perkvpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1553,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[20]
+	mi := &file_perkvpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1566,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{20}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeaderRequest) GetKey() []byte {
@@ -1525,7 +1595,7 @@ type RaiseSafePointRequest struct {
 
 func (x *RaiseSafePointRequest) Reset() {
 	*x = RaiseSafePointRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[21]
+	mi := &file_perkvpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1607,7 @@ func (x *RaiseSafePointRequest) String() string {
 func (*RaiseSafePointRequest) ProtoMessage() {}
 
 func (x *RaiseSafePointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[21]
+	mi := &file_perkvpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1620,7 @@ func (x *RaiseSafePointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseSafePointRequest.ProtoReflect.Descriptor instead.
 func (*RaiseSafePointRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaiseSafePointRequest) GetKey() []byte {
@@ -1576,7 +1646,7 @@ type RaiseSafePointResponse struct {
 
 func (x *RaiseSafePointResponse) Reset() {
 	*x = RaiseSafePointResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[22]
+	mi := &file_perkvpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1658,7 @@ func (x *RaiseSafePointResponse) String() string {
 func (*RaiseSafePointResponse) ProtoMessage() {}
 
 func (x *RaiseSafePointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[22]
+	mi := &file_perkvpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1671,7 @@ func (x *RaiseSafePointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseSafePointResponse.ProtoReflect.Descriptor instead.
 func (*RaiseSafePointResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaiseSafePointResponse) GetEndKey() []byte {
@@ -1621,7 +1691,7 @@ type CheckRangeRequest struct {
 
 func (x *CheckRangeRequest) Reset() {
 	*x = CheckRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[23]
+	mi := &file_perkvpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1703,7 @@ func (x *CheckRangeRequest) String() string {
 func (*CheckRangeRequest) ProtoMessage() {}
 
 func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[23]
+	mi := &file_perkvpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1716,7 @@ func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRangeRequest.ProtoReflect.Descriptor instead.
 func (*CheckRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckRangeRequest) GetKey() []byte {
@@ -1667,7 +1737,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_perkvpb_store_proto_msgTypes[24]
+	mi := &file_perkvpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1749,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[24]
+	mi := &file_perkvpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1762,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{24}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint32 {
@@ -1727,7 +1797,7 @@ type CheckRangeResponse struct {
 
 func (x *CheckRangeResponse) Reset() {
 	*x = CheckRangeResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[25]
+	mi := &file_perkvpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1809,7 @@ func (x *CheckRangeResponse) String() string {
 func (*CheckRangeResponse) ProtoMessage() {}
 
 func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[25]
+	mi := &file_perkvpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1822,7 @@ func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRangeResponse.ProtoReflect.Descriptor instead.
 func (*CheckRangeResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{25}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckRangeResponse) GetRange() *RangeDescriptor {
@@ -1786,7 +1856,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[26]
+	mi := &file_perkvpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1868,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[26]
+	mi := &file_perkvpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1881,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{26}
+	return file_perkvpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetChecksumRequest) GetRangeId() uint64 {
@@ -1864,7 +1934,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xda\x02\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xf5\x02\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1875,7 +1945,13 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x11reservation_owner\x18\x06 \x01(\x04R\x10reservationOwner\x12\x1e\n" +
 	"\vmax_wait_ms\x18\a \x01(\rR\tmaxWaitMs\x12\"\n" +
 	"\ris_first_step\x18\b \x01(\bR\visFirstStep\x12&\n" +
-	"\x0fis_leader_timed\x18\t \x01(\bR\risLeaderTimed\"/\n" +
+	"\x0fis_leader_timed\x18\t \x01(\bR\risLeaderTimed\x12\x19\n" +
+	"\bis_large\x18\n" +
+	" \x01(\bR\aisLarge\"f\n" +
+	"\x18ReserveLockMemoryRequest\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
+	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"/\n" +
 	"\x10PrewriteResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"|\n" +
 	"\rCommitRequest\x12\x19\n" +
@@ -1985,47 +2061,48 @@ func file_perkvpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_perkvpb_store_proto_goTypes = []any{
-	(MutationKind)(0),              // 0: perkv.cluster.MutationKind
-	(TransactionState)(0),          // 1: perkv.cluster.TransactionState
-	(*GetRequest)(nil),             // 2: perkv.cluster.GetRequest
-	(*GetResponse)(nil),            // 3: perkv.cluster.GetResponse
-	(*ScanRequest)(nil),            // 4: perkv.cluster.ScanRequest
-	(*ScanResponse)(nil),           // 5: perkv.cluster.ScanResponse
-	(*Mutation)(nil),               // 6: perkv.cluster.Mutation
-	(*PrewriteRequest)(nil),        // 7: perkv.cluster.PrewriteRequest
-	(*PrewriteResponse)(nil),       // 8: perkv.cluster.PrewriteResponse
-	(*CommitRequest)(nil),          // 9: perkv.cluster.CommitRequest
-	(*CommitResponse)(nil),         // 10: perkv.cluster.CommitResponse
-	(*RollbackRequest)(nil),        // 11: perkv.cluster.RollbackRequest
-	(*LockResolution)(nil),         // 12: perkv.cluster.LockResolution
-	(*ResolveLocksRequest)(nil),    // 13: perkv.cluster.ResolveLocksRequest
-	(*CheckStatusRequest)(nil),     // 14: perkv.cluster.CheckStatusRequest
-	(*CheckStatusResponse)(nil),    // 15: perkv.cluster.CheckStatusResponse
-	(*KeepAliveRequest)(nil),       // 16: perkv.cluster.KeepAliveRequest
-	(*ResolveBatchRequest)(nil),    // 17: perkv.cluster.ResolveBatchRequest
-	(*ResolveBatchResponse)(nil),   // 18: perkv.cluster.ResolveBatchResponse
-	(*LoadRowsRequest)(nil),        // 19: perkv.cluster.LoadRowsRequest
-	(*SplitRangeRequest)(nil),      // 20: perkv.cluster.SplitRangeRequest
-	(*ChangeReplicasRequest)(nil),  // 21: perkv.cluster.ChangeReplicasRequest
-	(*TransferLeaderRequest)(nil),  // 22: perkv.cluster.TransferLeaderRequest
-	(*RaiseSafePointRequest)(nil),  // 23: perkv.cluster.RaiseSafePointRequest
-	(*RaiseSafePointResponse)(nil), // 24: perkv.cluster.RaiseSafePointResponse
-	(*CheckRangeRequest)(nil),      // 25: perkv.cluster.CheckRangeRequest
-	(*ReplicaChecksum)(nil),        // 26: perkv.cluster.ReplicaChecksum
-	(*CheckRangeResponse)(nil),     // 27: perkv.cluster.CheckRangeResponse
-	(*GetChecksumRequest)(nil),     // 28: perkv.cluster.GetChecksumRequest
-	(*RangeDescriptor)(nil),        // 29: perkv.cluster.RangeDescriptor
+	(MutationKind)(0),                // 0: perkv.cluster.MutationKind
+	(TransactionState)(0),            // 1: perkv.cluster.TransactionState
+	(*GetRequest)(nil),               // 2: perkv.cluster.GetRequest
+	(*GetResponse)(nil),              // 3: perkv.cluster.GetResponse
+	(*ScanRequest)(nil),              // 4: perkv.cluster.ScanRequest
+	(*ScanResponse)(nil),             // 5: perkv.cluster.ScanResponse
+	(*Mutation)(nil),                 // 6: perkv.cluster.Mutation
+	(*PrewriteRequest)(nil),          // 7: perkv.cluster.PrewriteRequest
+	(*ReserveLockMemoryRequest)(nil), // 8: perkv.cluster.ReserveLockMemoryRequest
+	(*PrewriteResponse)(nil),         // 9: perkv.cluster.PrewriteResponse
+	(*CommitRequest)(nil),            // 10: perkv.cluster.CommitRequest
+	(*CommitResponse)(nil),           // 11: perkv.cluster.CommitResponse
+	(*RollbackRequest)(nil),          // 12: perkv.cluster.RollbackRequest
+	(*LockResolution)(nil),           // 13: perkv.cluster.LockResolution
+	(*ResolveLocksRequest)(nil),      // 14: perkv.cluster.ResolveLocksRequest
+	(*CheckStatusRequest)(nil),       // 15: perkv.cluster.CheckStatusRequest
+	(*CheckStatusResponse)(nil),      // 16: perkv.cluster.CheckStatusResponse
+	(*KeepAliveRequest)(nil),         // 17: perkv.cluster.KeepAliveRequest
+	(*ResolveBatchRequest)(nil),      // 18: perkv.cluster.ResolveBatchRequest
+	(*ResolveBatchResponse)(nil),     // 19: perkv.cluster.ResolveBatchResponse
+	(*LoadRowsRequest)(nil),          // 20: perkv.cluster.LoadRowsRequest
+	(*SplitRangeRequest)(nil),        // 21: perkv.cluster.SplitRangeRequest
+	(*ChangeReplicasRequest)(nil),    // 22: perkv.cluster.ChangeReplicasRequest
+	(*TransferLeaderRequest)(nil),    // 23: perkv.cluster.TransferLeaderRequest
+	(*RaiseSafePointRequest)(nil),    // 24: perkv.cluster.RaiseSafePointRequest
+	(*RaiseSafePointResponse)(nil),   // 25: perkv.cluster.RaiseSafePointResponse
+	(*CheckRangeRequest)(nil),        // 26: perkv.cluster.CheckRangeRequest
+	(*ReplicaChecksum)(nil),          // 27: perkv.cluster.ReplicaChecksum
+	(*CheckRangeResponse)(nil),       // 28: perkv.cluster.CheckRangeResponse
+	(*GetChecksumRequest)(nil),       // 29: perkv.cluster.GetChecksumRequest
+	(*RangeDescriptor)(nil),          // 30: perkv.cluster.RangeDescriptor
 }
 var file_perkvpb_store_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
 	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
-	12, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
+	13, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
 	1,  // 3: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
 	1,  // 4: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
-	29, // 5: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
-	26, // 6: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
+	30, // 5: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
+	27, // 6: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -2039,14 +2116,14 @@ func file_perkvpb_store_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
-	file_perkvpb_store_proto_msgTypes[13].OneofWrappers = []any{}
+	file_perkvpb_store_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_proto_rawDesc), len(file_perkvpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

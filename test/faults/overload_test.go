@@ -12,10 +12,10 @@ import (
 	"github.com/perkv/perkv/internal/workload"
 )
 
-// readPeakMemory returns the highest resident size, in bytes, of any store process.
-func (c *cluster) readPeakMemory() (peakSize int64) {
-	for _, store := range c.listStores() {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", store.process.Load().Pid))
+// readPeakMemory returns the highest resident size, in bytes, of any of nodes.
+func (c *cluster) readPeakMemory(nodes []*node) (peakSize int64) {
+	for _, n := range nodes {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Load().Pid))
 		requireNoError(c.t, "read the process status", err)
 		_, rest, _ := strings.Cut(string(status), "VmHWM:")
 		var kibibytes int64
@@ -69,7 +69,7 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 		commitCounts[second] += base.Timeline[leadSeconds+second].TransferCount
 		commitCount += commitCounts[second]
 	}
-	share, peakMemory := float64(commitCount)/surgeSeconds/peakRate, c.readPeakMemory()
+	share, peakMemory := float64(commitCount)/surgeSeconds/peakRate, c.readPeakMemory(c.listStores())
 	t.Logf("overload: share_of_peak=%.2f commits_by_second=%v peak_memory_mib=%d", share, commitCounts, peakMemory>>20)
 	t.Logf("half load throughout: %s", formatResult(base))
 	if share < 0.8 || peakMemory > *memoryLimit {

@@ -13,6 +13,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
@@ -155,4 +156,67 @@ func TestCommitSucceedsAlthoughEachAttemptFollowsAReader(t *testing.T) {
 		f.requireError(err, "commit_ts_expired")
 	}
 	t.Fatalf("readers invalidated %d commit timestamps: expected a commit", maxAttemptCount)
+}
+
+func TestGetOfTheNewestValueDoesNotPushACommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{}, "m")
+	f.requireSuccess(f.beginTransaction("old", "a", "z").Commit(f.ctx))
+	pending := f.prewriteKeys(longLockTTLMS, "new", "a", "z")
+	requireValues := func(expected string) {
+		for _, key := range convertKeys("a", "z") {
+			response, err := pending.store.KvGet(f.ctx, &kvrpcpb.GetRequest{Key: key, Version: math.MaxUint64})
+			if getKeyError(response, err) != nil || string(response.Value) != expected {
+				t.Fatalf("key=%q gave %v, error %v: expected %q", key, response, err, expected)
+			}
+		}
+	}
+	commitTS := f.getTimestamp()
+	requireValues("old")
+	f.requireSuccess(pending.commitKeys(commitTS, "a"))
+	requireValues("new")
+}
+
+func TestFewCommandsWaitForAFailingRange(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t, testcluster.Config{})
+	f.startFrontEnd(tikvcompat.Config{RequestTimeout: time.Hour})
+	for _, store := range f.cluster.ListStores() {
+		store.Kill()
+	}
+	store, answers := f.connectStore(), make(chan error, 1000)
+	for range cap(answers) {
+		go func() {
+			response, err := store.KvGet(f.ctx, &kvrpcpb.GetRequest{Key: []byte("a"), Version: math.MaxUint64})
+			answers <- errors.New(fmt.Sprint(response, err))
+		}()
+		select {
+		case answer := <-answers:
+			f.requireError(answer, "no replica of the range has answered")
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	t.Fatalf("%d reads wait for a range without a replica: expected a refusal", cap(answers))
+}
+
+func TestTransactionBeyondTheLockMemoryFailsAndBlocksNoSmallWrite(t *testing.T) {
+	t.Parallel()
+	setMemoryLimit := func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 64 << 20 }
+	f := newFixture(t, testcluster.Config{ConfigureNode: setMemoryLimit})
+	store, startTS := f.connectStore(), f.getTimestamp()
+	for index := 0; ; index++ {
+		request := &kvrpcpb.PrewriteRequest{StartVersion: startTS, PrimaryLock: []byte("a"), LockTtl: longLockTTLMS, TxnSize: 10_000}
+		for keyIndex := range 50 {
+			request.Mutations = append(request.Mutations, &kvrpcpb.Mutation{Key: fmt.Appendf(nil, "k%d/%04000d", index, keyIndex)})
+		}
+		response, err := store.KvPrewrite(f.ctx, request)
+		if f.requireSuccess(err); response.Size() > 0 {
+			if len(response.Errors) == 0 || !strings.Contains(response.Errors[0].Abort, "--memory-limit") {
+				t.Fatalf("prewrite %d gave %v: expected an error that names the cause and is not retried", index, response)
+			}
+			break
+		}
+	}
+	f.requireSuccess(f.setValues("1", "small"))
 }

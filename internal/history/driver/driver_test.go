@@ -30,12 +30,14 @@ func TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite(t *testing.T) {
 		defer cancel()
 		var paths []string
 		var drivers []*driver.Driver
+		var recorders []*history.Recorder
 		var group errgroup.Group
 		for index := range uint64(2) {
 			file, err := os.Create(filepath.Join(t.TempDir(), "history.jsonl"))
 			requireNoError(t, err)
 			defer file.Close()
-			workload := driver.NewDriver(c.MustNewClient(t), history.NewRecorder(file, fmt.Sprint("process", index)),
+			recorders = append(recorders, history.NewRecorder(file, fmt.Sprint("process", index)))
+			workload := driver.NewDriver(c.MustNewClient(t), recorders[index],
 				driver.Config{Seed: index, MeanThinkTime: 5 * time.Millisecond, CrashRate: 0.1, BatchRate: 0.5})
 			paths, drivers = append(paths, file.Name()), append(drivers, workload)
 			group.Go(func() error { return errors.Join(workload.Run(ctx), workload.ResolveOutcomes(t.Context())) })
@@ -53,7 +55,19 @@ func TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite(t *testing.T) {
 		if min(result.BatchCommitCount, result.CommitCount-result.BatchCommitCount, result.ResolvedCount) == 0 {
 			t.Fatalf("expected batches, transactions and resolved outcomes: %v", result)
 		}
-		_, err := c.MustNewClient(t).ExecuteBatch(t.Context(), client.SetValue(drivers[0].GetKey(0), []byte("foreign")))
+		// The checker cannot know a value that unordered batches left, so a recorded write precedes the foreign one.
+		database, key := c.MustNewClient(t), drivers[0].GetKey(0)
+		id := recorders[0].AppendWrite(history.KindBatch, 0, []history.Operation{
+			{Kind: history.OperationSet, Key: history.Key(key), Value: history.NewValue([]byte("recorded"))},
+		})
+		invokeTime := recorders[0].GetTime()
+		recorded, err := database.ExecuteBatch(t.Context(), client.SetValue(key, []byte("recorded")))
+		requireNoError(t, err)
+		recorders[0].Append(history.Record{
+			Kind: history.KindOutcome, ID: id, InvokeTime: invokeTime, Status: history.StatusCommitted,
+			Timestamp: uint64(recorded.CommitTS), Sequence: &recorded.Sequence,
+		})
+		_, err = database.ExecuteBatch(t.Context(), client.SetValue(key, []byte("foreign")))
 		requireNoError(t, err)
 		if result := checkFinalState(); result.ViolationCount != 1 {
 			t.Fatalf("expected one violation after a write that is not recorded: %v", result)

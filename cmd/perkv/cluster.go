@@ -76,7 +76,7 @@ func (c *clusterStartCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printReport(cluster, func(writer io.Writer) {
-		fmt.Fprintln(writer, "NODE\tADDRESS\tHTTP\tPID\tSTATE")
+		fmt.Fprintln(writer, "NAME\tID\tADDRESS\tHTTP\tPID\tSTATE")
 		for _, node := range cluster.ListProcesses() {
 			state := "already running"
 			if node.IsRemoved {
@@ -86,7 +86,11 @@ func (c *clusterStartCommand) Run(ctx context.Context) error {
 			} else if slices.Contains(startedNodes, node) {
 				state = "started"
 			}
-			fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%s\n", node.Name, node.Address, node.HTTPAddress, node.PID, state)
+			nodeID := "-"
+			if node.NodeID != 0 {
+				nodeID = fmt.Sprint(node.NodeID)
+			}
+			fmt.Fprintf(writer, "%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, nodeID, node.Address, node.HTTPAddress, node.PID, state)
 		}
 		fmt.Fprintf(writer, "\nDashboard: %s\nThe cluster is serving. To connect:\n  export PERKV_ENDPOINTS=%s\n",
 			cluster.GetDashboardURL(), strings.Join(cluster.Endpoints, ","))

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/perkv/perkv/internal/admin"
 )
@@ -35,7 +37,8 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		if !c.Wait {
 			return c.printLine(report, "Removing node %d. It exits once it holds no replica.", node.NodeID)
 		}
-		if err := session.WaitForRemoval(ctx, node.NodeID); err != nil {
+		printProblem := func(problem string) { fmt.Fprintf(os.Stderr, "Waiting: %s.\n", problem) }
+		if err := session.WaitForRemoval(ctx, node.NodeID, printProblem); err != nil {
 			return err
 		}
 		return c.printLine(report, "Removed node %d.", node.NodeID)

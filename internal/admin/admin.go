@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -109,12 +110,20 @@ func (s *Session) RemoveNode(ctx context.Context, nodeID kv.NodeID) error {
 	return s.Meta.Call(ctx, transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: nodeID}, &pb.Empty{})
 }
 
-// WaitForRemoval returns once the status no longer lists nodeID.
-func (s *Session) WaitForRemoval(ctx context.Context, nodeID kv.NodeID) error {
+// WaitForRemoval returns once the status no longer lists nodeID. It calls onBlocked once with each problem of the status
+// that says why the removal cannot finish.
+func (s *Session) WaitForRemoval(ctx context.Context, nodeID kv.NodeID, onBlocked func(problem string)) error {
+	isReported := map[string]bool{}
 	return retry.WaitUntil(ctx, func() error {
 		status, err := s.GetStatus(ctx)
 		if err != nil {
 			return err
+		}
+		for _, problem := range status.Problems {
+			if strings.Contains(problem, fmt.Sprintf(" %d cannot finish", nodeID)) && !isReported[problem] {
+				isReported[problem] = true
+				onBlocked(problem)
+			}
 		}
 		for _, node := range status.ListNodes() {
 			if node.NodeID == nodeID {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"net/http"
 	"sync/atomic"
@@ -19,6 +20,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -46,6 +49,8 @@ type report struct {
 	TimeMS int64         `json:"time_ms"`
 	Status *admin.Status `json:"status,omitempty"`
 	Error  string        `json:"error,omitempty"`
+	// HasNoLeader means that Error is a failure to reach a meta leader.
+	HasNoLeader bool `json:"has_no_leader,omitempty"`
 }
 
 type encodedReport struct {
@@ -95,6 +100,7 @@ func (h *Handler) loadReport() (any, error) {
 	encoded := &encodedReport{statusCode: http.StatusOK, expiryTime: now.Add(cacheTTL)}
 	if err != nil {
 		content.Error, encoded.statusCode = err.Error(), http.StatusServiceUnavailable
+		content.HasNoLeader = errors.Is(err, context.DeadlineExceeded) || kv.HasCode(err, pb.Code_CODE_UNAVAILABLE)
 	} else {
 		content.Status = status
 		escapeNames(status)

@@ -4,6 +4,7 @@ export interface Report {
   time_ms: number;
   status?: Status;
   error?: string;
+  has_no_leader?: boolean;
 }
 
 export interface Status {
@@ -32,8 +33,10 @@ export interface Settings {
 export interface ClusterNode {
   node_id: number;
   address: string;
+  http_address: string;
   zone: string;
   state: string;
+  is_live: boolean;
   leader_count: number;
   replica_count: number;
   lock_count: number;

@@ -70,6 +70,7 @@ type Cluster struct {
 // Node is one process.
 type Node struct {
 	Name          string   `json:"name"`
+	NodeID        uint32   `json:"node_id,omitempty"` // The id in the status, as of the last start. A service has none.
 	Role          string   `json:"role"`
 	Address       string   `json:"address"`
 	HTTPAddress   string   `json:"http_address"`

@@ -221,9 +221,11 @@ func (s *starter) probeCluster(ctx context.Context) error {
 		return fmt.Errorf("not every range has a leader: %s", strings.Join(status.Problems, "; "))
 	}
 	for _, node := range s.cluster.Nodes {
-		if member, err := admin.FindNode(status.ListNodes(), node.Address); !node.IsRemoved && !member.IsLive {
+		member, err := admin.FindNode(status.ListNodes(), node.Address)
+		if !node.IsRemoved && !member.IsLive {
 			return errors.Join(fmt.Errorf("the meta leader has not heard from %s", node.Name), err)
 		}
+		node.NodeID = member.NodeID
 	}
 	s.cluster.ClusterID = status.ClusterID
 	_, err = session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {

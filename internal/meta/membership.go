@@ -38,7 +38,8 @@ func (l *leader) joinCluster(
 			return newMemberAddressError(record, request.Node.Address)
 		}
 	}
-	if response.WasDrained = current.GetNode(request.ReplacedNodeId).GetWasDrained(); response.WasDrained {
+	if current.IsSuccessorRefused(request.ReplacedNodeId, request.Node.RegistrationToken) {
+		response.WasDrained = true
 		return nil
 	}
 	// The registration would replace the member at that address, which would then join again and replace the caller.
@@ -220,6 +221,12 @@ func (l *leader) changeMembers(ctx context.Context, addNodeID, removeNodeID kv.N
 }
 
 func (l *leader) finishRemoval(ctx context.Context, nodeID kv.NodeID) error {
+	// A removal that began under data format 1 has no record of its request.
+	if record := l.getState().GetNode(nodeID); record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && !record.WasDrained {
+		if err := l.removeNode(ctx, &pb.RemoveNodeRequest{NodeId: nodeID}, nil); err != nil {
+			return err
+		}
+	}
 	l.server.logger.Info("removing a node that has no replicas", "node_id", nodeID)
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishNodeRemoval{FinishNodeRemoval: nodeID}})
 }

@@ -38,8 +38,9 @@ func (l *leader) registerStore(
 	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
 ) (err error) {
 	// A draining store serves until it is removed, but has no successor.
-	record := l.getState().GetNode(cmp.Or(request.NodeId, request.ReplacedNodeId))
-	if record.GetWasDrained() && (request.NodeId == 0 || record.Phase == pb.NodePhase_NODE_PHASE_REMOVED) {
+	record := l.getState().GetNode(request.NodeId)
+	if record.GetWasDrained() && record.Phase == pb.NodePhase_NODE_PHASE_REMOVED ||
+		l.getState().IsSuccessorRefused(request.ReplacedNodeId, request.RegistrationToken) {
 		response.WasDrained = true
 		return nil
 	}

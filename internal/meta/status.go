@@ -122,6 +122,10 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers) {
 		case live.GetDiskFault() != "":
 			b.addProblem("the disk of meta member %d at %s is %s: repair it before you stop or remove another member",
 				record.NodeId, record.Address, live.DiskFault)
+		case record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && live != nil && isVoter(b.current.Membership, record.NodeId) &&
+			checkRemainingVoters(b.current, liveMembers, record.NodeId, true) != nil:
+			b.addProblem("the removal of meta member %d cannot finish without a healthy majority of the others: keep it "+
+				"running, and restart or repair them", record.NodeId)
 		case record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
 		case live == nil && checkRemainingVoters(b.current, liveMembers, record.NodeId, false) != nil:
 			b.addProblem("meta member %d at %s is down: restart it", record.NodeId, record.Address)

@@ -168,6 +168,38 @@ func TestRemovedStoreIsDrainedFirst(t *testing.T) {
 	})
 }
 
+func TestRemovalThatBeganUnderDataFormat1IsRecorded(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		store := c.startServing(nil, "a", "b", "c", "a")[0]
+		leader, _ := c.findMembers()
+		c.requireSuccess(leader.server.getLeader().proposeCommand(c.Context(),
+			&pb.MetaCommand{Command: &pb.MetaCommand_DrainNode{DrainNode: store.nodeID}}))
+		c.waitForStatus("the store is removed", 20*time.Second, func(status *pb.GetStatusResponse) bool {
+			return getStoreState(status, store.nodeID) == "absent"
+		})
+		response := &pb.RegisterStoreResponse{}
+		request := &pb.RegisterStoreRequest{NodeId: store.nodeID, Address: store.address}
+		if err := c.callLeader(transport.MethodRegisterStore, request, response); err != nil || !response.WasDrained {
+			c.Errorf("error=%v, response={%v}: expected was_drained", err, response)
+		}
+	})
+}
+
+func TestSuccessorRepeatsItsRegistrationAfterTheRemovalOfItsFormerID(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		store := c.startServing(nil, "a", "b", "c")[0]
+		store.stopStore()
+		request := &pb.RegisterStoreRequest{Address: store.address, ReplacedNodeId: store.nodeID, RegistrationToken: 99}
+		first, second := &pb.RegisterStoreResponse{}, &pb.RegisterStoreResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore, request, first))
+		c.requireSuccess(c.callLeader(transport.MethodRemoveNode, &pb.RemoveNodeRequest{NodeId: store.nodeID}, nil))
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore, request, second))
+		if second.WasDrained || second.NodeId != first.NodeId {
+			c.Errorf("response={%v}: expected node_id=%d", second, first.NodeId)
+		}
+	})
+}
+
 func (c *testCluster) scatterRanges(timeout time.Duration) {
 	startTime := time.Now()
 	c.waitUntil("the scatter ends", timeout, func() bool {

@@ -124,7 +124,8 @@ func decodeRequest(payload []byte, request Message, responder Responder) error {
 }
 
 func newNoHandlerError(method Method) error {
-	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "this node does not serve method %d", method)
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the node has not finished starting, or is not the kind of node (meta "+
+		"member or store) that the request needs: see its /health, and check the address (method %d)", method)
 }
 
 // convertHandlerError returns the error that the caller receives. An interrupted handler may have had an effect.

@@ -98,6 +98,8 @@ func TestFailedRestartQuotesTheNodeAndKeepsTheData(t *testing.T) {
 	s.waitForExit(s.startCommand("cluster", "start", "--directory", cluster.Directory), 2,
 		"store-1 stopped", "address already in use")
 	listener.Close()
+	// A child that a parallel test has forked keeps the socket open until its exec.
+	waitUntil(t, "the test's own listener is closed", func() bool { return !isListening(cluster.Nodes[1].Address) })
 	requireStopped(t, cluster)
 	s.runCommand("cluster", "start", "--directory", cluster.Directory)
 	s.requireOutput("v", "get", "k")
@@ -176,4 +178,15 @@ func TestTLSGuardsBothPortsOfANode(t *testing.T) {
 		}
 	}
 	requireHTTP(t, loadRole(security.RoleReadOnly), cluster.GetDashboardURL()+"api/status", http.StatusOK, `"stores"`)
+}
+
+func TestClusterStartPrintsTheIDsOfTheStatus(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	cluster := s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")
+	output := strings.Join(strings.Fields(s.runCommand("cluster", "start", "--directory", cluster.Directory)), " ")
+	store := s.getStatus().Stores[0]
+	if expected := fmt.Sprintf("store-1 %d %s", store.NodeID, store.Address); !strings.Contains(output, expected) {
+		t.Errorf("output is %q: expected %q", output, expected)
+	}
 }

@@ -127,7 +127,8 @@ testPage("1000 stores can be paged and sorted and filtered", async (page) => {
   assert(status && template);
   status.stores = Array.from({ length: 1000 }, (_, index) => ({
     ...template, node_id: index + 1, address: `store-${index + 1}.example.com:7403`, zone: `zone-${index % 3}`,
-    state: index === 776 ? "down" : "up", leader_count: index === 499 ? 900 : 300 + (index % 50), replica_count: 1000,
+    state: index === 776 ? "down" : "up", is_live: index !== 776,
+    leader_count: index === 499 ? 900 : 300 + (index % 50), replica_count: 1000,
   }));
   await page.route("**/api/status", (route) => route.fulfill({ json: { time_ms: Date.now(), status } }));
   const rows = page.locator("#stores tbody tr");
@@ -141,6 +142,36 @@ testPage("1000 stores can be paged and sorted and filtered", async (page) => {
   await page.getByLabel("Filter stores").fill("store-99");
   assert.equal(await rows.count(), 11);
   await page.getByLabel("Filter stores").fill("");
+});
+
+testPage("a paused page shows a fault, and a phone shows every problem", async (page) => {
+  const response = await page.waitForResponse((candidate) => candidate.url().endsWith("api/status") && candidate.ok());
+  /** @type {Report} */
+  const { status } = await response.json();
+  assert(status?.stores[0]);
+  await waitForText(page, "#health", "Healthy");
+  await page.getByRole("button", { name: "Pause" }).click();
+  Object.assign(status.stores[0], { state: "draining", is_live: false });
+  status.problems = Array.from({ length: 6 }, (_, index) => `problem ${index}: ${"remedy ".repeat(20)}`);
+  await page.route("**/api/status", (route) => route.fulfill({ json: { time_ms: Date.now(), status } }));
+  await waitForText(page, "#health", "Degraded");
+  await waitForText(page, "#figures", "4 / 4");
+  await page.setViewportSize({ width: 375, height: 667 });
+  await page.getByRole("button", { name: "Resume" }).click();
+  await waitForText(page, "#figures", "3 / 4");
+  await waitForText(page, "#stores", "draining, down");
+  assert(await page.locator("#problems").evaluate((list) => list.scrollHeight <= list.clientHeight));
+});
+
+testPage("the loss of the meta majority is shown as an outage", async (page, { leader, follower }) => {
+  await waitForText(page, "#health", "Healthy");
+  const others = cluster.manifest.nodes.filter((node) => node.role === "meta" && node !== follower);
+  for (const node of others) process.kill(node.pid, "SIGKILL");
+  await waitForText(page, "#health", "No meta leader");
+  await waitForText(page, "#problems", /the cluster is down/);
+  assert.equal(await page.locator(`#problems a[href="http://${leader.http_address}/"]`).count(), 1);
+  cluster.startNodes();
+  await waitForText(page, "#health", "Healthy");
 });
 
 testPage("the page follows a new meta leader and reports the loss of its own node", async (page, nodes) => {

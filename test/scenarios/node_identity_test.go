@@ -91,6 +91,39 @@ func TestStoreThatMissedItsRemovalDoesNotRejoin(t *testing.T) {
 	})
 }
 
+func TestRemovedReplacedStoreDoesNotRejoin(t *testing.T) {
+	for name, returnsEarly := range map[string]bool{"during the removal": true, "after the removal": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
+				removed := s.FindLeader("a")
+				removedID := s.FindNodeID(removed)
+				s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+					return simnet.Action{Drop: frame.Method == transport.MethodChangeReplicas}
+				})
+				restoreDisks := startOnEmptyDisks(s, removed)
+				waitForState := func(state string) {
+					s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+						return findStoreStatus(status, removedID).GetState() == state
+					})
+				}
+				waitForState("replaced")
+				s.Require(s.RemoveNode(s.Context, removedID))
+				if returnsEarly {
+					restoreDisks()
+					waitForState("draining")
+				}
+				s.Network.SetFilter(nil)
+				if waitForState(""); !returnsEarly {
+					restoreDisks()
+				}
+				s.RequireCode(waitForExit(s, removed), pb.Code_CODE_NODE_REMOVED)
+				removed.WipeDisk()
+				s.Require(removed.Start())
+			})
+		})
+	}
+}
+
 func TestDiskFaultDoesNotCancelTheRemovalOfAStore(t *testing.T) {
 	for name, hasOldDisk := range map[string]bool{"old disk": true, "failed mount": false} {
 		t.Run(name, func(t *testing.T) {

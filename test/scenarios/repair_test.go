@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
@@ -178,14 +180,19 @@ func TestDrainingStoreTakesReplicasThatNoOtherCan(t *testing.T) {
 		stores[1].Kill() // It counts as up for the removal.
 		s.Require(s.RemoveNode(s.Context, drainingID))
 		waitForRepair(s, lostID, sleepOneSecond)
-		s.WaitForProblem(fmt.Sprintf("the removal of store %d cannot finish", drainingID))
+		var problems []string
+		err := (&admin.Session{Connection: s.Admin}).WaitForRemoval(s.WithTimeout(5*time.Second), drainingID,
+			func(problem string) { problems = append(problems, problem) })
+		if err == nil || len(problems) != 1 || !strings.Contains(problems[0], "add a store") {
+			t.Errorf("error=%v, problems=%q: expected a timeout, and one problem with the remedy", err, problems)
+		}
 
 		stores[0].Kill()
 		s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
 			store := findStoreStatus(status, drainingID)
 			return store.State == "draining" && !store.IsLive && hasProblem(status, store.Address+" is down")
 		})
-		_, err := s.AddNode(testcluster.RoleStore)
+		_, err = s.AddNode(testcluster.RoleStore)
 		s.Require(err)
 		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return findStoreStatus(status, drainingID) == nil })
 	})

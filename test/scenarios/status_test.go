@@ -223,3 +223,12 @@ func TestRangeCheckStartsBelowASplitAtTheLowestKey(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestWithoutAHandlerNamesTheCauses(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		err := s.CallNode(s.Context, s.ListStores()[0], transport.MethodGetStatus, &pb.Empty{}, nil)
+		if s.RequireCode(err, pb.Code_CODE_UNAVAILABLE); !strings.Contains(err.Error(), "not the kind of node") {
+			t.Errorf("error=%v: expected the causes", err)
+		}
+	})
+}

@@ -15,6 +15,8 @@ const storeFilter = /** @type {HTMLInputElement} */ (getElement("store-filter"))
 let samples = [];
 /** @type {ClusterNode[]} */
 let stores = [];
+/** @type {ClusterNode[]} */
+let metaMembers = [];
 let isPaused = false;
 
 /**
@@ -24,7 +26,7 @@ let isPaused = false;
 const sumValues = (nodes, getValue) => nodes.reduce((sum, node) => sum + getValue(node), 0);
 
 /** @param {ClusterNode[]} nodes */
-const countLiveNodes = (nodes) => nodes.filter((node) => node.state === "up" || node.state === "draining").length;
+const countLiveNodes = (nodes) => nodes.filter((node) => node.is_live).length;
 
 /**
  * @param {Status} status
@@ -44,15 +46,17 @@ function recordSample(status, timeMS) {
 }
 
 /**
+ * The badge and the title stay current while the page is paused.
  * @param {string} label
  * @param {string} color
- * @param {string[]} problems
+ * @param {(Node | string)[]} problems
  */
 function renderHealth(label, color, problems) {
   Object.assign(getElement("health"), { textContent: label, className: `badge ${color}` });
+  document.title = `perkv: ${label}`;
+  if (isPaused) return;
   const list = Object.assign(getElement("problems"), { className: color, hidden: problems.length === 0 });
   updateChildren(list, problems.map((problem) => createElement("li", "", problem)));
-  document.title = `perkv: ${label}`;
 }
 
 /**
@@ -131,6 +135,7 @@ function renderStatus(status, sample) {
   if (status.unavailable_range_count > 0) renderHealth("Ranges unavailable", "bad", status.problems);
   else if (status.problems.length > 0) renderHealth("Degraded", "warning", status.problems);
   else renderHealth("Healthy", "good", []);
+  if (isPaused) return;
   Object.assign(getElement("content"), { hidden: false, className: "" });
   updateChildren(getElement("cluster"), [new Text(`Cluster ${status.cluster_id}`)]);
   getElement("update-time").textContent = `Updated ${formatTime(sample.timeMS)}`;
@@ -141,13 +146,30 @@ function renderStatus(status, sample) {
   hotKeyTable.setRows(status.hottest_keys);
   hotRangeTable.setRows(status.hottest_ranges);
   metaTable.setRows(status.meta_members.map((member) => {
-    const isLeader = member.address === status.oracle_leader_address && countLiveNodes([member]) > 0;
-    return { ...member, role: isLeader ? "leader and oracle" : "follower" };
+    const isLeader = member.address === status.oracle_leader_address && member.is_live;
+    return { ...member, role: isLeader ? "leader and oracle" : member.is_live ? "follower" : "–" };
   }));
   holdTable.setRows(status.holds);
   const safePoint = status.gc_safe_point !== "0" ? formatTime(getUnixMS(status.gc_safe_point)) : "not set yet";
   updateChildren(getElement("gc-summary"),
     [createElement("span", "", `The safe point is ${safePoint}. `, ...describeGCLimit(status, sample.timeMS))]);
+}
+
+/** @param {Report} report */
+function renderFailure({ error = "the response has no status", has_no_leader: hasNoLeader }) {
+  const links = metaMembers.filter((member) => member.http_address && member.http_address !== location.host)
+    .flatMap(({ http_address: address }) =>
+      [" ", Object.assign(createElement("a", "", address), { href: `${location.protocol}//${address}/` })]);
+  const otherMembers = links.length > 0 ? [createElement("span", "", "The other meta members:", ...links)] : [];
+  if (hasNoLeader) {
+    renderHealth("No meta leader", "bad", [
+      "This member reaches no meta leader. Unless it alone is cut off, the cluster is down and no transaction can " +
+        "start: restart the meta members that are down, with their data directories.",
+      ...otherMembers, `Cause: ${error}`]);
+  } else {
+    renderHealth("No status", "bad", [error, ...otherMembers]);
+  }
+  getElement("content").className = "stale";
 }
 
 /** @returns {Promise<Report>} */
@@ -161,15 +183,13 @@ async function fetchReport() {
 }
 
 async function pollStatus() {
-  const { status, error, time_ms: timeMS } = await fetchReport();
+  const report = await fetchReport();
   setTimeout(pollStatus, pollIntervalMS);
-  const sample = status && recordSample(status, timeMS);
-  if (isPaused) return;
-  if (status && sample) {
-    renderStatus(status, sample);
+  if (report.status) {
+    metaMembers = report.status.meta_members;
+    renderStatus(report.status, recordSample(report.status, report.time_ms));
   } else {
-    renderHealth("No status", "bad", [error ?? "the response has no status"]);
-    getElement("content").className = "stale";
+    renderFailure(report);
   }
 }
 

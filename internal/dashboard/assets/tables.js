@@ -5,8 +5,11 @@ import { Table } from "./table.js";
 /** @import { ClusterNode, Hold, HotKey, Range } from "../status.js" */
 /** @import { Column } from "./table.js" */
 
-/** @type {Record<string, string>} */
-const stateColors = { up: "good", down: "bad" };
+/** @param {ClusterNode} node */
+function renderState({ state, is_live: isLive }) {
+  const color = state === "up" ? "good" : isLive || state === "replaced" ? "warning" : "bad";
+  return createElement("span", `badge ${color}`, state === "draining" && !isLive ? "draining, down" : state);
+}
 
 /**
  * Returns a column of escaped keys or names. A long one is truncated, and complete in the tooltip.
@@ -29,11 +32,7 @@ const nodeColumns = [
   { title: "ID", getValue: (node) => node.node_id },
   { title: "Address", getValue: (node) => node.address },
   { title: "Zone", getValue: (node) => node.zone || "–" },
-  {
-    title: "State",
-    getValue: (node) => node.state,
-    renderCell: (node) => createElement("span", `badge ${stateColors[node.state] ?? "warning"}`, node.state),
-  },
+  { title: "State", getValue: (node) => node.state, renderCell: renderState },
 ];
 
 /** @type {Table<ClusterNode>} */

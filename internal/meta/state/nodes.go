@@ -155,6 +155,12 @@ func (d Draft) drainNode(nodeID kv.NodeID) error {
 	return nil
 }
 
+// IsSuccessorRefused reports whether the directory of replacedID may not register with token, because the removal of
+// replacedID was requested. A successor that had registered before that request may repeat its registration.
+func (s State) IsSuccessorRefused(replacedID kv.NodeID, token uint64) bool {
+	return s.GetNode(replacedID).GetWasDrained() && s.FindNode(token) == nil
+}
+
 // CheckRemainingStores returns an error if remainingCount stores cannot take over the replicas of nodeID.
 func (s State) CheckRemainingStores(nodeID kv.NodeID, remainingCount uint32) error {
 	if replicaCount := s.GetSettings().ReplicaCount; s.FirstRange != nil && remainingCount < replicaCount {
@@ -175,11 +181,12 @@ func (d Draft) finishRemoval(nodeID kv.NodeID) {
 // requestRemoval is drainNode with a record of the request that outlasts a replacement and the removal of nodeID.
 func (d Draft) requestRemoval(nodeID kv.NodeID) error {
 	err := d.drainNode(nodeID)
-	if d.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_DRAINING {
+	if phase := d.GetNode(nodeID).GetPhase(); err == nil {
 		drained := d.GetNode(nodeID).CloneVT()
 		drained.WasDrained = true
 		d.replaceNode(drained)
-		if d.isStoreDown(nodeID) { // A range that waits for nodeID could never remove it.
+		// A range that waits for nodeID could never remove it.
+		if phase == pb.NodePhase_NODE_PHASE_DRAINING && d.isStoreDown(nodeID) {
 			d.addLostNode(nodeID)
 		}
 	}

@@ -84,8 +84,8 @@ func (e *OperationError) Error() string {
 // Unwrap returns an error that matches ErrKeyExists or ErrConditionFailed.
 func (e *OperationError) Unwrap() error { return e.cause }
 
-// ExecuteBatch applies operations in order, all or none, as a serializable transaction. It needs one request, never
-// fails with ErrConflict, and sustains tens of thousands of batches per second on one key.
+// ExecuteBatch applies operations in order, all or none, as a serializable transaction. It never fails with
+// ErrConflict. Unless it is too large for one request, it sustains tens of thousands of batches per second on one key.
 //
 // A failed operation yields an *OperationError. ErrCommitUnknown means that ctx ended before the outcome was learnt;
 // every other error means that the batch never commits. Without operations, ExecuteBatch returns a current timestamp.

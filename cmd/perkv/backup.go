@@ -21,7 +21,7 @@ const (
 
 // bulkFlags is embedded in backup and restore.
 type bulkFlags struct {
-	Concurrency  int           `placeholder:"COUNT" help:"Ranges in progress at once. Default: 4 for each store."`
+	Concurrency  int           `placeholder:"COUNT" help:"Ranges in progress at once. Default: 4 for each store, up to 32."`
 	RetryTimeout time.Duration `default:"2m" help:"Time without progress after which the command fails."`
 	connectionFlags
 	outputFlags

@@ -32,7 +32,7 @@ type benchCommand struct {
 type benchWalletCommand struct {
 	WalletCount          int64         `default:"100000" help:"Number of wallets. Absent ones are loaded first."`
 	Rate                 float64       `default:"0" help:"Transfers per second. 0 runs a closed loop."`
-	Concurrency          int           `placeholder:"COUNT" help:"Clients (256), or in-flight limit (rate/5)."`
+	Concurrency          int           `placeholder:"COUNT" help:"Clients (256), or in-flight limit (rate/5, up to 16384)."`
 	Duration             time.Duration `default:"30s" help:"Measured time."`
 	Warmup               time.Duration `default:"0s" help:"Unmeasured time before it."`
 	Skew                 string        `default:"merchant" enum:"merchant,uniform,single" help:"Payees: ${enum}."`

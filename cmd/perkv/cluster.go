@@ -23,12 +23,12 @@ type clusterCommand struct {
 type clusterStartCommand struct {
 	Directory  string `required:"" type:"path" placeholder:"DIR" help:"Directory of the data, logs and cluster.json."`
 	StoreCount int    `default:"3" help:"Number of stores."`
-	MetaCount  int    `default:"3" help:"Number of meta members: 1, 3 or 5."`
+	MetaCount  int    `default:"3" help:"Number of meta members: 3 or 5, or 1 without failover."`
 	BasePort   int    `default:"7400" help:"First of the consecutive ports, two for each node. 0 selects free ports."`
 	settingsFlags
 	MemoryLimit    byteSize      `placeholder:"SIZE" help:"Of each store. Default: an equal share of half the memory."`
 	MetaMaxProcs   int           `placeholder:"COUNT" help:"GOMAXPROCS of each meta member. Default: 2 to 4."`
-	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: its share of the cores."`
+	StoreMaxProcs  int           `placeholder:"COUNT" help:"GOMAXPROCS of each store. Default: its share of the cores, plus 1."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"2m" help:"Limit on the wait for the cluster to serve."`
 	Gateway        bool          `default:"true" negatable:"" help:"Also run a gateway, on the next port."`

@@ -11,7 +11,7 @@ import (
 
 // settingsFlags are the settings of a new cluster. The meta group supplies the defaults.
 type settingsFlags struct {
-	ReplicaCount     uint32        `placeholder:"COUNT" help:"Replicas of each range. Default: 3."`
+	ReplicaCount     uint32        `placeholder:"COUNT" help:"Replicas of each range. Default: 3; locally, at most the stores."`
 	RangeSize        byteSize      `placeholder:"SIZE" help:"Size at which a range splits. Default: 256MiB."`
 	GCRetention      time.Duration `placeholder:"DURATION" help:"Time for which old versions stay readable. Default: 10m."`
 	StoreRepairDelay time.Duration `placeholder:"DURATION" help:"Time after which a silent store's replicas are rebuilt."`

@@ -60,7 +60,7 @@ func (c *storeCommand) Run(ctx context.Context) error {
 type serverFlags struct {
 	DataDirectory  string     `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's data."`
 	Advertise      string     `placeholder:"ADDRESS" help:"Address that others connect to. Default: --listen."`
-	HTTPListen     string     `placeholder:"ADDRESS" help:"Of /metrics and the dashboard. Default: a free port."`
+	HTTPListen     string     `placeholder:"ADDRESS" help:"Of /metrics and meta's dashboard. Default: a free port."`
 	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
 	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
 	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// terminateTimeout can be short, because a node is as safe after SIGKILL as after SIGTERM.
-	terminateTimeout = 3 * time.Second
+	// terminateTimeout outlasts the 5 s in which a store finishes its work. A node is as safe after SIGKILL.
+	terminateTimeout = 6 * time.Second
 	killTimeout      = 30 * time.Second
 	reapTimeout      = 200 * time.Millisecond
 	exitPollInterval = 5 * time.Millisecond

@@ -71,7 +71,7 @@ func (q *lockReservationQueue) isGranted(startTS kv.Timestamp) bool {
 }
 
 func (s *store) getLockLimit() (limit, slack int64) {
-	limit = s.config.MemoryLimit / 4
+	limit = min(s.config.MemoryLimit/4, mvcc.MaxLockSize/(lockSlackDivisor+2)*lockSlackDivisor)
 	return limit, limit / lockSlackDivisor
 }
 
@@ -80,7 +80,7 @@ func (s *store) serveReserveLockMemory(_ context.Context, request *pb.ReserveLoc
 	limit, slack := s.getLockLimit()
 	if size > limit {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the locks of the transaction need %d bytes on store %s: the limit is %d, "+
-			"a quarter of its --memory-limit: use smaller transactions", size, s.config.AdvertiseAddress, limit)
+			"at most a quarter of its --memory-limit: use smaller transactions", size, s.config.AdvertiseAddress, limit)
 	}
 	// The slack keeps the locks of small transactions from starving a reservation of the whole limit.
 	if s.lockReservations.updateReservation(request.StartTs, size, limit+slack-s.engine.GetLockSize()) || size == 0 {

@@ -25,6 +25,10 @@ func newUnsupportedError(feature string) error {
 func newTransportError(err error) error { return status.Errorf(codes.Unavailable, "%.512v", err) }
 
 // newAbortError returns an error that the client passes to the application.
+// errZeroTimestamp refuses what client-go's Begin can return, without an error, after its timestamp stream has broken.
+var errZeroTimestamp = kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+	"the timestamp is 0, which the oracle never issues: begin a new transaction")
+
 func newAbortError(err error) *kvrpcpb.KeyError { return &kvrpcpb.KeyError{Abort: err.Error()} }
 
 // convertError returns a region error if the client should repeat the request, a key error if it should not, and

@@ -31,9 +31,8 @@ func (s *etcdService) Range(
 	if string(request.Key) != safePointKey {
 		return &etcdserverpb.RangeResponse{Header: s.newHeader()}, nil
 	}
-	safePoint, err := s.driver.getSafePoint(ctx)
-	row := &mvccpb.KeyValue{Key: request.Key, Value: strconv.AppendUint(nil, safePoint, 10)}
-	return &etcdserverpb.RangeResponse{Header: s.newHeader(), Kvs: []*mvccpb.KeyValue{row}, Count: 1}, err
+	row := &mvccpb.KeyValue{Key: request.Key, Value: strconv.AppendUint(nil, s.driver.getSafePoint(ctx), 10)}
+	return &etcdserverpb.RangeResponse{Header: s.newHeader(), Kvs: []*mvccpb.KeyValue{row}, Count: 1}, nil
 }
 
 // Put ignores a proposed safe point, as UpdateGCSafePoint does, and refuses every other key.

@@ -1,6 +1,7 @@
 package tikvcompat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -156,32 +157,32 @@ func (d *placementDriver) allocateTimestamps(ctx context.Context, count int) (kv
 	}
 }
 
-// getSafePoint returns a recent value of the timestamp below which stores refuse reads.
-func (d *placementDriver) getSafePoint(ctx context.Context) (kv.Timestamp, error) {
-	if cached := d.safePoint.Load(); cached != nil && time.Since(cached.fetchTime) < safePointLifetime {
-		return cached.timestamp, nil
+// getSafePoint returns a recent value of the timestamp below which stores refuse reads. While meta does not
+// answer it returns the last one, so that open snapshots keep reading: the stores enforce their own.
+func (d *placementDriver) getSafePoint(ctx context.Context) kv.Timestamp {
+	cached := cmp.Or(d.safePoint.Load(), &cachedSafePoint{})
+	if time.Since(cached.fetchTime) < safePointLifetime {
+		return cached.timestamp
 	}
-	ctx, cancel := context.WithTimeout(ctx, d.RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, safePointLifetime)
 	defer cancel()
 	response := &pb.GetStatusResponse{}
 	if err := d.Cluster.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, response); err != nil {
-		return 0, newTransportError(err)
+		return cached.timestamp
 	}
 	d.safePoint.Store(&cachedSafePoint{response.ReadSafePoint, time.Now()})
-	return response.ReadSafePoint, nil
+	return response.ReadSafePoint
 }
 
 func (d *placementDriver) GetGCSafePoint(
 	ctx context.Context, _ *pdpb.GetGCSafePointRequest,
 ) (*pdpb.GetGCSafePointResponse, error) {
-	safePoint, err := d.getSafePoint(ctx)
-	return &pdpb.GetGCSafePointResponse{Header: d.newHeader(), SafePoint: safePoint}, err
+	return &pdpb.GetGCSafePointResponse{Header: d.newHeader(), SafePoint: d.getSafePoint(ctx)}, nil
 }
 
 // UpdateGCSafePoint ignores the proposal and returns the cluster's safe point, which follows its retention and holds.
 func (d *placementDriver) UpdateGCSafePoint(
 	ctx context.Context, _ *pdpb.UpdateGCSafePointRequest,
 ) (*pdpb.UpdateGCSafePointResponse, error) {
-	safePoint, err := d.getSafePoint(ctx)
-	return &pdpb.UpdateGCSafePointResponse{Header: d.newHeader(), NewSafePoint: safePoint}, err
+	return &pdpb.UpdateGCSafePointResponse{Header: d.newHeader(), NewSafePoint: d.getSafePoint(ctx)}, nil
 }

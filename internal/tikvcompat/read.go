@@ -36,6 +36,8 @@ func (s *storeService) resolveReadTS(ctx context.Context, request readRequest) (
 	switch {
 	case request.GetContext().GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS:
 		return 0, newUnsupportedError("the isolation level RCCheckTS")
+	case request.GetVersion() == 0:
+		return 0, errZeroTimestamp
 	case request.GetVersion() == latestTimestamp:
 		return s.Cluster.Meta.GetTimestamp(ctx)
 	}

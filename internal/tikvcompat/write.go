@@ -92,6 +92,9 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 }
 
 func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) {
+	if request.StartVersion == 0 {
+		return nil, errZeroTimestamp
+	}
 	if request.ForUpdateTs != 0 ||
 		slices.Contains(request.PessimisticActions, kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK) {
 		return nil, newUnsupportedError("pessimistic transactions")

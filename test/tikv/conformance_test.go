@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/perkv/perkv/internal/node"
@@ -219,4 +220,25 @@ func TestTransactionBeyondTheLockMemoryFailsAndBlocksNoSmallWrite(t *testing.T) 
 		}
 	}
 	f.requireSuccess(f.setValues("1", "small"))
+}
+
+func TestTimestampZeroIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	_, err := f.tikv.GetSnapshot(0).Get(f.ctx, []byte("a"))
+	f.requireError(err, "the timestamp is 0")
+	response, err := f.connectStore().KvPrewrite(f.ctx,
+		&kvrpcpb.PrewriteRequest{PrimaryLock: []byte("a"), Mutations: []*kvrpcpb.Mutation{{Key: []byte("a")}}})
+	f.requireError(errors.New(fmt.Sprint(response, err)), "the timestamp is 0")
+}
+
+func TestSafePointIsAnsweredWithoutMeta(t *testing.T) {
+	t.Parallel()
+	f := newClusterFixture(t, testcluster.Config{})
+	f.startFrontEnd(tikvcompat.Config{})
+	for _, member := range f.cluster.ListMetaMembers() {
+		member.Kill()
+	}
+	_, err := pdpb.NewPDClient(f.connectFrontEnd()).GetGCSafePoint(f.ctx, &pdpb.GetGCSafePointRequest{})
+	f.requireSuccess(err)
 }

@@ -43,11 +43,15 @@ type Scenario struct {
 	registries     map[*testcluster.Node]*prometheus.Registry // Of each node's latest process.
 }
 
-// Run calls script, heals the network and makes the final checks. It sets config.ConfigureNode.
+// Run calls script, heals the network and makes the final checks.
 func Run(t *testing.T, config testcluster.Config, script func(*Scenario)) {
 	t.Helper()
 	s := &Scenario{expectedValues: map[string]string{}, registries: map[*testcluster.Node]*prometheus.Registry{}}
+	configureNode := config.ConfigureNode
 	config.ConfigureNode = func(n *testcluster.Node, nodeConfig *node.Config) {
+		if configureNode != nil {
+			configureNode(n, nodeConfig)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.registries[n] = prometheus.NewRegistry()

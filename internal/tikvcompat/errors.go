@@ -25,7 +25,7 @@ func newUnsupportedError(feature string) error {
 func newTransportError(err error) error { return status.Errorf(codes.Unavailable, "%.512v", err) }
 
 // newAbortError returns an error that the client passes to the application.
-// errZeroTimestamp refuses what client-go's Begin can return, without an error, after its timestamp stream has broken.
+// errZeroTimestamp refuses what client-go's Begin can return, without an error, after a cancelled timestamp request.
 var errZeroTimestamp = kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 	"the timestamp is 0, which the oracle never issues: begin a new transaction")
 

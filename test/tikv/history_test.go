@@ -14,6 +14,7 @@ import (
 	"time"
 
 	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/perkv/perkv/client"
@@ -228,9 +229,18 @@ func (w *transferWorkload) injectFaults() {
 	}
 }
 
+// uncancelledOracle avoids a bug of the PD client: a timestamp request that is cancelled as it is queued returns to its
+// pool while still in use, and later callers get 0 or each other's timestamps.
+type uncancelledOracle struct{ oracle.Oracle }
+
+func (o uncancelledOracle) GetTimestamp(ctx context.Context, option *oracle.Option) (uint64, error) {
+	return o.Oracle.GetTimestamp(context.WithoutCancel(ctx), option)
+}
+
 func TestTransfersKeepEveryPromiseUnderFaults(t *testing.T) {
 	var output bytes.Buffer
 	w := &transferWorkload{fixture: newFixture(t, testcluster.Config{}), recorder: history.NewRecorder(&output, "test")}
+	w.tikv.SetOracle(uncancelledOracle{w.tikv.GetOracle()})
 	// The random workload shares the last range with some of the wallets.
 	random := driver.NewDriver(w.native, w.recorder, driver.Config{
 		KeyPrefix: "other/", KeyCount: randomKeyCount, WorkerCount: 2, MeanThinkTime: 5 * time.Millisecond, BatchRate: 0.3,

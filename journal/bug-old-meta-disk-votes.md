@@ -13,16 +13,23 @@ an oracle bound only once every voter has it, or half of the stores have saved l
 positions after 10 ms, and then commits one more entry, in case a voter has restarted and asked the stores meanwhile.
 A restarted member waits, with no timeout, for the other voters or for a majority of the stores. It takes
 the list of stores from the end of the newest log among itself and its peers. A member whose committed entries conflict with the
-leader's rejoins under a new id: such entries were never acknowledged.
+leader's installs the leader's snapshot: such entries were never acknowledged.
 
 Waiting for every voter would be simpler, but power loss with one lost member would then need an offline repair.
 
-**What remains.** While most stores are down, only those that are up save the positions. Requiring half of all stores would stop
-the oracle for good in a cluster whose dead stores were repaired but not removed. `TestOldMetaDiskIsDetectedByOtherStores` is the
-expected failure.
+**Failed attempts.**
+- A conflicting member first retired its id. It also proves that the other disk is old, so both retired, and one old disk took meta's quorum.
+- While most stores were down, only those that were up saved the positions, so a member that reached only the others voted. Requiring half
+  of all stores would stop the oracle for good in a cluster whose dead stores were repaired but not removed. Ticks now mark such stores.
+- A member whose disk listed no store started after 1.5 s. It now needs the other voters.
+
+**By reading, not reproduced.** If a leader crashes between its election and the first saved positions, and its only voter loses that vote
+with an old disk, the term can get a second leader. The first would not detect that its last entries differ.
 
 **Cost.** While a member is down, each of those requests waits 10 ms and for a file sync on half of the stores, and every store
-syncs that file for each bound. If most stores then crash, new bounds wait up to 3 s. Two of three members no longer start
-without stores.
+syncs that file for each bound. If more than half of the stores are down too, they wait until the member or the stores return, or the
+member is removed. Two of three members no longer start without stores.
 
-**Tests.** `TestOldMetaDiskLosesNoAcknowledgedState`, `TestMetaRecoversFromPowerLossWithoutOneMember`.
+**Tests.** `TestOldMetaDiskLosesNoAcknowledgedState`, `TestMetaRecoversFromPowerLossWithoutOneMember`,
+`TestMetaSurvivesTheLossOfUnacknowledgedEntries`, `TestOldMetaDiskIsDetectedByOtherStores`, `TestOldDiskThatListsNoStoreDoesNotVote`,
+`TestMetaOutlivesStoresThatWereRepairedButNotRemoved`.

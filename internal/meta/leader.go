@@ -145,6 +145,7 @@ func (l *leader) runTicks(ctx context.Context) {
 		tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}}
 		tick.Sample.UptimeMs = l.clock.readUptimeMs()
 		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
+		l.markUnusedStores(current, tick.DownStores)
 		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
 		tick.IsFirstRangeReported = l.hasRangeReport.Load()
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {

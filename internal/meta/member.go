@@ -128,6 +128,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
+		DiscardsConflicts: true, // Every leader has the witnessed entries.
 	})
 	if err != nil || stored.AppliedIndex == 0 {
 		return err
@@ -196,7 +197,8 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 	return opened, err
 }
 
-// checkRecord lets a replaced member run until isExcluded, because the group may have no quorum without it.
+// checkRecord lets a replaced member run until isExcluded, because the group may have no quorum without it. record and
+// isExcluded come from an applied state, so both are committed.
 func (m *member) checkRecord(record *pb.NodeRecord, isExcluded bool) error {
 	switch {
 	case record == nil:
@@ -223,7 +225,8 @@ func newMemberAddressError(record *pb.NodeRecord, address string) error {
 			"start with an empty data directory to add a new member", record.NodeId, record.Address, address)
 }
 
-// deleteFormerData deletes the data of retired ids once the group has a quorum without them.
+// deleteFormerData deletes the data of each retired id that the applied membership lacks, once this member votes in it.
+// That membership is committed, so no quorum counts on the retired id, and this member has every earlier entry.
 func (m *member) deleteFormerData() error {
 	membership := m.machine.getState().Membership
 	for _, formerID := range m.server.directory.GetIdentity().FormerNodeIDs {

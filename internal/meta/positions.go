@@ -74,8 +74,7 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 			}
 		}
 		hasWaited := slices.ContainsFunc(answers, probe.GetIsLeader) || !time.Now().Before(deadline)
-		if all, _ := listWitnesses(m.getNewestState()); isNew || m.hasStoreMajority() && (hasWaited || len(all) > 0) ||
-			hasWaited && m.hasEnoughVoters(answers) {
+		if isNew || m.hasStoreMajority() || hasWaited && m.hasEnoughVoters(answers) {
 			return ctx.Err()
 		}
 		if err := retry.Sleep(ctx, probeInterval); err != nil {
@@ -84,35 +83,32 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 	}
 }
 
-// hasEnoughVoters reports whether every majority of the voters includes a peer that is among answers.
+// hasEnoughVoters reports whether every majority of the voters includes a peer that is among answers. A sole
+// voter needs none if there is no witness to ask.
 func (m *member) hasEnoughVoters(answers []probe) bool {
-	membership := m.getNewestState().Membership
+	newest := m.getNewestState()
+	membership, hasWitnesses := newest.Membership, len(listWitnesses(newest)) > 0
 	for _, voters := range [][]kv.ReplicaID{membership.GetVoters(), membership.GetOutgoingVoters()} {
 		unanswered := slices.DeleteFunc(slices.Clone(voters), func(voter kv.ReplicaID) bool {
 			return slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == kv.GetNodeID(voter) })
 		})
-		if len(unanswered) > len(voters)/2 {
+		if len(unanswered) > len(voters)/2 && (len(voters) > 1 || hasWitnesses) {
 			return false
 		}
 	}
 	return membership != nil
 }
 
-// hasStoreMajority reports whether a majority of all stores, or of those that were up, has found the log current. A
-// cluster that has never had a store needs none.
+// hasStoreMajority reports whether a majority of the witnesses has found the log current. It is false without
+// witnesses, because an old disk may lack the registration of every store.
 func (m *member) hasStoreMajority() bool {
-	hasMajority := func(stores []*pb.NodeRecord) bool {
-		answerCount := 0
-		for _, store := range stores {
-			if hasAnswered, _ := m.diskCheck.storeAnswers.Load(store.NodeId); hasAnswered == true {
-				answerCount++
-			}
+	witnesses, answerCount := listWitnesses(m.getNewestState()), 0
+	for _, store := range witnesses {
+		if hasAnswered, _ := m.diskCheck.storeAnswers.Load(store.NodeId); hasAnswered == true {
+			answerCount++
 		}
-		return answerCount > len(stores)/2
 	}
-	newest := m.getNewestState()
-	all, up := listWitnesses(newest)
-	return newest.AppliedIndex > 0 && (len(all) == 0 || hasMajority(all) || hasMajority(up))
+	return answerCount > len(witnesses)/2
 }
 
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.
@@ -123,8 +119,7 @@ func (m *member) isPeerDispensable(kv.NodeID) bool {
 
 // askStores calls the stores that have not answered yet, in the background. An answer may stop the member.
 func (m *member) askStores() {
-	all, _ := listWitnesses(m.getNewestState())
-	for _, store := range all {
+	for _, store := range listWitnesses(m.getNewestState()) {
 		if _, isAsked := m.diskCheck.storeAnswers.LoadOrStore(store.NodeId, false); isAsked {
 			continue
 		}

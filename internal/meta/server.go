@@ -83,9 +83,7 @@ func NewServer(config node.Config) (*Server, error) {
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
 	err := s.runMember(ctx)
-	// Only an entry that was not witnessed, and so not acknowledged, can be in conflict.
-	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, multiraft.ErrLogConflict) ||
-		errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
+	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
 		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
 		if err = s.directory.RetireNodeID(); err == nil {
 			err = s.runMember(ctx)

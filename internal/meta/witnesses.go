@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 
 // A restarted member votes without an absent voter once a majority of the stores has found its log position current.
 // That is safe because the leader acknowledges an entry only when it is witnessed: every voter has it, or half of the
-// stores have saved log positions that cover it. While fewer stores are up, all of those must have.
+// stores have saved log positions that cover it.
 
 const (
 	// voterWaitDuration is how long an entry waits for the last voter before the leader turns to the stores.
@@ -29,18 +28,24 @@ type witnessState struct {
 	witnessedIndex atomic.Uint64
 }
 
-// listWitnesses returns the stores that have run and are not retired, and those of them that are up.
-func listWitnesses(current state.State) (all, up []*pb.NodeRecord) {
-	downNodeIDs := current.ListDownStoreIDs()
+// listWitnesses returns the stores that have run and are not retired, without those that are down and unused. Other
+// stores count while they are down: a restarted member may reach only those.
+func listWitnesses(current state.State) (witnesses []*pb.NodeRecord) {
 	for record := range current.ListStores() {
-		if state.IsRetired(record) || current.GetPosition(record.NodeId) == nil {
-			continue
-		}
-		if all = append(all, record); !slices.Contains(downNodeIDs, record.NodeId) {
-			up = append(up, record)
+		if !state.IsRetired(record) && current.GetPosition(record.NodeId) != nil &&
+			!current.FindDownStore(record.NodeId).GetIsUnused() {
+			witnesses = append(witnesses, record)
 		}
 	}
-	return all, up
+	return witnesses
+}
+
+// markUnusedStores sets IsUnused in the stores of a tick. The mark lasts while the store is down, since it then gets no
+// replicas.
+func (l *leader) markUnusedStores(current state.State, downStores []*pb.DownStore) {
+	for _, store := range downStores {
+		store.IsUnused = current.FindDownStore(store.NodeId).GetIsUnused() || l.directory.IsStoreUnused(store.NodeId)
+	}
 }
 
 // requireWitnesses is requireLeader for a request whose effect must survive an old disk.
@@ -81,14 +86,14 @@ func (l *leader) runWitnessRound() {
 	defer l.witnesses.isRoundActive.Store(false)
 	current := l.getState()
 	positions := l.listMemberPositions() // They cover the acknowledgements of every entry of current.
-	all, up := listWitnesses(current)
+	all := listWitnesses(current)
 	results := make(chan error, len(all))
 	for _, store := range all {
 		if !l.host.StartGoroutine(func() { results <- l.exchangePositions(store, positions) }) {
 			return
 		}
 	}
-	missingCount := min(len(up), (len(all)+1)/2)
+	missingCount := (len(all) + 1) / 2
 	for remainingCount := len(all); missingCount > 0 && remainingCount >= missingCount; remainingCount-- {
 		if <-results == nil {
 			missingCount--

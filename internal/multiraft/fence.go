@@ -67,15 +67,15 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]bool, error) {
 		f.fences[fence.NodeId] = fence
 		h.getPeer(fence.NodeId).isFenced.Store(true)
 	}
-	isRequired := map[kv.NodeID]bool{}
+	isRequired, isLogComplete := map[kv.NodeID]bool{}, h.applyStopRecord(response.Record.GetVersion())
 	for _, other := range response.Peers {
 		if err := h.CheckPosition(other.Fence.GetPeerPosition()); err != nil {
 			return nil, err
 		}
-		isFenced := f.fences[other.NodeId] != nil ||
+		isCovered := isLogComplete || f.fences[other.NodeId] != nil ||
 			other.Fence != nil && len(h.listUnreachedEnds(indexLogEnds(other.Fence.UncommittedEnds))) == 0
 		if h.openedPosition.Incarnation != 0 || response.Record.GetVersion() != 0 {
-			isRequired[other.NodeId] = !isFenced || slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId)
+			isRequired[other.NodeId] = !isCovered || slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId)
 		}
 	}
 	return isRequired, h.CheckPosition(response.RecordedPosition)

@@ -51,6 +51,7 @@ type Group struct {
 	isRemoved        bool
 	isRemovalPending bool // See removeAfterApply.
 	isExcluded       bool // The replica committed its own removal as leader, and applies nothing more.
+	hasDiverged      bool // The replica takes no entries until it has installed a snapshot.
 	needsReply       bool // A message other than a commit notice was stepped since the last Ready.
 	hasAddedGroups   bool // AddGroup was called while the replica applied an entry.
 
@@ -165,11 +166,16 @@ func (g *Group) attachStateMachine(checkpoint Checkpoint, stateMachine StateMach
 		g.term, g.vote = checkpoint.Term, 0
 		g.log.SetHardState(g.term, g.vote, g.commit)
 	}
-	if firstIndex, _ := g.log.FirstIndex(); firstIndex > checkpoint.Index+1 {
+	if firstIndex, _ := g.log.FirstIndex(); firstIndex > checkpoint.Index+1 && !g.hasDiverged {
 		g.checkError(fmt.Errorf("%w: checkpoint_index=%d first_index=%d", ErrStaleDisk, checkpoint.Index, firstIndex))
 		return
 	}
-	if !g.containsEntry(checkpoint.Index, checkpoint.Term) {
+	hasEntry := g.containsEntry(checkpoint.Index, checkpoint.Term)
+	if g.hasDiverged || !hasEntry {
+		g.commit, g.hasDiverged = min(g.commit, checkpoint.Index), false
+		g.log.SetHardState(g.term, g.vote, g.commit)
+	}
+	if !hasEntry {
 		g.log.Reset(checkpoint.Index, checkpoint.Term)
 	}
 	g.log.SetHardState(g.term, g.vote, max(g.commit, checkpoint.Index))

@@ -45,6 +45,11 @@ type Config struct {
 	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without
 	// it, a restarted node requires an answer from every peer in its memberships.
 	UpdateFences func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error)
+	// StopRecord is the result of GetStopRecord in the node's previous process, or nil. It requires UpdateFences.
+	StopRecord *pb.StopRecord
+	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
+	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
+	DiscardsConflicts bool
 	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
 	// used only without UpdateFences, and must not block.
 	IsPeerDispensable func(nodeID kv.NodeID) bool

@@ -93,7 +93,7 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 			m.index = g.commit // See recordLeaderCommit.
 		}
 	case raftpb.MsgHeartbeatResp:
-		m.commit, m.reject = g.commit, g.stateMachine == nil
+		m.commit, m.reject = g.commit, g.stateMachine == nil || g.hasDiverged
 	case raftpb.MsgTransferLeader:
 		return // Raft forwards the request of a leader that was deposed in the same turn.
 	}

@@ -210,13 +210,18 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 		return false, ErrReplicaRemoved
 	}
 	g.handleReady()
+	if g.term != s.start.LeaderTerm || g.isLeader() {
+		return false, errSnapshotObsolete
+	}
+	g.compareCommittedEntry(s.start.FromReplicaId, s.checkpoint.Index, s.checkpoint.Term)
 	firstIndex, _ := g.log.FirstIndex()
 	switch {
-	case g.term != s.start.LeaderTerm || g.isLeader():
-		return false, errSnapshotObsolete
+	case g.hasDiverged && !g.mayRevertTo(s.checkpoint):
+		return false, ErrLogConflict
 	case g.hasUnappliedCommits():
 		// One of them may create a group, whose data the snapshot lacks.
 		return false, fmt.Errorf("replica has applied_index=%d and must first reach commit=%d", g.appliedIndex, g.commit)
+	case g.hasDiverged:
 	case g.stateMachine != nil:
 		return s.checkpoint.Index > g.commit && !g.containsEntry(s.checkpoint.Index, s.checkpoint.Term), nil
 	case firstIndex > s.checkpoint.Index+1:

@@ -94,7 +94,7 @@ func (g *Group) handleMessage(m *message) {
 			return
 		}
 	}
-	if m.kind == raftpb.MsgApp && !g.checkError(g.checkCommittedPrefix(m)) {
+	if m.kind == raftpb.MsgApp && !g.admitAppend(m) {
 		return
 	}
 	if (m.kind == raftpb.MsgApp || m.kind == raftpb.MsgHeartbeat) && m.term >= g.term {

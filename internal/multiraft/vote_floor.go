@@ -1,9 +1,6 @@
 package multiraft
 
 import (
-	"errors"
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -14,10 +11,6 @@ import (
 // after those syncs. The peers' logs still hold the lost entries. So until its log has reached the ends that its peers
 // reported, which are its floors, a restarted node helps to elect only a replica whose log is as recent, and follows no
 // leader of an earlier term.
-
-// ErrLogConflict reports that a leader lacks an entry that this replica knows to be committed. The leader was elected
-// by a node that had lost the entry, so this disk may hold the only copy.
-var ErrLogConflict = errors.New("the leader's log conflicts with a committed entry")
 
 func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
 	h.log.VisitLogEnds(func(groupID, replicaID, term, index uint64) {
@@ -132,30 +125,6 @@ func (g *Group) mayHaveVoted(request *message) bool {
 		}
 	}
 	return false
-}
-
-// checkCommittedPrefix returns ErrLogConflict if the append m contradicts an entry at or below the commit index.
-// Package raft acknowledges such an append without comparing terms.
-func (g *Group) checkCommittedPrefix(m *message) error {
-	if m.term < g.term || m.index > g.commit {
-		return nil
-	}
-	// By the log matching property, the last common index decides.
-	index, term := min(m.index+uint64(len(m.entries)), g.commit), m.logTerm
-	if index > m.index {
-		term = m.entries[index-m.index-1].GetTerm()
-	}
-	localTerm, err := g.log.Term(index)
-	if err != nil { // The entry is truncated, and its term was at most that of the commit index.
-		localTerm, _ = g.log.Term(g.commit)
-		localTerm = min(localTerm, term)
-	}
-	if localTerm == term {
-		return nil
-	}
-	return fmt.Errorf("%w: index=%d has term=%d here and term=%d on node_id=%d: keep this data directory, which may "+
-		"hold the only copy of acknowledged writes, and start the node on an empty one",
-		ErrLogConflict, index, localTerm, term, kv.GetNodeID(m.from))
 }
 
 // newVoteRequest puts the version of the candidate's voters in the commit field, which package raft does not use.

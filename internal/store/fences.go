@@ -8,11 +8,31 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+const stopRecordFile = "stop-record"
+
 // updateFences implements multiraft.Config.UpdateFences.
 func (s *store) updateFences(ctx context.Context, request *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
 	request.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response := new(pb.UpdateFencesResponse)
 	return response, s.meta.Call(ctx, transport.MethodUpdateFences, request, response)
+}
+
+// loadStopRecord returns nil if the file is absent or unreadable. The store then asks its peers, as after a crash.
+func (s *store) loadStopRecord() *pb.StopRecord {
+	record := new(pb.StopRecord)
+	if content, err := s.directory.ReadFile(stopRecordFile); err != nil || record.UnmarshalVT(content) != nil {
+		return nil
+	}
+	return record
+}
+
+// saveStopRecord must follow the Close of a host that has started.
+func (s *store) saveStopRecord() error {
+	content, err := s.host.GetStopRecord().MarshalVT()
+	if err != nil {
+		return err
+	}
+	return s.directory.WriteFile(stopRecordFile, content)
 }
 
 // checkAwaitedPeers returns an error while a replica is suspended.

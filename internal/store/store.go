@@ -135,6 +135,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,
+		StopRecord:        s.loadStopRecord(),
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 		GetReadDelay:      engineFS.GetReadDelay, DecodeSplit: s.decodeSplit,
 	})
@@ -216,6 +217,9 @@ func (s *store) closeComponents() {
 	var err error
 	if s.host != nil {
 		err = s.host.Close() // Ends the waits of the handlers.
+	}
+	if err == nil && s.isStopping.Load() {
+		err = s.saveStopRecord()
 	}
 	s.listener.Close() // Waits for the handlers.
 	s.tasks.Wait()

@@ -153,6 +153,67 @@ func (x *FenceRecord) GetPendingNodeIds() []uint32 {
 	return nil
 }
 
+// StopRecord is what a store saves on its own disk after a graceful stop.
+type StopRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FenceVersion  uint64                 `protobuf:"varint,1,opt,name=fence_version,json=fenceVersion,proto3" json:"fence_version,omitempty"` // Of its FenceRecord.
+	Position      *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	PeerPositions []*LogPosition         `protobuf:"bytes,3,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopRecord) Reset() {
+	*x = StopRecord{}
+	mi := &file_perkvpb_fence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopRecord) ProtoMessage() {}
+
+func (x *StopRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_fence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopRecord.ProtoReflect.Descriptor instead.
+func (*StopRecord) Descriptor() ([]byte, []int) {
+	return file_perkvpb_fence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StopRecord) GetFenceVersion() uint64 {
+	if x != nil {
+		return x.FenceVersion
+	}
+	return 0
+}
+
+func (x *StopRecord) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *StopRecord) GetPeerPositions() []*LogPosition {
+	if x != nil {
+		return x.PeerPositions
+	}
+	return nil
+}
+
 // UpdateFencesRequest replaces the record of node_id if its version is record.version. Without record, it only reads.
 type UpdateFencesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -166,7 +227,7 @@ type UpdateFencesRequest struct {
 
 func (x *UpdateFencesRequest) Reset() {
 	*x = UpdateFencesRequest{}
-	mi := &file_perkvpb_fence_proto_msgTypes[2]
+	mi := &file_perkvpb_fence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +239,7 @@ func (x *UpdateFencesRequest) String() string {
 func (*UpdateFencesRequest) ProtoMessage() {}
 
 func (x *UpdateFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_fence_proto_msgTypes[2]
+	mi := &file_perkvpb_fence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +252,7 @@ func (x *UpdateFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFencesRequest.ProtoReflect.Descriptor instead.
 func (*UpdateFencesRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_fence_proto_rawDescGZIP(), []int{2}
+	return file_perkvpb_fence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UpdateFencesRequest) GetNodeId() uint32 {
@@ -233,7 +294,7 @@ type StorePeer struct {
 
 func (x *StorePeer) Reset() {
 	*x = StorePeer{}
-	mi := &file_perkvpb_fence_proto_msgTypes[3]
+	mi := &file_perkvpb_fence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +306,7 @@ func (x *StorePeer) String() string {
 func (*StorePeer) ProtoMessage() {}
 
 func (x *StorePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_fence_proto_msgTypes[3]
+	mi := &file_perkvpb_fence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +319,7 @@ func (x *StorePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorePeer.ProtoReflect.Descriptor instead.
 func (*StorePeer) Descriptor() ([]byte, []int) {
-	return file_perkvpb_fence_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_fence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StorePeer) GetNodeId() uint32 {
@@ -288,7 +349,7 @@ type UpdateFencesResponse struct {
 
 func (x *UpdateFencesResponse) Reset() {
 	*x = UpdateFencesResponse{}
-	mi := &file_perkvpb_fence_proto_msgTypes[4]
+	mi := &file_perkvpb_fence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +361,7 @@ func (x *UpdateFencesResponse) String() string {
 func (*UpdateFencesResponse) ProtoMessage() {}
 
 func (x *UpdateFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_fence_proto_msgTypes[4]
+	mi := &file_perkvpb_fence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +374,7 @@ func (x *UpdateFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFencesResponse.ProtoReflect.Descriptor instead.
 func (*UpdateFencesResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_fence_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_fence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateFencesResponse) GetIsApplied() bool {
@@ -361,7 +422,7 @@ type DeclareNodeLostRequest struct {
 
 func (x *DeclareNodeLostRequest) Reset() {
 	*x = DeclareNodeLostRequest{}
-	mi := &file_perkvpb_fence_proto_msgTypes[5]
+	mi := &file_perkvpb_fence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +434,7 @@ func (x *DeclareNodeLostRequest) String() string {
 func (*DeclareNodeLostRequest) ProtoMessage() {}
 
 func (x *DeclareNodeLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_fence_proto_msgTypes[5]
+	mi := &file_perkvpb_fence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +447,7 @@ func (x *DeclareNodeLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareNodeLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareNodeLostRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_fence_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_fence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeclareNodeLostRequest) GetNodeId() uint32 {
@@ -409,7 +470,12 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
 	"\x06fences\x18\x03 \x03(\v2\x18.perkv.cluster.PeerFenceR\x06fences\x12(\n" +
-	"\x10pending_node_ids\x18\x04 \x03(\rR\x0ependingNodeIds\"\xc2\x01\n" +
+	"\x10pending_node_ids\x18\x04 \x03(\rR\x0ependingNodeIds\"\xac\x01\n" +
+	"\n" +
+	"StopRecord\x12#\n" +
+	"\rfence_version\x18\x01 \x01(\x04R\ffenceVersion\x126\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12A\n" +
+	"\x0epeer_positions\x18\x03 \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\"\xc2\x01\n" +
 	"\x13UpdateFencesRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x122\n" +
 	"\x06record\x18\x02 \x01(\v2\x1a.perkv.cluster.FenceRecordR\x06record\x126\n" +
@@ -440,32 +506,35 @@ func file_perkvpb_fence_proto_rawDescGZIP() []byte {
 	return file_perkvpb_fence_proto_rawDescData
 }
 
-var file_perkvpb_fence_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_perkvpb_fence_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_perkvpb_fence_proto_goTypes = []any{
 	(*PeerFence)(nil),              // 0: perkv.cluster.PeerFence
 	(*FenceRecord)(nil),            // 1: perkv.cluster.FenceRecord
-	(*UpdateFencesRequest)(nil),    // 2: perkv.cluster.UpdateFencesRequest
-	(*StorePeer)(nil),              // 3: perkv.cluster.StorePeer
-	(*UpdateFencesResponse)(nil),   // 4: perkv.cluster.UpdateFencesResponse
-	(*DeclareNodeLostRequest)(nil), // 5: perkv.cluster.DeclareNodeLostRequest
-	(*LogPosition)(nil),            // 6: perkv.cluster.LogPosition
-	(*RaftLogEnd)(nil),             // 7: perkv.cluster.RaftLogEnd
+	(*StopRecord)(nil),             // 2: perkv.cluster.StopRecord
+	(*UpdateFencesRequest)(nil),    // 3: perkv.cluster.UpdateFencesRequest
+	(*StorePeer)(nil),              // 4: perkv.cluster.StorePeer
+	(*UpdateFencesResponse)(nil),   // 5: perkv.cluster.UpdateFencesResponse
+	(*DeclareNodeLostRequest)(nil), // 6: perkv.cluster.DeclareNodeLostRequest
+	(*LogPosition)(nil),            // 7: perkv.cluster.LogPosition
+	(*RaftLogEnd)(nil),             // 8: perkv.cluster.RaftLogEnd
 }
 var file_perkvpb_fence_proto_depIdxs = []int32{
-	6, // 0: perkv.cluster.PeerFence.peer_position:type_name -> perkv.cluster.LogPosition
-	7, // 1: perkv.cluster.PeerFence.uncommitted_ends:type_name -> perkv.cluster.RaftLogEnd
-	0, // 2: perkv.cluster.FenceRecord.fences:type_name -> perkv.cluster.PeerFence
-	1, // 3: perkv.cluster.UpdateFencesRequest.record:type_name -> perkv.cluster.FenceRecord
-	6, // 4: perkv.cluster.UpdateFencesRequest.position:type_name -> perkv.cluster.LogPosition
-	0, // 5: perkv.cluster.StorePeer.fence:type_name -> perkv.cluster.PeerFence
-	1, // 6: perkv.cluster.UpdateFencesResponse.record:type_name -> perkv.cluster.FenceRecord
-	6, // 7: perkv.cluster.UpdateFencesResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	3, // 8: perkv.cluster.UpdateFencesResponse.peers:type_name -> perkv.cluster.StorePeer
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: perkv.cluster.PeerFence.peer_position:type_name -> perkv.cluster.LogPosition
+	8,  // 1: perkv.cluster.PeerFence.uncommitted_ends:type_name -> perkv.cluster.RaftLogEnd
+	0,  // 2: perkv.cluster.FenceRecord.fences:type_name -> perkv.cluster.PeerFence
+	7,  // 3: perkv.cluster.StopRecord.position:type_name -> perkv.cluster.LogPosition
+	7,  // 4: perkv.cluster.StopRecord.peer_positions:type_name -> perkv.cluster.LogPosition
+	1,  // 5: perkv.cluster.UpdateFencesRequest.record:type_name -> perkv.cluster.FenceRecord
+	7,  // 6: perkv.cluster.UpdateFencesRequest.position:type_name -> perkv.cluster.LogPosition
+	0,  // 7: perkv.cluster.StorePeer.fence:type_name -> perkv.cluster.PeerFence
+	1,  // 8: perkv.cluster.UpdateFencesResponse.record:type_name -> perkv.cluster.FenceRecord
+	7,  // 9: perkv.cluster.UpdateFencesResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	4,  // 10: perkv.cluster.UpdateFencesResponse.peers:type_name -> perkv.cluster.StorePeer
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_fence_proto_init() }
@@ -481,7 +550,7 @@ func file_perkvpb_fence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_fence_proto_rawDesc), len(file_perkvpb_fence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

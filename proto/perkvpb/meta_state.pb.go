@@ -417,6 +417,7 @@ type DownStore struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	NodeId                uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	LastHeartbeatUptimeMs uint64                 `protobuf:"varint,2,opt,name=last_heartbeat_uptime_ms,json=lastHeartbeatUptimeMs,proto3" json:"last_heartbeat_uptime_ms,omitempty"`
+	IsUnused              bool                   `protobuf:"varint,3,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"` // No range has a replica on the store.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -463,6 +464,13 @@ func (x *DownStore) GetLastHeartbeatUptimeMs() uint64 {
 		return x.LastHeartbeatUptimeMs
 	}
 	return 0
+}
+
+func (x *DownStore) GetIsUnused() bool {
+	if x != nil {
+		return x.IsUnused
+	}
+	return false
 }
 
 // PlacementGroup is a set of stores that may share ranges.
@@ -1566,10 +1574,11 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x04hold\x18\x03 \x01(\v2\x19.perkv.cluster.HoldRecordR\x04hold\"L\n" +
 	"\x0fTimestampSample\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x04R\buptimeMs\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"]\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"z\n" +
 	"\tDownStore\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x127\n" +
-	"\x18last_heartbeat_uptime_ms\x18\x02 \x01(\x04R\x15lastHeartbeatUptimeMs\"+\n" +
+	"\x18last_heartbeat_uptime_ms\x18\x02 \x01(\x04R\x15lastHeartbeatUptimeMs\x12\x1b\n" +
+	"\tis_unused\x18\x03 \x01(\bR\bisUnused\"+\n" +
 	"\x0ePlacementGroup\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"G\n" +
 	"\x0ePlacementLayer\x125\n" +

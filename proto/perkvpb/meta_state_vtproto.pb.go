@@ -133,6 +133,7 @@ func (m *DownStore) CloneVT() *DownStore {
 	r := new(DownStore)
 	r.NodeId = m.NodeId
 	r.LastHeartbeatUptimeMs = m.LastHeartbeatUptimeMs
+	r.IsUnused = m.IsUnused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -760,6 +761,9 @@ func (this *DownStore) EqualVT(that *DownStore) bool {
 		return false
 	}
 	if this.LastHeartbeatUptimeMs != that.LastHeartbeatUptimeMs {
+		return false
+	}
+	if this.IsUnused != that.IsUnused {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1972,6 +1976,16 @@ func (m *DownStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnused {
+		i--
+		if m.IsUnused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LastHeartbeatUptimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHeartbeatUptimeMs))
@@ -3229,6 +3243,9 @@ func (m *DownStore) SizeVT() (n int) {
 	}
 	if m.LastHeartbeatUptimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHeartbeatUptimeMs))
+	}
+	if m.IsUnused {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4512,6 +4529,26 @@ func (m *DownStore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7846,6 +7883,26 @@ func (m *DownStore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

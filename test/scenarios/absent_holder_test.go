@@ -1,14 +1,12 @@
 package scenarios
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
@@ -242,24 +240,138 @@ func TestMetaRecoversFromPowerLossWithoutOneMember(t *testing.T) {
 	})
 }
 
-// TestOldMetaDiskIsDetectedByOtherStores creates a hold while most stores are down, and restarts the old disk beside
-// only those stores.
+// TestOldMetaDiskIsDetectedByOtherStores tries to create a hold while most stores are down, and restarts the old disk
+// beside only those stores.
 func TestOldMetaDiskIsDetectedByOtherStores(t *testing.T) {
-	var violation error
-	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
-		stores := s.ListStores()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		stores, ts := s.ListStores(), client.Timestamp(s.GetTimestamp())
 		stores[0].Kill()
 		stores[1].Kill()
 		time.Sleep(4 * time.Second)
-		_, followers := rollBackMetaFollower(s, func() {
-			s.Require(s.Client.CreateHold(s.WithTimeout(time.Minute), "report", client.Timestamp(s.GetTimestamp()), time.Hour))
+		var holdError error
+		leader, followers := rollBackMetaFollower(s, func() {
+			holdError = s.Client.CreateHold(s.WithTimeout(10*time.Second), "report", ts, time.Hour)
 		})
 		stores[2].Kill()
 		s.RestartNodes(append(followers, stores[:2]...)...)
-		if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil && len(status.Holds) == 0 {
-			violation = errors.New("the status lacks the acknowledged hold")
+		if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil && holdError == nil &&
+			!slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" }) {
+			t.Error("the status lacks the acknowledged hold")
+		}
+		s.RestartNodes(leader, stores[2])
+	})
+}
+
+func TestMetaOutlivesStoresThatWereRepairedButNotRemoved(t *testing.T) {
+	config := testcluster.Config{StoreCount: 7, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 3000}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		dead := s.ListStores()[:4]
+		for _, store := range dead {
+			store.Kill()
+			time.Sleep(10 * time.Second)
+		}
+		members := s.ListMetaMembers()
+		members[0].Kill()
+		s.RestartNodes(members[1:]...)
+		s.RequireDuration(8*time.Second, func() { s.SetValues("new", "a") })
+		s.RestartNodes(append(dead, members[0])...)
+	})
+}
+
+// TestMetaSurvivesTheLossOfUnacknowledgedEntries rolls a follower back by entries that no store has witnessed. The former
+// leader then proves that the follower's disk is old, and has itself applied entries that the new leader lacks.
+func TestMetaSurvivesTheLossOfUnacknowledgedEntries(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		leaderID, followers := s.FindNodeID(leader), scenario.ExcludeNodes(s.ListMetaMembers(), leader)
+		followers[1].Kill()
+		time.Sleep(2 * time.Second)
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			isDropped := frame.Method == transport.MethodStoreHeartbeat || frame.Method == transport.MethodGetMetaPositions
+			return simnet.Action{Drop: isDropped}
+		})
+		time.Sleep(10 * time.Millisecond)
+		oldDisk := followers[0].CopyDisk()
+		time.Sleep(time.Second)
+		s.Network.IsolateHost(leader.Name)
+		followers[0].RestoreDisk(oldDisk)
+		s.Network.SetFilter(nil)
+		s.RestartNodes(followers...)
+		s.CheckValues()
+		s.Network.HealPartitions()
+		time.Sleep(absenceDuration)
+		s.Require(s.WaitUntilHealthy(s.WithTimeout(absenceDuration)))
+		if nodeID := s.FindNodeID(leader); nodeID != leaderID {
+			t.Errorf("the former leader has node_id=%d: expected node_id=%d", nodeID, leaderID)
 		}
 	})
-	knownbug.ExpectFailure(t, "a meta change made while most stores are down can be lost with an old meta disk", violation)
+}
+
+// stopClusterGracefully stops meta first, so that the stores can record no fences.
+func stopClusterGracefully(s *scenario.Scenario, stores ...*testcluster.Node) {
+	for _, n := range append(s.ListMetaMembers(), stores...) {
+		s.Require(n.Stop())
+	}
+}
+
+func TestGracefullyStoppedClusterStartsWithoutOneStore(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		leader := s.FindLeader("a")
+		stopClusterGracefully(s, s.ListStores()...)
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), leader)...)
+		s.RequireDuration(8*time.Second, s.CheckValues)
+		s.Require(leader.Start())
+	})
+}
+
+// TestGracefulStopOfTheHolderHidesNoOldDisk lets the holder start alone after its graceful stop, and fence the store with
+// the old disk without having heard from it.
+func TestGracefulStopOfTheHolderHidesNoOldDisk(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		holder, damaged, lagging := findReplicaStores(s)
+		lagging.Kill()
+		time.Sleep(2 * time.Second)
+		dropHeartbeats(s)
+		time.Sleep(10 * time.Millisecond)
+		oldDisk := damaged.CopyDisk()
+		s.SetValues("new", "a")
+		damaged.RestoreDisk(oldDisk)
+		for _, member := range s.ListMetaMembers() {
+			member.Kill()
+		}
+		s.Require(holder.Stop())
+		s.Network.SetFilter(nil)
+		s.RestartNodes(append(s.ListMetaMembers(), holder)...)
+		time.Sleep(10 * time.Second)
+		holder.Kill()
+		s.RestartNodes(damaged, lagging)
+		requireUnavailableKey(s, "a")
+		s.Require(holder.Start())
+	})
+}
+
+func TestOldImageOfAGracefulStopDoesNotVote(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		holder, damaged, lagging := findReplicaStores(s)
+		lagging.Kill()
+		time.Sleep(2 * time.Second)
+		stopClusterGracefully(s, damaged, holder)
+		oldDisk := damaged.CopyDisk()
+		dropHeartbeats(s)
+		s.RestartNodes(append(s.ListMetaMembers(), holder, damaged)...)
+		time.Sleep(10 * time.Second)
+		holder.Kill()
+		damaged.RestoreDisk(oldDisk)
+		s.Network.SetFilter(nil)
+		s.RestartNodes(damaged, lagging)
+		requireUnavailableKey(s, "a")
+		s.Require(holder.Start())
+	})
 }

@@ -58,8 +58,14 @@ func (s State) ListDownStoreIDs() (nodeIDs []kv.NodeID) {
 	return nodeIDs
 }
 
-func (s State) isStoreDown(nodeID kv.NodeID) bool {
-	return slices.ContainsFunc(s.DownStores, func(store *pb.DownStore) bool { return store.NodeId == nodeID })
+// FindDownStore returns nil unless the store nodeID was down at the last tick.
+func (s State) FindDownStore(nodeID kv.NodeID) *pb.DownStore {
+	for _, store := range s.DownStores {
+		if store.NodeId == nodeID {
+			return store
+		}
+	}
+	return nil
 }
 
 // CheckStoreID returns an error unless nodeID was allocated to a store.
@@ -101,7 +107,7 @@ func (d Draft) declareNodeLost(nodeID kv.NodeID) error {
 	if err := d.CheckStoreID(nodeID); err != nil {
 		return err
 	}
-	if !d.isStoreDown(nodeID) {
+	if d.FindDownStore(nodeID) == nil {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 			"store node_id=%d is not down: stop it, and wait until `perkv status` lists it as down", nodeID)
 	}
@@ -118,6 +124,6 @@ func (d Draft) addLostNode(nodeID kv.NodeID) {
 // clearReturnedNodes ends the declaration for each lost store that has returned or was removed.
 func (d Draft) clearReturnedNodes() {
 	d.LostNodeIds = slices.DeleteFunc(slices.Clone(d.LostNodeIds), func(nodeID kv.NodeID) bool {
-		return !d.IsReplacedStore(nodeID) && !d.isStoreDown(nodeID)
+		return !d.IsReplacedStore(nodeID) && d.FindDownStore(nodeID) == nil
 	})
 }

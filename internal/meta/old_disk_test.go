@@ -28,3 +28,24 @@ func TestMetaRecoversFromOldDisksOfAMajority(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "two of three meta members on old disks retire their ids, and meta stays down", violation)
 }
+
+func TestOldDiskThatListsNoStoreDoesNotVote(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.initializeCluster(nil)
+		time.Sleep(time.Second)
+		leader, followers := c.findMembers()
+		followers[1].crashProcess()
+		oldDisk := followers[0].copyDisk()
+		time.Sleep(2 * time.Second)
+		leader.crashProcess()
+		followers[0].crashProcess()
+		followers[0].disk = oldDisk
+		for _, follower := range followers {
+			follower.startProcess()
+		}
+		time.Sleep(30 * time.Second)
+		if followers[1].server.CheckHealth() == nil {
+			t.Error("the followers elected a leader: expected none without the holder of the lost entries")
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package multiraft
+
+import (
+	"github.com/perkv/perkv/internal/wal"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A graceful stop cannot record its fences if meta stops too. A StopRecord on the node's own disk then proves that the
+// log is complete. An old image may contain one as well, but every start raises the version of the FenceRecord before it
+// sends a message, which invalidates that StopRecord.
+
+// GetStopRecord returns the next process's Config.StopRecord. Call it after Close, on a host that has started with
+// Config.UpdateFences.
+func (h *Host) GetStopRecord() *pb.StopRecord {
+	return &pb.StopRecord{
+		FenceVersion: h.fencer.response.Load().Record.GetVersion(), Position: h.GetPosition(),
+		PeerPositions: h.ListPeerPositions(),
+	}
+}
+
+// applyStopRecord reports whether Config.StopRecord proves that the log has lost nothing since the last start. It then
+// restores the peers' positions, without which a later fence would hide a peer's old disk.
+func (h *Host) applyStopRecord(fenceVersion uint64) bool {
+	record := h.config.StopRecord
+	if record == nil || record.FenceVersion != fenceVersion || h.CheckPosition(record.Position) != nil {
+		return false
+	}
+	for _, position := range record.PeerPositions {
+		h.getPeer(position.NodeId).recordPosition(&frame{
+			position: wal.Position{Incarnation: position.Incarnation, Nonce: position.Nonce, Sequence: position.Sequence},
+		})
+	}
+	return true
+}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -184,23 +185,25 @@ func (l *leader) reconcileMembership(ctx context.Context) (err error) {
 func listMemberChanges(current state.State, pending []*pb.NodeRecord, answers memberAnswers) []placement.Step {
 	var downRemovals, additions, liveRemovals []placement.Step
 	var replacedID kv.NodeID
+	replacedVoterIDs := map[string]kv.NodeID{} // By address.
 	hasJoiningMember := false
 	for _, record := range pending {
 		switch nodeID := record.NodeId; {
-		case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
-			replacedID = nodeID
+		case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED && isVoter(current.Membership, nodeID):
+			replacedID, replacedVoterIDs[record.Address] = nodeID, nodeID
 		case record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE:
 			if hasJoiningMember = true; answers[nodeID] != nil {
 				additions = append(additions, placement.Step{AddNodeID: nodeID})
 			}
-		case answers[nodeID] == nil:
+		case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED, answers[nodeID] == nil:
 			downRemovals = append(downRemovals, placement.Step{RemoveNodeID: nodeID})
 		case checkRemainingVoters(current, answers, nodeID, true) == nil:
 			liveRemovals = append(liveRemovals, placement.Step{RemoveNodeID: nodeID})
 		}
 	}
-	for index := range additions {
-		additions[index].RemoveNodeID = replacedID
+	// An addition swaps with a replaced voter. Otherwise one machine would have two votes, and lose both in one fault.
+	for index, step := range additions {
+		additions[index].RemoveNodeID = cmp.Or(replacedVoterIDs[current.GetNode(step.AddNodeID).Address], replacedID)
 	}
 	if !hasJoiningMember && replacedID != 0 {
 		downRemovals = append(downRemovals, placement.Step{RemoveNodeID: replacedID})

@@ -65,7 +65,7 @@ type BatchResult struct {
 	CommitTS Timestamp
 	Sequence int // Order among the batches that share CommitTS.
 	// Values has, for each operation, its key's value after it, and nil for an absent key. Values itself is nil if the
-	// outcome had to be resolved.
+	// outcome had to be resolved. Equal values of one key may share their memory.
 	Values [][]byte
 }
 
@@ -209,8 +209,20 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 	if err != nil {
 		return BatchResult{}, err
 	}
-	for i, value := range result.Values { // They refer to the caller's memory and to each other.
-		result.Values[i] = bytes.Clone(value)
+	// The values refer to the caller's memory. Operations that leave a key unchanged share one copy.
+	type identity struct {
+		start *byte
+		size  int
+	}
+	copies := map[identity][]byte{}
+	for i, value := range result.Values {
+		if len(value) > 0 {
+			id := identity{&value[0], len(value)}
+			if copies[id] == nil {
+				copies[id] = slices.Clip(bytes.Clone(value))
+			}
+			result.Values[i] = copies[id]
+		}
 	}
 	result.CommitTS = commitTS
 	return result, nil

@@ -42,7 +42,11 @@ func (c *Coordinator) readKey(ctx context.Context, readTS kv.Timestamp, key []by
 	}{}
 	read.keys[0], read.request.SkipsPush = key, skipsPush
 	read.request.ReadTs, read.request.Keys, read.response.Values = readTS, read.keys[:], read.values[:0]
-	if err := c.router.CallKey(ctx, key, transport.MethodGet, &read.request, &read.response); err != nil {
+	response := chargeResponse(ctx, &read.response)
+	if err := c.router.CallKey(ctx, key, transport.MethodGet, &read.request, response); err != nil {
+		return nil, false, err
+	}
+	if _, err := unwrapResponse(response); err != nil {
 		return nil, false, err
 	}
 	if err := validateGetResponse(&read.response, 1); err != nil || !read.response.Found[0] {
@@ -79,13 +83,17 @@ func (c *Coordinator) GetValues(
 		newCall: func(keys [][]byte) routing.Call {
 			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground}
 			response := &pb.GetResponse{Values: make([][]byte, 0, len(keys))}
-			return routing.Call{Method: transport.MethodGet, Request: request, Response: response}
+			return routing.Call{Method: transport.MethodGet, Request: request, Response: chargeResponse(ctx, response)}
 		},
 		finishCall: func(keys [][]byte, call *routing.Call) ([][]byte, error) {
 			if call.Err != nil {
 				return nil, nil
 			}
-			response := call.Response.(*pb.GetResponse)
+			message, err := unwrapResponse(call.Response)
+			if err != nil {
+				return nil, err
+			}
+			response := message.(*pb.GetResponse)
 			if err := validateGetResponse(response, len(keys)); err != nil {
 				return nil, err
 			}
@@ -187,11 +195,14 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 		capacity = min(capacity, int(request.Limit))
 	}
 	page := &pb.ScanResponse{Keys: make([][]byte, 0, capacity), Values: make([][]byte, 0, capacity)}
-	call := routing.Call{Method: transport.MethodScan, Request: request, Response: page, Key: cursor.StartKey}
+	call := routing.Call{Method: transport.MethodScan, Request: request, Response: chargeResponse(ctx, page), Key: cursor.StartKey}
 	if cursor.IsReverse {
 		call.Key, call.IsReverse = cursor.EndKey, true
 	}
 	if err := c.router.Send(ctx, &call); err != nil {
+		return nil, err
+	}
+	if _, err := unwrapResponse(call.Response); err != nil {
 		return nil, err
 	}
 	if !cursor.IsKeyOnly && len(page.Values) != len(page.Keys) ||

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -30,6 +31,7 @@ var errRequestTooLarge = fmt.Errorf("%w: the request exceeds %d bytes", client.E
 type requestCharge struct {
 	inFlightSize *atomic.Int64
 	chargedSize  int64
+	readCharges  []*coordinator.ReadCharge
 }
 
 // requestChargeKey is the context key of the *requestCharge of a request.
@@ -46,6 +48,9 @@ func (c *requestCharge) chargeBytes(size int) error {
 func (c *requestCharge) releaseBytes() {
 	c.inFlightSize.Add(-c.chargedSize)
 	c.chargedSize = 0
+	for _, charge := range c.readCharges {
+		charge.Release()
+	}
 }
 
 func getRequiredRole(procedure string) security.Role {

@@ -24,9 +24,11 @@ func (s *service) ExecuteCalls(ctx context.Context, request *pb.ExecuteCallsRequ
 	results := make([]*pb.CallResult, len(request.Calls))
 	var calls sync.WaitGroup
 	for index, call := range request.Calls {
+		ctx, charge := s.startReads(ctx)
 		calls.Go(func() {
 			result, err := s.executeCall(ctx, call)
 			if err != nil {
+				charge.Release()
 				result.Response = newErrorResult(err)
 			}
 			results[index] = result

@@ -76,7 +76,8 @@ func describeUnaryMethod[Request, Response any](
 		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
-		ctx, cancel := s.limitTime(stream.Context())
+		ctx, _ := s.startReads(stream.Context())
+		ctx, cancel := s.limitTime(ctx)
 		defer cancel()
 		response, err := call(ctx, request)
 		if err != nil {

@@ -62,6 +62,9 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 		}
 		request = request.WithContext(ctx)
 		request.Body = body
+		if layout := getLayouts()[request.URL.Path]; layout != nil {
+			request.Body = &messageBody{meteredBody: body, layout: layout, contentType: request.Header.Get("Content-Type")}
+		}
 		mux.ServeHTTP(writer, request)
 	}
 }
@@ -96,6 +99,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 
 func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		ctx, _ = s.startReads(ctx)
 		ctx, cancel := s.limitTime(ctx)
 		defer cancel()
 		response, err := next(ctx, request) // It fails without starting the call if ctx has ended.

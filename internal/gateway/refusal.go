@@ -138,6 +138,11 @@ func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Me
 	case isCompressed:
 		return status.Error(codes.Unimplemented, "the request is compressed: expected no compression")
 	}
+	procedure, _ := grpc.Method(ctx)
+	charge := ctx.Value(requestChargeKey{}).(*requestCharge)
+	if err := charge.chargeDecoding(getLayouts()[procedure].EstimateOverhead(data)); err != nil {
+		return convertToStatus(err)
+	}
 	if err := proto.Unmarshal(data, message); err != nil {
 		return status.Errorf(codes.InvalidArgument, "decode the request: %v", err)
 	}

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 )
 
 const (
@@ -52,6 +53,7 @@ type service struct {
 	config       Config
 	transactions *transactionTable
 	inFlightSize atomic.Int64 // The sum of every requestCharge.
+	readBudget   coordinator.ReadBudget
 	client       atomic.Pointer[client.Client]
 	connectSlot  chan struct{} // Serializes config.Connect.
 }
@@ -64,6 +66,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.MaxBufferedSize = cmp.Or(config.MaxBufferedSize, 512<<20)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &service{config: config, transactions: newTransactionTable(config), connectSlot: make(chan struct{}, 1)}
+	s.readBudget.Limit = maxReadSize
 	defer s.releaseResources()
 
 	http1Server, http2Server, grpcServer := s.newHTTPServer(), s.newHTTPServer(), s.newGRPCServer()

@@ -7,6 +7,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/perkv/perkv/internal/coordinator"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -21,6 +23,7 @@ type storeService struct {
 	tikvpb.UnimplementedTikvServer
 	Config
 	epochRefusals epochRefusalTable
+	readBudget    coordinator.ReadBudget
 	probes        probeLimiter
 }
 

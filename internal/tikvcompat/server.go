@@ -16,7 +16,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"hash/maphash"
 	"log/slog"
 	"net"
@@ -32,15 +31,16 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/security"
 )
 
 const (
 	defaultRequestTimeout = 10 * time.Second
 	maxMessageSize        = 256 << 20 // Of a request, and of the rows of one response.
+	maxReadSize           = 384 << 20 // Of the rows of all responses. Encoding takes as much again.
 	maxStreamCount        = 1024      // Concurrent calls on one connection.
 	windowSize            = 4 << 20   // A fixed flow-control window saves gRPC's bandwidth probes.
 )
@@ -69,7 +69,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
 	pdpb.RegisterPDServer(server, driver)
-	tikvpb.RegisterTikvServer(server, &storeService{Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()}})
+	tikvpb.RegisterTikvServer(server, &storeService{
+		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
+		readBudget: coordinator.ReadBudget{Limit: maxReadSize},
+	})
 	etcd := &etcdService{driver: driver}
 	etcdserverpb.RegisterKVServer(server, etcd)
 	etcdserverpb.RegisterClusterServer(server, etcd)
@@ -95,29 +98,4 @@ func (c *Config) getCallerRole(ctx context.Context) security.Role {
 		}
 	}
 	return security.RoleNone
-}
-
-// messageCodec calls the generated methods of TiKV's messages directly, without the default codec's reflection.
-type messageCodec struct{}
-
-func (messageCodec) Name() string { return "proto" }
-
-func (messageCodec) Marshal(value any) ([]byte, error) {
-	switch message := value.(type) {
-	case interface{ Marshal() ([]byte, error) }:
-		return message.Marshal()
-	case proto.Message:
-		return proto.Marshal(message)
-	}
-	return nil, fmt.Errorf("cannot encode %T: expected a protobuf message", value)
-}
-
-func (messageCodec) Unmarshal(data []byte, value any) error {
-	switch message := value.(type) {
-	case interface{ Unmarshal([]byte) error }:
-		return message.Unmarshal(data)
-	case proto.Message:
-		return proto.Unmarshal(data, message)
-	}
-	return fmt.Errorf("cannot decode %T: expected a protobuf message", value)
 }

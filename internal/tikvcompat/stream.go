@@ -10,6 +10,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/perkv/perkv/internal/coordinator"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -38,6 +40,7 @@ type streamCommand struct {
 
 	startTime time.Time
 	cancel    context.CancelFunc
+	charge    *coordinator.ReadCharge // Released once the response is sent or discarded.
 }
 
 // commandStream runs the commands of one stream concurrently, and answers them in the order in which they finish.
@@ -69,6 +72,9 @@ func (s *storeService) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) err
 	c.fail(err)
 	c.mutex.Unlock()
 	c.workers.Wait()
+	for len(c.finished) > 0 {
+		(<-c.finished).charge.Release()
+	}
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
@@ -131,6 +137,7 @@ func (c *commandStream) startCommand(command *streamCommand) {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	command.startTime, command.cancel = time.Now(), cancel
+	ctx, command.charge = c.service.readBudget.StartCharge(ctx)
 	var element *list.Element
 	if command.request.GetCommit() == nil { // A cancelled commit would fail the stream (invariant 2).
 		element = c.evictable.PushBack(command)
@@ -143,6 +150,9 @@ func (c *commandStream) startCommand(command *streamCommand) {
 			c.mutex.Lock()
 			c.evictable.Remove(element)
 			c.mutex.Unlock()
+		}
+		if command.response.Size() < commandOverhead { // An error holds no rows, and must not wait for earlier responses.
+			command.charge.Release()
 		}
 		if err != nil {
 			c.fail(err)
@@ -166,7 +176,9 @@ func (c *commandStream) sendResponses() error {
 			Responses: make([]*commandResponse, 0, count), RequestIds: make([]uint64, 0, count),
 		}
 		responseSize, releasedSize := 0, int64(0)
+		charges := make([]*coordinator.ReadCharge, 0, maxResponseCount)
 		for ; ; command = <-c.finished {
+			charges = append(charges, command.charge)
 			message.Responses = append(message.Responses, command.response)
 			message.RequestIds = append(message.RequestIds, command.id)
 			responseSize, releasedSize = responseSize+command.response.Size(), releasedSize+command.size
@@ -174,7 +186,11 @@ func (c *commandStream) sendResponses() error {
 				break
 			}
 		}
-		if err := c.stream.Send(message); err != nil {
+		err := c.stream.Send(message)
+		for _, charge := range charges {
+			charge.Release()
+		}
+		if err != nil {
 			return err
 		}
 		c.capacity.Release(releasedSize)

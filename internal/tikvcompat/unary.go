@@ -13,6 +13,8 @@ import (
 func executeUnary[Response any](
 	ctx context.Context, s *storeService, request commandRequest, getResponse func(*commandResponse) Response,
 ) (Response, error) {
+	ctx, charge := s.readBudget.StartCharge(ctx)
+	defer charge.Release()
 	response, err := s.executeCommand(ctx, &request)
 	return getResponse(response), err
 }

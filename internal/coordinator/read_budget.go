@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// unchargedReplySize keeps large reads from starving small ones, whose memory a front end counts with their requests.
+const unchargedReplySize = 16 << 10
+
+// ReadBudget bounds the bytes that the calls of a front end have read from the stores and not yet passed on. A reply that
+// exceeds it is dropped as it arrives. Its call fails and frees its other replies, so some call always finishes.
+type ReadBudget struct {
+	Limit    int64
+	usedSize atomic.Int64
+}
+
+// ReadCharge is the part of a ReadBudget that one call uses.
+type ReadCharge struct {
+	budget *ReadBudget
+	size   atomic.Int64
+}
+
+type readChargeKey struct{}
+
+// StartCharge returns a context whose reads are charged to the result. The caller calls Release.
+func (b *ReadBudget) StartCharge(ctx context.Context) (context.Context, *ReadCharge) {
+	charge := &ReadCharge{budget: b}
+	return context.WithValue(ctx, readChargeKey{}, charge), charge
+}
+
+// GetReadCharge returns the charge of ctx, or nil.
+func GetReadCharge(ctx context.Context) *ReadCharge {
+	charge, _ := ctx.Value(readChargeKey{}).(*ReadCharge)
+	return charge
+}
+
+// AddBytes charges size bytes, also if that exceeds the budget. The error is CODE_TOO_LARGE if the call does so alone.
+func (c *ReadCharge) AddBytes(size int) error {
+	if size <= unchargedReplySize {
+		return nil
+	}
+	ownSize, limit := c.size.Add(int64(size)), c.budget.Limit
+	switch usedSize := c.budget.usedSize.Add(int64(size)); {
+	case ownSize > limit:
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the values of one call exceed %d bytes: read fewer keys", limit)
+	case usedSize > limit:
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "the values of the reads in flight exceed %d bytes: retry later", limit)
+	}
+	return nil
+}
+
+// ReleaseBytes gives up size bytes, or all if c has fewer.
+func (c *ReadCharge) ReleaseBytes(size int64) {
+	previousSize := c.size.Swap(0)
+	size = min(size, previousSize)
+	c.size.Add(previousSize - size)
+	c.budget.usedSize.Add(-size)
+}
+
+// Release gives up all bytes.
+func (c *ReadCharge) Release() { c.ReleaseBytes(c.size.Load()) }
+
+// chargedResponse decodes a reply only if the budget has space for it.
+type chargedResponse struct {
+	resettableMessage
+	charge *ReadCharge
+	err    error
+}
+
+type resettableMessage interface {
+	transport.Message
+	Reset()
+}
+
+func (r *chargedResponse) UnmarshalVTUnsafe(data []byte) error {
+	if r.err = r.charge.AddBytes(len(data)); r.err != nil {
+		r.charge.ReleaseBytes(int64(len(data)))
+		return nil
+	}
+	return r.resettableMessage.UnmarshalVTUnsafe(data)
+}
+
+// chargeResponse returns response, wrapped if ctx has a charge. After a successful call, pass it to unwrapResponse.
+func chargeResponse(ctx context.Context, response resettableMessage) transport.Message {
+	if charge := GetReadCharge(ctx); charge != nil {
+		return &chargedResponse{resettableMessage: response, charge: charge}
+	}
+	return response
+}
+
+func unwrapResponse(response transport.Message) (transport.Message, error) {
+	if charged, isCharged := response.(*chargedResponse); isCharged {
+		return charged.resettableMessage, charged.err
+	}
+	return response, nil
+}

@@ -1,0 +1,33 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+func TestReadsReturnTheirMemory(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		const valueCount = 70 // Their size exceeds the budget of all reads.
+		value := strings.Repeat("v", kv.MaxValueSize)
+		for index := range valueCount {
+			_, err := h.executeOperations(newSetOperation(fmt.Sprint(index), value))
+			requireSuccess(t, err)
+			h.requireValue(&pb.GetValuesRequest{}, fmt.Sprint(index), value)
+		}
+		stream, err := h.ScanRange(t.Context(), &pb.ScanRequest{})
+		requireSuccess(t, err)
+		defer stream.Close()
+		rowCount := 0
+		for stream.Receive() {
+			rowCount += len(stream.Msg().Rows)
+		}
+		if stream.Err() != nil || rowCount != valueCount {
+			t.Fatalf("the scan gave %d rows and error %v: expected %d rows", rowCount, stream.Err(), valueCount)
+		}
+	})
+}

@@ -1,0 +1,14 @@
+# Reads and small requests took gigabytes in the front ends
+
+- **Found by:** model-run tests of the gateway and the TiKV front end.
+- **Symptoms:** one `ExecuteCalls` of 128 reads of three 4 MiB values took 5.7 GiB; 20 bodies of empty operations 6 GiB; one batch of 18 KB
+  2 GiB; 48 TiKV iterators 3 GiB.
+- **Causes:** only the encoded request was charged. Two bytes of it decode into a message of a hundred, and a batch copied one value for
+  each operation.
+- **Fix:** `coordinator.ReadBudget` drops a store's reply as it arrives if the process holds too many, and fails that call. The size of a
+  decoded request is estimated from its schema, and charged first. A batch copies each value once.
+- **Rejected:** waiting for memory. A call does not know its size in advance, so calls that each hold a part would deadlock.
+- **Cost:** large reads can get `OVERLOADED`. The gateway's HTTP server copies each request once more.
+- **Remaining:** grpc-go does not report when it has written a unary reply, so one that its caller does not read is outside the budget. The
+  TiKV front end bounds each unary request, but not their sum.
+- **Tests:** `TestGatewayStaysWithinMemoryLimit`, `TestTiKVFrontEndStaysWithinMemoryLimit`, `TestReadsReturnTheirMemory`.

@@ -114,6 +114,7 @@ type Scan struct {
 	Limit            int // 0 means no limit.
 	IsReverse        bool
 	IsKeyOnly        bool
+	MaxCommitTS      kv.Timestamp  // See pb.ScanRequest.
 	PageTimeout      time.Duration // If positive, it limits the retries of each page.
 }
 
@@ -181,7 +182,7 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 		defer cancel()
 	}
 	request := &pb.ScanRequest{
-		ReadTs: cursor.ReadTS, StartKey: cursor.StartKey, EndKey: cursor.EndKey,
+		ReadTs: cursor.ReadTS, StartKey: cursor.StartKey, EndKey: cursor.EndKey, MaxCommitTs: cursor.MaxCommitTS,
 		IsReverse: cursor.IsReverse, IsKeyOnly: cursor.IsKeyOnly, IsBackground: cursor.isLong(),
 	}
 	if cursor.Limit > 0 {

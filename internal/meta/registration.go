@@ -23,11 +23,13 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 	if record.NodeId == 0 && record.RegistrationToken == 0 {
 		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node registration: expected a node_id or a registration_token")
 	}
-	err := l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: registration}})
-	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) && l.getState().IsReplacedStore(record.NodeId) {
+	command := &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: registration}}
+	if !record.IsMeta && record.NodeId != 0 {
 		// The directory may hold the last copy of a commit. As on any start, the store votes only if its log is not behind.
-		err = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReinstateStore{ReinstateStore: record}})
+		// One command decides, because the store retires its id if that fails with CODE_NODE_REMOVED.
+		command.Command = &pb.MetaCommand_ReinstateStore{ReinstateStore: record}
 	}
+	err := l.proposeCommand(ctx, command)
 	if err != nil || record.NodeId != 0 {
 		return record.NodeId, err
 	}

@@ -202,7 +202,7 @@ func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) erro
 	if err := record.decode(encoded, commitTS); err != nil {
 		return err
 	}
-	if !record.hasValue() {
+	if !record.hasValue() || s.request.MaxCommitTs != 0 && commitTS > s.request.MaxCommitTs {
 		s.skipKey(prefix)
 		return nil
 	}

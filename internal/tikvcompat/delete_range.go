@@ -92,6 +92,8 @@ func (d *spanDeletion) deleteRows(ctx context.Context) error {
 			kv.HasCode(err, pb.Code_CODE_ROLLED_BACK):
 			if conflict := kv.ConvertError(err); conflict.HasNewerVersion { // That key needs no deletion any more.
 				d.overwrittenKey, progressTime = conflict.Key, time.Now()
+				d.keyLimit = max(d.keyLimit/2, 1)
+				continue
 			}
 			if time.Since(progressTime) > d.RequestTimeout {
 				return kv.NewError(pb.Code_CODE_OVERLOADED, "the deletion has conflicted for %s: %v", d.RequestTimeout, err)
@@ -105,7 +107,7 @@ func (d *spanDeletion) deleteRows(ctx context.Context) error {
 	}
 }
 
-// deleteFirstKeys advances startKey past overwrittenKey or up to keyLimit keys, with at most one transaction.
+// deleteFirstKeys advances startKey past up to keyLimit keys, with at most one transaction.
 func (d *spanDeletion) deleteFirstKeys(ctx context.Context) (isFinished bool, err error) {
 	startTS, err := d.fetchTimestamp(ctx, d.RequestTimeout)
 	if err != nil {
@@ -116,28 +118,25 @@ func (d *spanDeletion) deleteFirstKeys(ctx context.Context) (isFinished bool, er
 		return true, err
 	}
 	d.startKey, isFinished = keys[0], len(keys) < d.keyLimit
-	lastKey, nextKeyLimit := keys[len(keys)-1], min(2*d.keyLimit, deleteKeyCount)
 	// If the newer version is a delete, as that of a concurrent attempt, the key is no longer listed.
-	if index, isFound := slices.BinarySearchFunc(keys, d.overwrittenKey, bytes.Compare); isFound {
-		if !d.isBoundWithinCall {
-			return false, errStaleEpoch
-		}
-		keys, lastKey, nextKeyLimit, isFinished = keys[:index], keys[index], max(d.keyLimit/2, 1), false
+	if _, isFound := slices.BinarySearchFunc(keys, d.overwrittenKey, bytes.Compare); isFound && !d.isBoundWithinCall {
+		return false, errStaleEpoch
 	}
-	if len(keys) > 0 {
-		if err := d.deleteKeys(ctx, startTS, keys); err != nil {
-			return false, err
-		}
+	if err := d.deleteKeys(ctx, startTS, keys); err != nil {
+		return false, err
 	}
-	d.startKey, d.keyLimit = kv.GetNextKey(lastKey), nextKeyLimit
+	d.startKey, d.keyLimit = kv.GetNextKey(keys[len(keys)-1]), min(2*d.keyLimit, deleteKeyCount)
 	return isFinished, nil
 }
 
-// listKeys returns the first keyLimit keys that remain at readTS.
+// listKeys returns the first keyLimit keys that remain at readTS, without those that the call may keep.
 func (d *spanDeletion) listKeys(ctx context.Context, readTS kv.Timestamp) (keys [][]byte, err error) {
 	scan := coordinator.Scan{
 		ReadTS: readTS, StartKey: d.startKey, EndKey: d.endKey, Limit: d.keyLimit, IsKeyOnly: true,
 		PageTimeout: d.RequestTimeout,
+	}
+	if d.isBoundWithinCall {
+		scan.MaxCommitTS = d.boundTS
 	}
 	for page, err := range d.Cluster.Coordinator.ScanPages(ctx, scan) {
 		if err != nil {

@@ -261,6 +261,7 @@ type ScanRequest struct {
 	IsReverse     bool                   `protobuf:"varint,5,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
 	IsKeyOnly     bool                   `protobuf:"varint,6,opt,name=is_key_only,json=isKeyOnly,proto3" json:"is_key_only,omitempty"`
 	IsBackground  bool                   `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	MaxCommitTs   uint64                 `protobuf:"varint,8,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"` // If not 0, a row is omitted if its value committed later.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *ScanRequest) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
+}
+
+func (x *ScanRequest) GetMaxCommitTs() uint64 {
+	if x != nil {
+		return x.MaxCommitTs
+	}
+	return 0
 }
 
 type ScanResponse struct {
@@ -1912,7 +1920,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"skips_push\x18\x04 \x01(\bR\tskipsPush\";\n" +
 	"\vGetResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x14\n" +
-	"\x05found\x18\x02 \x03(\bR\x05found\"\xd6\x01\n" +
+	"\x05found\x18\x02 \x03(\bR\x05found\"\xfa\x01\n" +
 	"\vScanRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1921,7 +1929,8 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\n" +
 	"is_reverse\x18\x05 \x01(\bR\tisReverse\x12\x1e\n" +
 	"\vis_key_only\x18\x06 \x01(\bR\tisKeyOnly\x12#\n" +
-	"\ris_background\x18\a \x01(\bR\fisBackground\"t\n" +
+	"\ris_background\x18\a \x01(\bR\fisBackground\x12\"\n" +
+	"\rmax_commit_ts\x18\b \x01(\x04R\vmaxCommitTs\"t\n" +
 	"\fScanResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +

@@ -89,6 +89,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IsReverse = m.IsReverse
 	r.IsKeyOnly = m.IsKeyOnly
 	r.IsBackground = m.IsBackground
+	r.MaxCommitTs = m.MaxCommitTs
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -810,6 +811,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if this.IsBackground != that.IsBackground {
+		return false
+	}
+	if this.MaxCommitTs != that.MaxCommitTs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1691,6 +1695,11 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxCommitTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCommitTs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsBackground {
 		i--
@@ -3189,6 +3198,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.IsBackground {
 		n += 2
 	}
+	if m.MaxCommitTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCommitTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4210,6 +4222,25 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCommitTs", wireType)
+			}
+			m.MaxCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7872,6 +7903,25 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCommitTs", wireType)
+			}
+			m.MaxCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,45 @@
+package tikvcompat
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testcluster"
+)
+
+func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const rowCount = 1000
+		service, database := startService(t, cluster, 10*time.Second), cluster.MustNewClient(t)
+		defer service.Cluster.Close()
+		writeRows := func(step int) client.Timestamp {
+			var operations []client.Operation
+			for index := 0; index < rowCount; index += step {
+				operations = append(operations, client.SetValue(fmt.Append(nil, index), nil))
+			}
+			result, err := database.ExecuteBatch(t.Context(), operations...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return result.CommitTS
+		}
+		deletion := spanDeletion{
+			Config: &service.Config, boundTS: uint64(writeRows(1)), isBoundWithinCall: true, keyLimit: deleteKeyCount,
+		}
+		writeRows(2)
+		startTime := time.Now()
+		if err := deletion.deleteRows(t.Context()); err != nil || time.Since(startTime) > 200*time.Millisecond {
+			t.Fatalf("the deletion ended after %s with error %v: expected a few round trips", time.Since(startTime), err)
+		}
+		readTS, err := service.fetchTimestamp(t.Context(), time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys, err := (&spanDeletion{Config: &service.Config, keyLimit: rowCount}).listKeys(t.Context(), readTS)
+		if err != nil || len(keys) != rowCount/2 {
+			t.Fatalf("%d rows remain (error %v): expected the %d overwritten ones", len(keys), err, rowCount/2)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func TestConcurrentRegistrationsOfAReplacedStoreAllSucceed(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "key")
+		store, other := s.ListStores()[0], s.ListStores()[1]
+		request := &pb.RegisterStoreRequest{NodeId: s.FindNodeID(store), Address: store.Address}
+		other.Kill() // No repair can finish, so the id stays replaced.
+		store.Kill()
+		disk := store.CopyDisk()
+		store.WipeDisk()
+		s.Require(store.Start())
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) > len(s.ListStores()) })
+		store.Kill()
+		time.Sleep(10 * time.Second) // The successor counts as down.
+		for _, member := range s.ListMetaMembers() {
+			member.SetSyncDelay(20 * time.Millisecond)
+		}
+		var attempts errgroup.Group
+		for range 200 {
+			time.Sleep(time.Millisecond)
+			attempts.Go(func() error {
+				return s.Admin.Meta.Call(s.Context, transport.MethodRegisterStore, request, &pb.RegisterStoreResponse{})
+			})
+		}
+		s.Require(attempts.Wait())
+		store.RestoreDisk(disk)
+		s.Require(store.Start())
+		s.Require(other.Start())
+	})
+}

@@ -11,9 +11,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/perkv/perkv/internal/coordinator"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/perkv/perkv/internal/coordinator"
 )
 
 const (

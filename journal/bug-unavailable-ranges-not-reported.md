@@ -7,8 +7,10 @@
   for the whole term.
 - **Fix:** once a second, each store lists the ranges that it leads with a quorum that can commit. A range that no store has listed
   for 5 s is unavailable, and so is each unreported span. `status` names the first five of each, and `range list` marks every range.
-  The alert keeps firing for a minute, because the gauge is 0 while meta has no leader.
+  The alert keeps firing for a minute, because the gauge is 0 while meta has no leader. `/health` is 503 on a stalled store
+  even if all of its peers are stalled too.
 - **Cost:** a range id for each led range and a visit to each Raft group, once a second (less often above 5,000 replicas). The range
   gauges scan the directory. Neither was measured. The rules need Prometheus 2.42.
 - **Tests:** `TestUnreportedRangesCountAsUnavailable`, `TestRangeThatCannotCommitIsUnavailableWhileItsStoresAreUp`,
-  `TestRangeOfAStaleReportIsUnavailable`; `TestSplitsAndLeaderTransfersCauseNoProblem` checks for false alarms.
+  `TestRangeOfAStaleReportIsUnavailable`, `TestStoresAreUnhealthyWhileAllDisksHang`.
+  `TestSplitsAndLeaderTransfersCauseNoProblem` checks for false alarms.

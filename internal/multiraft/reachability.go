@@ -27,9 +27,12 @@ func (h *Host) SetWatchedPeers(nodeIDs []kv.NodeID) {
 	}
 }
 
+// IsStalled reports whether a log sync or an event loop has been blocked for seconds, whatever the state of the peers.
+func (h *Host) IsStalled() bool { return h.isStalled.Load() }
+
 // ListServingGroups returns the groups that this node leads with a quorum that can commit now.
 func (h *Host) ListServingGroups() (groupIDs []uint64, err error) {
-	if h.isStalled.Load() {
+	if h.IsStalled() {
 		return nil, nil
 	}
 	err = h.visitGroups(func(g *Group) {

@@ -100,6 +100,34 @@ func TestRangeThatCannotCommitIsUnavailableWhileItsStoresAreUp(t *testing.T) {
 	}
 }
 
+func TestStoresAreUnhealthyWhileAllDisksHang(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader := s.FindLeader("a")
+		for _, n := range s.ListStores() {
+			n.HangSyncs()
+			defer n.ResumeSyncs()
+		}
+		_ = s.WriteValues(s.WithTimeout(5*time.Second), "value", "a") // Only starts the syncs.
+		if leader.CheckHealth() == nil {
+			t.Errorf("%s is healthy: expected its hung disk", leader.Name)
+		}
+	})
+}
+
+func TestRemovalOfAMetaMemberSaysWhyItCannotFinish(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		followers := scenario.ExcludeNodes(s.ListMetaMembers(), leader)
+		removedID := s.FindNodeID(followers[0])
+		s.Require(s.RemoveNode(s.Context, removedID))
+		followers[1].Kill()
+		s.WaitForProblem(fmt.Sprintf("the removal of meta member %d cannot finish", removedID))
+		s.Require(followers[1].Start())
+		s.RequireCode(waitForExit(s, followers[0]), pb.Code_CODE_NODE_REMOVED)
+	})
+}
+
 func TestRangeOfAStaleReportIsUnavailable(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stores := s.ListStores()

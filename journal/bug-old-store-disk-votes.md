@@ -19,7 +19,8 @@ commit index without comparing terms.
 - A flag for a damaged last frame: recovery overwrites the frame, so a second restart loses it.
 - A list of permitted peers instead of fences: every first contact would wait for a meta commit.
 - A fence with positions alone: a leader sends entries before it syncs them, so its last frame does not cover its last commit.
-  The fence also lists the owner's uncommitted log ends.
+  The fence also lists the owner's uncommitted log ends. At first those included entries of its own terms, such as the first entry of a new
+  range without a quorum, so a store that had crashed seconds earlier waited for it (`TestFenceOmitsEntriesOfItsOwnersTerms`).
 - Waiting for a replaced id, whose disk may only have failed to mount. A power loss with one empty disk, which is the loss of a
   minority, then needed an operator, and `TestStoreWithALostDiskNeitherVotesNorLosesACommit/empty` failed. The wait would help only if
   both holders of a commit start without it, one on an empty and one on an old disk. That is the loss of a majority, and no record tells

@@ -187,14 +187,14 @@ func (f *fencer) addFences(peers []*peer) error {
 	// A leader sends entries before it syncs them, so its last frame does not cover its last commits.
 	return f.host.visitGroups(func(g *Group) {
 		g.handleReady()
-		lastTerm, _ := g.log.Term(g.lastIndex)
-		if g.lastIndex <= g.commit || lastTerm == g.ledTerm && lastTerm == g.appliedTerm {
+		index := min(g.followedIndex, g.lastIndex)
+		if index <= g.commit {
 			return
 		}
+		term, _ := g.log.Term(index)
 		for _, p := range peers {
 			if fence := f.fences[p.nodeID]; g.membership == nil || kv.FindReplica(g.membership, p.nodeID) != 0 {
-				fence.UncommittedEnds = append(fence.UncommittedEnds,
-					&pb.RaftLogEnd{GroupId: g.id, Term: lastTerm, Index: g.lastIndex})
+				fence.UncommittedEnds = append(fence.UncommittedEnds, &pb.RaftLogEnd{GroupId: g.id, Term: term, Index: index})
 			}
 		}
 	})

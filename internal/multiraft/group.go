@@ -79,10 +79,12 @@ type Group struct {
 
 	catchUpTarget catchUpTarget
 
-	ledTerm   uint64 // The last term in which the replica led, since the node started.
-	election  election
-	successor successor
-	leader    *leaderState // Nil unless role is StateLeader.
+	ledTerm uint64 // The last term in which the replica led, since the node started.
+	// followedIndex bounds the entries that another leader may have committed with this replica's acknowledgement.
+	followedIndex uint64
+	election      election
+	successor     successor
+	leader        *leaderState // Nil unless role is StateLeader.
 }
 
 // groupView is the immutable state that other goroutines read.
@@ -157,6 +159,7 @@ func (g *Group) openReplica() {
 	g.host.metrics.replicaCount.Inc()
 	g.setMembership(nil)
 	g.restartRaft()
+	g.followedIndex = g.lastIndex
 }
 
 // attachStateMachine reconciles the log with checkpoint and starts to apply entries to stateMachine.

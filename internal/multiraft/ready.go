@@ -32,6 +32,9 @@ func (g *Group) handleReady() {
 	if ready.SoftState != nil || g.term != previousTerm {
 		g.handleRoleChange()
 	}
+	if count := len(ready.Entries); count > 0 && ready.Entries[count-1].GetTerm() != g.ledTerm {
+		g.followedIndex = g.lastIndex
+	}
 	needsReply, needsSnapshot := g.needsReply, false
 	g.needsReply = false
 	for _, m := range ready.Messages {

@@ -29,20 +29,21 @@ type connectionFlags struct {
 }
 
 // loadTLS checks the flags and returns the caller's credentials, or nil for plaintext.
-func (f *connectionFlags) loadTLS() (*tls.Config, error) { return f.loadRoleTLS(security.RoleNone) }
-
-// loadRoleTLS is loadTLS with the certificate of role. RoleNone selects one by the keys in the directory.
-func (f *connectionFlags) loadRoleTLS(role security.Role) (*tls.Config, error) {
-	if f.Timeout <= 0 {
-		return nil, fmt.Errorf("--timeout is %s: expected a positive duration", f.Timeout)
-	}
-	if len(f.Endpoints) == 0 {
-		return nil, errors.New("--endpoints is empty: expected the addresses of meta members")
-	}
-	if err := validateAddresses("--endpoints", f.Endpoints...); err != nil || f.CertsDirectory == "" {
+func (f *connectionFlags) loadTLS() (*tls.Config, error) {
+	if err := f.checkFlags(); err != nil || f.CertsDirectory == "" {
 		return nil, err
 	}
-	return security.LoadClientConfig(f.CertsDirectory, role)
+	return security.LoadClientConfig(f.CertsDirectory, security.RoleNone)
+}
+
+func (f *connectionFlags) checkFlags() error {
+	if f.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %s: expected a positive duration", f.Timeout)
+	}
+	if len(f.Endpoints) == 0 {
+		return errors.New("--endpoints is empty: expected the addresses of meta members")
+	}
+	return validateAddresses("--endpoints", f.Endpoints...)
 }
 
 // limitTime returns a context that ends after --timeout.
@@ -98,11 +99,20 @@ func popText(ctx *kong.DecodeContext, description string) (string, error) {
 	return token.String(), err
 }
 
+// popName is popText for a value that cannot be a flag. Keys and numbers may start with a hyphen, so kong allows that.
+func popName(ctx *kong.DecodeContext, description string) (string, error) {
+	text, err := popText(ctx, description)
+	if err == nil && strings.HasPrefix(text, "--") {
+		err = fmt.Errorf("got the flag %q: expected a value before it", text)
+	}
+	return text, err
+}
+
 // commaList is a flag such as "a, b". Spaces around an element and empty elements are ignored. The flag may be repeated.
 type commaList []string
 
 func (l *commaList) Decode(ctx *kong.DecodeContext) error {
-	text, err := popText(ctx, "list")
+	text, err := popName(ctx, "list")
 	for element := range strings.SplitSeq(text, ",") {
 		if element = strings.TrimSpace(element); element != "" {
 			*l = append(*l, element)

@@ -25,6 +25,9 @@ func (f *settingsFlags) buildSettings() (*pb.ClusterSettings, error) {
 			return nil, fmt.Errorf("%s is %s: expected at least 1ms", flagName, duration)
 		}
 	}
+	if f.RangeSize != 0 && f.RangeSize < 1<<10 {
+		return nil, fmt.Errorf("--range-size is %d bytes: expected at least 1KiB: add a unit, as in 256MiB", f.RangeSize)
+	}
 	return &pb.ClusterSettings{
 		ReplicaCount: f.ReplicaCount, RangeSizeBytes: uint64(f.RangeSize),
 		GcRetentionMs: uint64(f.GCRetention.Milliseconds()), StoreRepairDelayMs: uint64(f.StoreRepairDelay.Milliseconds()),

@@ -18,7 +18,7 @@ var nonLocalPath = regexp.MustCompile(`://` + // A URL, even after a directory t
 
 // decodePath decodes every flag with type:"path" to an absolute path.
 func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
-	path, err := popText(ctx, "path")
+	path, err := popName(ctx, "path")
 	switch {
 	case err != nil:
 		return err

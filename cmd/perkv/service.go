@@ -46,11 +46,11 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	process.AdviseHugePages(serviceHugePageSize)
 	process.SetHeapHeadroom(serviceHeapHeadroom)
 	environment := serviceEnvironment{logger: startServerLog(f.LogLevel)}
-	if environment.clientTLS, err = f.loadRoleTLS(security.RoleNode); err != nil {
+	if err = f.checkFlags(); err != nil {
 		return err
 	}
 	if f.CertsDirectory != "" {
-		if environment.serverTLS, err = security.LoadServerConfig(f.CertsDirectory); err != nil {
+		if environment.serverTLS, environment.clientTLS, err = security.LoadServiceConfigs(f.CertsDirectory); err != nil {
 			return err
 		}
 	}

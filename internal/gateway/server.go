@@ -24,6 +24,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/security"
 )
 
 const (
@@ -77,7 +78,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = tls.NewListener(security.WatchListener(listener, tlsConfig))
 	}
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return runHTTPServer(ctx, http1Server, listener) })

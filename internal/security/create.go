@@ -26,14 +26,24 @@ const (
 	clockSkewMargin   = 24 * time.Hour
 )
 
+// gatewayName is the certificate of a gateway or TiKV front end. It can serve, but has no permission beyond a client's.
+const gatewayName = "gateway"
+
+var certificateRoles = map[string]Role{
+	RoleReadOnly.String(): RoleReadOnly, RoleClient.String(): RoleClient, RoleAdmin.String(): RoleAdmin,
+	RoleNode.String(): RoleNode, gatewayName: RoleClient,
+}
+
+func isServerName(name string) bool { return name == RoleNode.String() || name == gatewayName }
+
 var hostNamePattern = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 
 func getCertificatePath(directory, name string) string { return filepath.Join(directory, name+".crt") }
 func getKeyPath(directory, name string) string         { return filepath.Join(directory, name+".key") }
 
 // CreateCertificates writes a certificate authority and a certificate for each role into directory. It reuses an
-// existing authority and every existing key, and issues the role certificates again. The node certificate lists
-// hosts, the loopback addresses and the hosts of the certificate that it replaces.
+// existing authority and every existing key, and issues the role certificates again. The node and gateway
+// certificates list hosts, the loopback addresses and the hosts of the node certificate that they replace.
 func CreateCertificates(directory string, hosts ...string) error {
 	for _, host := range hosts {
 		if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
@@ -51,19 +61,19 @@ func CreateCertificates(directory string, hosts ...string) error {
 	if err != nil {
 		return err
 	}
-	for role := RoleReadOnly; role <= RoleNode; role++ {
+	for name, role := range certificateRoles {
 		template := &x509.Certificate{
-			Subject:     pkix.Name{CommonName: "perkv " + role.String(), OrganizationalUnit: []string{role.String()}},
+			Subject:     pkix.Name{CommonName: "perkv " + name, OrganizationalUnit: []string{role.String()}},
 			NotAfter:    time.Now().Add(leafValidity),
 			KeyUsage:    x509.KeyUsageDigitalSignature,
 			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		}
-		if role == RoleNode {
+		if isServerName(name) {
 			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 			loopbackHosts := []string{"localhost", "127.0.0.1", "::1"}
 			addHosts(template, slices.Concat(hosts, previousHosts, loopbackHosts))
 		}
-		if err := issueCertificate(directory, role.String(), template, &authority); err != nil {
+		if err := issueCertificate(directory, name, template, &authority); err != nil {
 			return err
 		}
 	}

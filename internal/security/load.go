@@ -17,11 +17,34 @@ import (
 // It requires a client certificate with a role. Each handshake uses the current content of the files, unless a new
 // certificate drops one of advertisedHosts.
 func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config, error) {
-	loader, err := newCredentialLoader(directory, RoleNode)
+	loader, err := newCredentialLoader(directory, RoleNode.String())
 	if err != nil {
 		return nil, err
 	}
 	loader.advertisedHosts = advertisedHosts
+	return newServerConfig(loader), nil
+}
+
+// LoadServiceConfigs returns the configurations with which a gateway or TiKV front end serves its callers and reaches
+// the cluster. It uses node.key if directory has one, and gateway.key otherwise.
+func LoadServiceConfigs(directory string) (server, client *tls.Config, err error) {
+	name := gatewayName
+	if hasKey(directory, RoleNode.String()) {
+		name = RoleNode.String()
+	}
+	loader, err := newCredentialLoader(directory, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	return newServerConfig(loader), newClientConfig(loader), nil
+}
+
+func hasKey(directory, name string) bool {
+	_, err := os.Stat(getKeyPath(directory, name))
+	return err == nil
+}
+
+func newServerConfig(loader *credentialLoader) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true,
@@ -36,7 +59,7 @@ func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config,
 			}
 			return wrapVerificationError(state, err)
 		},
-	}, nil
+	}
 }
 
 // LoadClientConfig returns the configuration for connections to nodes, from ca.crt and the certificate and key of role
@@ -48,26 +71,27 @@ func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config,
 func LoadClientConfig(directory string, role Role) (*tls.Config, error) {
 	if role == RoleNone {
 		roles := []Role{RoleAdmin, RoleClient, RoleReadOnly, RoleNode}
-		index := slices.IndexFunc(roles, func(role Role) bool {
-			_, err := os.Stat(getKeyPath(directory, role.String()))
-			return err == nil
-		})
+		index := slices.IndexFunc(roles, func(role Role) bool { return hasKey(directory, role.String()) })
 		if index < 0 {
 			return nil, fmt.Errorf("directory %q has no admin.key, client.key, readonly.key or node.key: "+
 				"create them with perkv certs create", directory)
 		}
 		role = roles[index]
 	}
-	loader, err := newCredentialLoader(directory, role)
+	loader, err := newCredentialLoader(directory, role.String())
 	if err != nil {
 		return nil, err
 	}
+	return newClientConfig(loader), nil
+}
+
+func newClientConfig(loader *credentialLoader) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // RootCAs cannot be reloaded, so VerifyConnection replaces the default verification.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			current := loader.getCredentials() // The server's alert would not name the expiry.
-			return &current.certificate, wrapVerificationError(tls.ConnectionState{}, current.checkExpiry(role))
+			return &current.certificate, wrapVerificationError(tls.ConnectionState{}, current.checkExpiry(loader.name))
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			// The role is checked first, because its error is clearer than that of the key usage.
@@ -77,7 +101,7 @@ func LoadClientConfig(directory string, role Role) (*tls.Config, error) {
 			err := loader.getCredentials().verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
 			return wrapVerificationError(state, err)
 		},
-	}, nil
+	}
 }
 
 // credentials is an immutable, consistent version of the files of one role.
@@ -88,13 +112,13 @@ type credentials struct {
 	isTrusted   bool // One of authorities signed certificate. A process may start without that, if its peers trust another.
 }
 
-func (c *credentials) checkExpiry(role Role) error {
+func (c *credentials) checkExpiry(name string) error {
 	leaf := c.certificate.Leaf
 	if !time.Now().After(leaf.NotAfter) {
 		return nil
 	}
 	return x509.CertificateInvalidError{
-		Cert: leaf, Reason: x509.Expired, Detail: fmt.Sprintf("the local %s.crt expired at %s", role, leaf.NotAfter.Format(time.RFC3339)),
+		Cert: leaf, Reason: x509.Expired, Detail: fmt.Sprintf("the local %s.crt expired at %s", name, leaf.NotAfter.Format(time.RFC3339)),
 	}
 }
 
@@ -114,7 +138,7 @@ func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 
 type credentialLoader struct {
 	directory       string
-	role            Role
+	name            string // Of the files, without their extension.
 	advertisedHosts []string
 
 	mutex       sync.Mutex
@@ -122,10 +146,10 @@ type credentialLoader struct {
 	lastFailure string // The error of the previous reload, which is logged once.
 }
 
-func newCredentialLoader(directory string, role Role) (*credentialLoader, error) {
-	loader := &credentialLoader{directory: directory, role: role}
+func newCredentialLoader(directory, name string) (*credentialLoader, error) {
+	loader := &credentialLoader{directory: directory, name: name}
 	if err := loader.reloadFiles(); err != nil {
-		return nil, fmt.Errorf("load %s certificate from directory %q: %w", role, directory, err)
+		return nil, fmt.Errorf("load %s certificate from directory %q: %w", name, directory, err)
 	}
 	return loader, nil
 }
@@ -146,14 +170,14 @@ func (l *credentialLoader) getCredentials() *credentials {
 
 // reloadFiles compares contents and not modification times, which copying tools may preserve.
 func (l *credentialLoader) reloadFiles() error {
-	name := l.role.String()
+	name := l.name
 	authority, authorityErr := os.ReadFile(getCertificatePath(l.directory, authorityName))
 	certificate, certificateErr := os.ReadFile(getCertificatePath(l.directory, name))
 	key, keyErr := os.ReadFile(getKeyPath(l.directory, name))
 	err := errors.Join(authorityErr, certificateErr, keyErr)
 	next := &credentials{contents: [][]byte{authority, certificate, key}, authorities: x509.NewCertPool()}
 	isUnchanged := l.current != nil && slices.EqualFunc(l.current.contents, next.contents, bytes.Equal)
-	if err != nil || isUnchanged && l.current.checkExpiry(l.role) == nil {
+	if err != nil || isUnchanged && l.current.checkExpiry(name) == nil {
 		return err
 	}
 	if !next.authorities.AppendCertsFromPEM(authority) {
@@ -162,10 +186,10 @@ func (l *credentialLoader) reloadFiles() error {
 	if next.certificate, err = tls.X509KeyPair(certificate, key); err != nil {
 		return err
 	}
-	if role := getCertificateRole(next.certificate.Leaf); role != l.role {
-		return fmt.Errorf("%s.crt has the %s role: expected the %s role", name, role, l.role)
+	if role := getCertificateRole(next.certificate.Leaf); role != certificateRoles[name] {
+		return fmt.Errorf("%s.crt has the %s role: expected the %s role", name, role, certificateRoles[name])
 	}
-	if err := next.checkExpiry(l.role); err != nil {
+	if err := next.checkExpiry(name); err != nil {
 		return fmt.Errorf("%w: renew it with perkv certs create", err)
 	}
 	for _, host := range l.advertisedHosts {
@@ -177,7 +201,7 @@ func (l *credentialLoader) reloadFiles() error {
 	if err == nil {
 		err = next.verifyChain(chain, x509.ExtKeyUsageClientAuth)
 	}
-	if err == nil && l.role == RoleNode {
+	if err == nil && isServerName(name) {
 		err = next.verifyChain(chain, x509.ExtKeyUsageServerAuth)
 	}
 	if err != nil && l.current != nil && l.current.isTrusted {

@@ -65,7 +65,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if config.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
+		var tlsConfig *tls.Config
+		listener, tlsConfig = security.WatchListener(listener, config.TLS)
+		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
 	}
 	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
 	pdpb.RegisterPDServer(server, driver)

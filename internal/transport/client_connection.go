@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -134,6 +135,9 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID, pool.config.IsNode)
 	if err != nil {
 		return err
+	}
+	if secured, isSecured := stream.(*tls.Conn); isSecured {
+		defer security.RepeatVerification(tlsConfig, secured.ConnectionState(), abort)()
 	}
 	p.mutex.Lock()
 	p.connection, p.downError, connection.abort = connection, nil, abort

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,30 @@ func connectWithTLS(
 	server := startServer(t, transport.ServerConfig{Network: network.GetHost(host), Address: ":1", TLS: serverConfig})
 	pool := startPool(t, transport.PoolConfig{Network: network.GetHost("client"), TLS: clientConfig})
 	return server, pool.GetPeer(server.GetAddress(), transport.LaneRequest)
+}
+
+func TestConnectionEndsWhenEitherSideReplacesItsAuthority(t *testing.T) {
+	for replacedIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			serverDirectory, serverConfig := createCertificates(t, "server")
+			directories := []string{serverDirectory, t.TempDir()}
+			requireNoError(t, os.CopyFS(directories[1], os.DirFS(serverDirectory)))
+			server, peer := connectWithTLS(t, "server", serverConfig, loadClientConfig(t, directories[1], security.RoleNode))
+			transport.HandleFunc(server, transport.MethodGetStatus, func(context.Context, *pb.Empty, *pb.Empty) error { return nil })
+			callUntilFailure := func() (err error) {
+				for startTime := time.Now(); err == nil && time.Since(startTime) < 2*time.Minute; time.Sleep(time.Second) {
+					err = peer.Call(t.Context(), transport.MethodGetStatus, &pb.Empty{}, &pb.Empty{}, 0)
+				}
+				return err
+			}
+			requireNoError(t, callUntilFailure())
+			requireNoError(t, os.RemoveAll(directories[replacedIndex]))
+			requireNoError(t, security.CreateCertificates(directories[replacedIndex], "server"))
+			if callUntilFailure() == nil {
+				t.Fatalf("the connection outlived the authority in directory %d", replacedIndex)
+			}
+		})
+	}
 }
 
 func TestEachRoleMayCallExactlyItsMethods(t *testing.T) {

@@ -55,6 +55,12 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 	err := c.runHandshake(socket, tlsConfig)
 	isEstablished := err == nil
 	if isEstablished {
+		if secured, isSecured := c.stream.(*tls.Conn); isSecured {
+			defer security.RepeatVerification(tlsConfig, secured.ConnectionState(), func(err error) {
+				s.logWarning("closing connection", "remote_address", socket.RemoteAddr().String(), "error", err)
+				abort(err)
+			})()
+		}
 		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })
 		err = readFrames(c.stream, c.acknowledgeProgress, c.handleFrame)
 	}

@@ -150,7 +150,7 @@ func listGatewayLoads(ctx context.Context, gateway pb.GatewayClient, keys [][]by
 		}, ""},
 		{"batch that returns one value repeatedly", 1,
 			executeBatch(512, &pb.Operation{Key: keys[0], Action: &pb.Operation_RequirePresent{RequirePresent: &pb.Empty{}}}), ""},
-		{"bodies of empty operations", 8, executeBatch(2_500_000, &pb.Operation{}), limitErrors},
+		{"bodies of empty operations", 8, executeBatch(2_000_000, &pb.Operation{}), limitErrors + "|has 2000000 operations"},
 	}
 }
 

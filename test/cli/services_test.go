@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,4 +40,25 @@ func TestTiKVFrontEndAcceptsGzipRequests(t *testing.T) {
 	_, err = pdpb.NewPDClient(connection).GetMembers(t.Context(), &pdpb.GetMembersRequest{Header: &pdpb.RequestHeader{}},
 		grpc.UseCompressor(gzip.Name), grpc.WaitForReady(true))
 	requireSuccess(t, err)
+}
+
+func TestGatewayServesWithoutTheKeyOfANode(t *testing.T) {
+	t.Parallel()
+	s, certsDirectory, gatewayDirectory := newShell(t), t.TempDir(), t.TempDir()
+	s.runCommand("certs", "create", "--directory", certsDirectory)
+	cluster := s.startCluster("--meta-count", "1", "--no-gateway", "--certs-directory", certsDirectory)
+	for _, name := range []string{"ca.crt", "gateway.crt", "gateway.key"} {
+		concatenateFiles(t, filepath.Join(gatewayDirectory, name), filepath.Join(certsDirectory, name))
+	}
+	cluster.GatewayAddress = findFreeAddress(t)
+	s.startCommand("gateway", "--listen", cluster.GatewayAddress, "--certs-directory", gatewayDirectory)
+	waitUntil(t, "the gateway listens", func() bool { return isListening(cluster.GatewayAddress) })
+	callerTLS, err := loadTLSConfig(certsDirectory)
+	requireSuccess(t, err)
+	requireSuccess(t, writeThroughGateway(t.Context(), newGatewayClient(t, cluster, callerTLS), "k", "1"))
+	pair, err := tls.LoadX509KeyPair(filepath.Join(gatewayDirectory, "gateway.crt"), filepath.Join(gatewayDirectory, "gateway.key"))
+	requireSuccess(t, err)
+	if role := security.GetRole(tls.ConnectionState{PeerCertificates: []*x509.Certificate{pair.Leaf}}); role != security.RoleClient {
+		t.Fatalf("gateway.crt has the %s role: expected the client role", role)
+	}
 }

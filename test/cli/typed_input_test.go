@@ -43,3 +43,11 @@ func TestAddressListsMayContainSpaces(t *testing.T) {
 		s.waitForExit(member, 0)
 	}
 }
+
+func TestMissingValueAndMissingUnitAreRefused(t *testing.T) {
+	t.Parallel()
+	s, endpoint := newShell(t), findFreeAddress(t)
+	s.requireFailure("expected a value", "backup", "--endpoints", endpoint, "--output", "--json")
+	s.requireFailure("expected a value", "certs", "create", "--directory", t.TempDir(), "--hosts", "--json")
+	s.requireFailure("add a unit", "init", "--endpoints", endpoint, "--range-size", "256")
+}

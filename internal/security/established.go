@@ -1,0 +1,77 @@
+package security
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// This file ends the connections of a peer whose certificate has expired or whose authority was replaced.
+
+// VerificationInterval is the time between two verifications of an established connection.
+const VerificationInterval = time.Minute
+
+// RepeatVerification calls fail once config would refuse the peer of state, unless stop was called before.
+func RepeatVerification(config *tls.Config, state tls.ConnectionState, fail func(error)) (stop func()) {
+	if config.VerifyConnection == nil { // A caller's own configuration. The server still verifies the caller.
+		return func() {}
+	}
+	stopped := make(chan struct{})
+	go func() {
+		for ticks := time.Tick(VerificationInterval); ; {
+			select {
+			case <-stopped:
+				return
+			case <-ticks:
+			}
+			if err := config.VerifyConnection(state); err != nil {
+				fail(fmt.Errorf("the peer's certificate is no longer valid: %w", err))
+				return
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}
+
+// WatchListener applies RepeatVerification to the connections of a server that performs its own handshakes. That server
+// uses both results. config must be complete.
+func WatchListener(listener net.Listener, config *tls.Config) (net.Listener, *tls.Config) {
+	watching := config.Clone()
+	watching.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		connection, selected := hello.Conn.(*watchedConnection), config.Clone()
+		selected.VerifyConnection = func(state tls.ConnectionState) error {
+			connection.replaceStop(RepeatVerification(config, state, func(error) { _ = connection.Close() }))
+			return config.VerifyConnection(state)
+		}
+		return selected, nil
+	}
+	return watchedListener{listener}, watching
+}
+
+type watchedListener struct{ net.Listener }
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &watchedConnection{Conn: connection}, nil
+}
+
+type watchedConnection struct {
+	net.Conn
+	stop atomic.Pointer[func()]
+}
+
+func (c *watchedConnection) replaceStop(stop func()) {
+	if previous := c.stop.Swap(&stop); previous != nil {
+		(*previous)()
+	}
+}
+
+func (c *watchedConnection) Close() error {
+	c.replaceStop(func() {})
+	return c.Conn.Close()
+}

@@ -32,6 +32,8 @@ type Coordinator struct {
 	commitLatency atomic.Int64 // Moving average for small transactions, in nanoseconds.
 	keepAlives    keepAliveSet
 	resolver      lockResolver
+	outcomeRanges keyedSemaphore[uint64]
+	outcomeKeys   keyedSemaphore[string]
 
 	lifetime context.Context
 	cancel   context.CancelFunc

@@ -67,7 +67,9 @@ func (c *Coordinator) ResolveCommitAbove(
 	request := &pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, RollbackIfAbsent: true,
 		ForceRollback: true, CommitFloorTs: commitFloorTS}
 	response := &pb.CheckStatusResponse{}
-	if err := c.router.CallKey(ctx, primaryKey, transport.MethodCheckStatus, request, response); err != nil {
+	if err := c.outcomeKeys.runWithSlot(ctx, string(primaryKey), maxOutcomeRequestsPerKey, func() error {
+		return c.requestOutcome(ctx, primaryKey, transport.MethodCheckStatus, request, response)
+	}); err != nil {
 		return 0, err
 	}
 	switch {
@@ -88,7 +90,7 @@ func (c *Coordinator) ResolveBatch(
 	ctx context.Context, anchorKey []byte, batchID kv.Timestamp,
 ) (commitTS kv.Timestamp, sequence int, err error) {
 	request, response := &pb.ResolveBatchRequest{AnchorKey: anchorKey, BatchId: batchID}, &pb.ResolveBatchResponse{}
-	if err := c.router.CallKey(ctx, anchorKey, transport.MethodResolveBatch, request, response); err != nil {
+	if err := c.requestOutcome(ctx, anchorKey, transport.MethodResolveBatch, request, response); err != nil {
 		return 0, 0, err
 	}
 	return response.CommitTs, int(response.Sequence), nil

@@ -20,11 +20,11 @@ groups:
           description: "`perkv status` names them. Restart the stores that are down, with their data directories."
 
       - alert: PerkvDiskFull
-        expr: perkv_store_is_disk_full == 1
+        expr: perkv_store_is_disk_full == 1 or perkv_member_is_disk_full == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses new writes because its disk is full."
+          summary: "The disk of {{ $labels.instance }} is full. A store then refuses new writes."
           description: "Free space, release old holds, or add a store."
 
       - alert: PerkvNodeDown

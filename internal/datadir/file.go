@@ -20,14 +20,22 @@ const fileHeaderSize = 16
 func (d *Directory) WriteFile(name string, content []byte) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
+	data, err := d.encodeFile(name, content)
+	if err != nil {
+		return err
+	}
+	return d.replaceFile(d.GetNodePath(name), data)
+}
+
+func (d *Directory) encodeFile(name string, content []byte) ([]byte, error) {
 	identity := d.GetIdentity()
 	if identity.NodeID == 0 {
-		return fmt.Errorf("write %q in data directory %q: the node has no id", name, d.path)
+		return nil, fmt.Errorf("write %q in data directory %q: the node has no id", name, d.path)
 	}
 	data := binary.LittleEndian.AppendUint32(make([]byte, 4, fileHeaderSize+len(content)), FormatVersion)
 	data = append(binary.LittleEndian.AppendUint64(data, identity.ClusterID), content...)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
-	return d.replaceFile(d.GetNodePath(name), data)
+	return data, nil
 }
 
 // ReadFile returns what WriteFile wrote. The error wraps fs.ErrNotExist or ErrCorrupt where they apply.

@@ -103,6 +103,7 @@ func (s *Server) answerProbe(
 		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
 		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
 		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()
+		response.StoreLatencyUs = m.storeLatency.getUpperBoundUs()
 		joinTime := s.joinTime.Load()
 		response.HasJoinedRecently = joinTime != nil && time.Since(*joinTime) < metaclient.MaxRefreshDelay
 	}

@@ -4,9 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
+	"slices"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -17,6 +22,10 @@ const (
 	stateFileName     = "state"
 	snapshotChunkSize = 1 << 20
 	maxSnapshotSize   = 256 << 20
+
+	minStateFileSize   = 64 << 10
+	paddingFieldNumber = 70    // Of MetaState.padding.
+	paddingHeaderSize  = 2 + 5 // Its tag and length.
 )
 
 // machine connects the replicated state to package multiraft, as both StateMachine and Application.
@@ -176,12 +185,34 @@ func (s *snapshotSink) Install(group *multiraft.Group) (multiraft.StateMachine, 
 
 func (s *snapshotSink) Close() {}
 
+// writeStateFile pads the file, so that on a full disk the state can still grow and the log still be truncated.
 func writeStateFile(directory *datadir.Directory, content state.State) error {
 	encoded, err := content.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return directory.WriteFile(stateFileName, encoded)
+	writePadded := func(minSize int) error {
+		size := max(minSize, directory.GetSpareCapacity(stateFileName))
+		return directory.OverwriteFile(stateFileName, appendPadding(slices.Clip(encoded), size))
+	}
+	requiredSize := len(encoded) + paddingHeaderSize
+	reservedSize := max(minStateFileSize, 1<<bits.Len(uint(requiredSize+requiredSize/2)))
+	if err = writePadded(reservedSize); err == nil && directory.GetSpareCapacity(stateFileName) < reservedSize {
+		err = writePadded(reservedSize) // The spare is the previous version, and needs the same size.
+	}
+	if fsutil.IsOutOfSpace(err) {
+		err = writePadded(requiredSize)
+	}
+	return err
+}
+
+// appendPadding extends an encoded MetaState to exactly size bytes with its padding field. The field's length is a
+// varint of a fixed width.
+func appendPadding(encoded []byte, size int) []byte {
+	length := size - len(encoded) - paddingHeaderSize
+	encoded = protowire.AppendTag(encoded, paddingFieldNumber, protowire.BytesType)
+	encoded = append(encoded, byte(length)|0x80, byte(length>>7)|0x80, byte(length>>14)|0x80, byte(length>>21)|0x80, byte(length>>28))
+	return append(encoded, make([]byte, length)...)
 }
 
 func readStateFile(directory *datadir.Directory) (state.State, error) {
@@ -193,5 +224,6 @@ func readStateFile(directory *datadir.Directory) (state.State, error) {
 	if err := stored.UnmarshalVT(encoded); err != nil || stored.Genesis == nil {
 		return state.State{}, fmt.Errorf("decode %s: %w", stateFileName, datadir.ErrCorrupt)
 	}
+	stored.Padding = nil
 	return stored, nil
 }

@@ -41,6 +41,7 @@ type member struct {
 
 	clusterCheck clusterCheck // Only the goroutine of serveRequests uses it.
 	isDiskFull   atomic.Bool
+	storeLatency storeLatency
 
 	isStarted    atomic.Bool
 	diskCheck    diskCheck
@@ -162,6 +163,7 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 		return err
 	}
 	m.isStarted.Store(true)
+	m.goroutines.Go(func() { m.runLatencyProbes(m.ctx) })
 	for retry.Sleep(ctx, watchInterval) == nil {
 		_, isDiskFull := m.server.directory.CheckSpace()
 		m.isDiskFull.Store(isDiskFull)

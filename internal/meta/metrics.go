@@ -45,6 +45,14 @@ func newMetrics(s *Server) *metrics {
 	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point.", func(l *leader) float64 {
 		return kv.GetTime(l.getState().GcSafePoint).Sub(time.Unix(0, 0)).Seconds()
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "perkv_member_is_disk_full", Help: "1 while the disk of this meta member has less than its reserve available.",
+	}, func() float64 {
+		if m := s.member.Load(); m != nil && m.isDiskFull.Load() {
+			return 1
+		}
+		return 0
+	})
 	return &metrics{
 		timestampRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "perkv_meta_timestamp_requests_total", Help: "Timestamp requests that reached the leader.",

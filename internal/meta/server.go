@@ -111,6 +111,8 @@ func (s *Server) CheckHealth() error {
 		return fmt.Errorf("meta member node_id=%d waits for its first snapshot from the leader", m.nodeID)
 	case m.leaderNodeID.Load() == 0:
 		return errors.New("the meta group has no leader: a majority of its members must be running and reachable")
+	case m.isDiskFull.Load():
+		return errors.New("the disk of the meta member is full: free space")
 	}
 	return nil
 }

@@ -38,7 +38,8 @@ func (h *Host) runTruncation() {
 		isDue := time.Since(lastTime) >= checkpointInterval
 		retainedSize, isRequested := int64(math.MaxInt64), h.isCheckpointRequested.Load()
 		switch {
-		case size > maxSize && (isDue || size > lastSize+maxSize/checkpointSizeDivisor): // The log may be pinned.
+		case h.log.IsOutOfSpace() && size > lastSize+h.config.LogSegmentSize/4, // The log cannot grow to maxSize.
+			size > maxSize && (isDue || size > lastSize+maxSize/checkpointSizeDivisor): // The log may be pinned.
 			retainedSize = maxSize / 2
 		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
 			retainedSize = maxSize / idleSizeDivisor

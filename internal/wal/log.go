@@ -262,6 +262,9 @@ func (l *Log) getOrCreateGroup(groupID uint64) *GroupLog {
 	return g
 }
 
+// IsOutOfSpace reports whether the disk has no space for a new segment.
+func (l *Log) IsOutOfSpace() bool { return l.recycler.isOutOfSpace.Load() }
+
 // ListPinningGroups returns, for each group with entries older than the newest retainedSize bytes of the log, the
 // index to which it must truncate to release them. The log recycles released segments itself, and carries hard
 // states and tombstones forward. While the disk has no space for a new segment, the log can only continue in recycled

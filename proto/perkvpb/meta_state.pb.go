@@ -632,6 +632,7 @@ type MetaState struct {
 	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"` // Changes with a request_ts up to it are refused.
 	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`             // Ascending by node_id.
 	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`      // Stores for which no restarted store waits.
+	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                           // Only in the state file, where it reserves disk space.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -816,6 +817,13 @@ func (x *MetaState) GetFenceRecords() []*FenceRecord {
 func (x *MetaState) GetLostNodeIds() []uint32 {
 	if x != nil {
 		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *MetaState) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -1361,6 +1369,7 @@ type ProbeMemberResponse struct {
 	IsStarted         bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                            // The receiver has verified its disk and takes part in Raft.
 	DiskFault         string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
 	HasJoinedRecently bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
+	StoreLatencyUs    uint32                 `protobuf:"varint,70,opt,name=store_latency_us,json=storeLatencyUs,proto3" json:"store_latency_us,omitempty"`          // A recent upper bound on the time in which the receiver reaches the stores, or 0.
 	LoggedState       *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                      // The membership, nodes and positions at the end of the receiver's log.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1471,6 +1480,13 @@ func (x *ProbeMemberResponse) GetHasJoinedRecently() bool {
 		return x.HasJoinedRecently
 	}
 	return false
+}
+
+func (x *ProbeMemberResponse) GetStoreLatencyUs() uint32 {
+	if x != nil {
+		return x.StoreLatencyUs
+	}
+	return 0
 }
 
 func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
@@ -1584,7 +1600,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xad\b\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xc7\b\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1612,7 +1628,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
-	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\"\xb8\x02\n" +
+	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x12\x18\n" +
+	"\apadding\x18F \x01(\fR\apadding\"\xb8\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1652,7 +1669,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\acommand\"[\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xc6\x04\n" +
+	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xf0\x04\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1668,7 +1685,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"disk_fault\x18\n" +
 	" \x01(\tR\tdiskFault\x12.\n" +
-	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12;\n" +
+	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12(\n" +
+	"\x10store_latency_us\x18F \x01(\rR\x0estoreLatencyUs\x12;\n" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +

@@ -1043,8 +1043,10 @@ type CheckStatusRequest struct {
 	RollbackIfAbsent bool                   `protobuf:"varint,4,opt,name=rollback_if_absent,json=rollbackIfAbsent,proto3" json:"rollback_if_absent,omitempty"` // Write a rollback record if the primary has no trace of the transaction.
 	ForceRollback    bool                   `protobuf:"varint,5,opt,name=force_rollback,json=forceRollback,proto3" json:"force_rollback,omitempty"`            // Roll back any undecided transaction, whatever its TTL.
 	CommitFloorTs    uint64                 `protobuf:"varint,70,opt,name=commit_floor_ts,json=commitFloorTs,proto3" json:"commit_floor_ts,omitempty"`         // If not 0, any commit timestamp of the transaction exceeds it.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller can pass a live lock, so a new leader, which the coordinator may not have found yet, expires nothing.
+	MayDeferExpiry bool `protobuf:"varint,71,opt,name=may_defer_expiry,json=mayDeferExpiry,proto3" json:"may_defer_expiry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckStatusRequest) Reset() {
@@ -1117,6 +1119,13 @@ func (x *CheckStatusRequest) GetCommitFloorTs() uint64 {
 		return x.CommitFloorTs
 	}
 	return 0
+}
+
+func (x *CheckStatusRequest) GetMayDeferExpiry() bool {
+	if x != nil {
+		return x.MayDeferExpiry
+	}
+	return false
 }
 
 type CheckStatusResponse struct {
@@ -1984,7 +1993,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\"V\n" +
 	"\x13ResolveLocksRequest\x12?\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\"\xe6\x01\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\"\x90\x02\n" +
 	"\x12CheckStatusRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12\x19\n" +
@@ -1992,7 +2001,8 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\aread_ts\x18\x03 \x01(\x04R\x06readTs\x12,\n" +
 	"\x12rollback_if_absent\x18\x04 \x01(\bR\x10rollbackIfAbsent\x12%\n" +
 	"\x0eforce_rollback\x18\x05 \x01(\bR\rforceRollback\x12&\n" +
-	"\x0fcommit_floor_ts\x18F \x01(\x04R\rcommitFloorTs\"\xc6\x02\n" +
+	"\x0fcommit_floor_ts\x18F \x01(\x04R\rcommitFloorTs\x12(\n" +
+	"\x10may_defer_expiry\x18G \x01(\bR\x0emayDeferExpiry\"\xc6\x02\n" +
 	"\x13CheckStatusResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.perkv.cluster.TransactionStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +

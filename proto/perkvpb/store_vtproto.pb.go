@@ -395,6 +395,7 @@ func (m *CheckStatusRequest) CloneVT() *CheckStatusRequest {
 	r.RollbackIfAbsent = m.RollbackIfAbsent
 	r.ForceRollback = m.ForceRollback
 	r.CommitFloorTs = m.CommitFloorTs
+	r.MayDeferExpiry = m.MayDeferExpiry
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1186,6 +1187,9 @@ func (this *CheckStatusRequest) EqualVT(that *CheckStatusRequest) bool {
 		return false
 	}
 	if this.CommitFloorTs != that.CommitFloorTs {
+		return false
+	}
+	if this.MayDeferExpiry != that.MayDeferExpiry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2396,6 +2400,18 @@ func (m *CheckStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayDeferExpiry {
+		i--
+		if m.MayDeferExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.CommitFloorTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitFloorTs))
 		i--
@@ -3469,6 +3485,9 @@ func (m *CheckStatusRequest) SizeVT() (n int) {
 	}
 	if m.CommitFloorTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitFloorTs))
+	}
+	if m.MayDeferExpiry {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5866,6 +5885,26 @@ func (m *CheckStatusRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDeferExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDeferExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9524,6 +9563,26 @@ func (m *CheckStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDeferExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDeferExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,9 @@ func (l *Lock) CommitsAfter(readTS kv.Timestamp) bool {
 	return commitTS == 0 || commitTS > max(readTS, pendingCommitTS)
 }
 
+// NotifyWatchers wakes the callers of WatchLock for lock.
+func (r *Range) NotifyWatchers(lock *Lock) { r.locks.notifyWatchers(lock) }
+
 // notifyWatchers wakes the callers of WatchLock, unless lock has left the table.
 func (t *lockTable) notifyWatchers(lock *Lock) {
 	t.mutex.Lock()

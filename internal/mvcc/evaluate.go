@@ -189,7 +189,7 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 		transactionState, state.OwnCommitTS, 0, 0
 	if transactionState == pb.TransactionState_TRANSACTION_STATE_LOCKED {
 		response.MinCommitTs = state.lock.MinCommitTS
-		response.RemainingTtlMs = kv.ConvertToMilliseconds(remainingTTL)
+		response.RemainingTtlMs = kv.ConvertToMilliseconds(max(remainingTTL, 0))
 	}
 	switch {
 	case action == percolator.ActionRollback:

@@ -111,7 +111,7 @@ func CheckStatus(state *KeyState, request *pb.CheckStatusRequest, isExpired bool
 		return ActionNone, pb.TransactionState_TRANSACTION_STATE_ABSENT, err
 	}
 	switch hasOwnLock := state.HasOwnLock(); {
-	case hasOwnLock && (isExpired || request.ForceRollback):
+	case hasOwnLock && (isExpired && !request.MayDeferExpiry || request.ForceRollback):
 		return ActionRollback, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, nil
 	case hasOwnLock && state.Lock.MinCommitTS <= request.ReadTs:
 		return ActionPush, pb.TransactionState_TRANSACTION_STATE_LOCKED, nil
@@ -121,7 +121,7 @@ func CheckStatus(state *KeyState, request *pb.CheckStatusRequest, isExpired bool
 		return ActionNone, pb.TransactionState_TRANSACTION_STATE_COMMITTED, nil
 	case state.IsRolledBack:
 		return ActionNone, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, nil
-	case request.RollbackIfAbsent, request.ForceRollback:
+	case request.RollbackIfAbsent && !request.MayDeferExpiry, request.ForceRollback:
 		return ActionRollback, pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK, nil
 	}
 	return ActionNone, pb.TransactionState_TRANSACTION_STATE_ABSENT, nil

@@ -9,6 +9,9 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+// leaderDiscoveryTime is how long a coordinator may need to send its prewrite or keep-alive to a new leader.
+const leaderDiscoveryTime = time.Second
+
 func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) error {
 	if isAnswered, err := s.checkUncommitted(ctx, request, response); isAnswered || err != nil {
 		return err
@@ -21,8 +24,17 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 	}
 	err := s.executeWrite(ctx, [][]byte{request.PrimaryKey}, func(view *rangeView, effects *mvcc.Effects) error {
 		response.Reset()
-		pushTS := max(request.ReadTs, s.meta.GetHighestTimestamp()) + 1
-		return view.columns.EvaluateStatus(effects, request, pushTS, response)
+		issuedTS := s.meta.GetHighestTimestamp()
+		evaluated := request
+		if request.MayDeferExpiry && time.Since(view.leadershipChange) >= leaderDiscoveryTime {
+			evaluated = request.CloneVT()
+			evaluated.MayDeferExpiry = false
+		}
+		err := view.columns.EvaluateStatus(effects, evaluated, max(request.ReadTs, issuedTS)+1, response)
+		if response.State == pb.TransactionState_TRANSACTION_STATE_ABSENT {
+			response.MinCommitTs = issuedTS + 1
+		}
+		return err
 	})
 	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
 		max(request.StartTs, request.CommitFloorTs) < s.getSafePoint()
@@ -59,6 +71,7 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 		return false, nil
 	}
 	// The confirmation must follow the allocation of ReadTs, which preceded the request. It may precede the check.
+	issuedTS := min(request.ReadTs, s.meta.GetHighestTimestamp()) // Other readers share the answer, and ReadTs is not validated.
 	confirmation := view.startConfirmation()
 	if lock.IsFetchingCommitTS() {
 		view.waitForRelease(ctx, lock, s.statistics.getExpectedLockTime())
@@ -67,7 +80,7 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 	if err := view.awaitResult(confirmation); err != nil || remainingTTL <= 0 || !commitsLater {
 		return false, err
 	}
-	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, request.ReadTs+1
+	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, issuedTS+1
 	response.RemainingTtlMs = kv.ConvertToMilliseconds(remainingTTL)
 	return view.isCurrent(), nil
 }

@@ -27,6 +27,7 @@ type statusQuery struct {
 	skipsPush        bool         // It may, if it is undecided after readTS was issued.
 	rollbackIfAbsent bool
 	isForced         bool // The transaction must be rolled back.
+	mayDeferExpiry   bool // No writer waits for the lock.
 }
 
 // transactionID includes the primary, so that a client that reuses a start timestamp cannot affect another's locks.
@@ -66,17 +67,17 @@ func isInvisibleAt(status *pb.CheckStatusResponse, readTS kv.Timestamp) bool {
 }
 
 // isAnswerTo reports whether the finished look-up also answers query. An undecided status holds only up to the
-// timestamp that was sent or pushed.
+// timestamp that was sent or pushed, and below its MinCommitTs, because the one that was sent may be ahead of the oracle.
 func (l *statusLookup) isAnswerTo(query statusQuery) bool {
 	switch {
 	case l.err != nil, isDecided(l.status):
 		return true
-	case query.isForced:
+	case query.isForced, l.query.mayDeferExpiry && !query.mayDeferExpiry && l.status.RemainingTtlMs == 0:
 		return false
 	case l.status.State == pb.TransactionState_TRANSACTION_STATE_LOCKED:
 		return l.status.MinCommitTs > query.readTS
 	}
-	return !query.rollbackIfAbsent && l.query.readTS >= query.readTS
+	return !query.rollbackIfAbsent && l.query.readTS >= query.readTS && l.status.MinCommitTs > query.readTS
 }
 
 // getStatus asks the primary of lock, or shares the answer of another caller.
@@ -122,7 +123,7 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 	s.statistics.statusLookups.Inc()
 	request := &pb.CheckStatusRequest{
 		PrimaryKey: lock.PrimaryKey, StartTs: lock.StartTS, ReadTs: query.readTS,
-		RollbackIfAbsent: query.rollbackIfAbsent, ForceRollback: query.isForced,
+		RollbackIfAbsent: query.rollbackIfAbsent, ForceRollback: query.isForced, MayDeferExpiry: query.mayDeferExpiry,
 	}
 	if query.skipsPush && !lock.IsLeaderTimed { // A leader-timed primary answers a reader without a push.
 		request.ReadTs = 0
@@ -138,8 +139,10 @@ func (s *store) requestStatus(lock *mvcc.Lock, query statusQuery) (*pb.CheckStat
 		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "key=%q is locked and its primary_key=%q gave no status: %v",
 			lock.Key, lock.PrimaryKey, err)
 	}
-	if status.State == pb.TransactionState_TRANSACTION_STATE_ABSENT && status.IsBelowSafePoint && !query.rollbackIfAbsent {
-		query.rollbackIfAbsent = true // The primary refuses the prewrite, and no read passes lock until it is removed.
+	if status.State == pb.TransactionState_TRANSACTION_STATE_ABSENT && status.IsBelowSafePoint &&
+		(!query.rollbackIfAbsent || query.mayDeferExpiry) {
+		// The primary refuses the prewrite, and no read passes lock until it is removed.
+		query.rollbackIfAbsent, query.mayDeferExpiry = true, false
 		return s.requestStatus(lock, query)
 	}
 	return status, nil

@@ -9,7 +9,20 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// waitForRelease reports whether lock was removed, replaced or given its commit timestamp within timeout.
+func (r *replica) isLeading() bool { return r.view.Load().leadership.IsServing }
+
+// watchLock is WatchLock with a channel that also closes when the replica stops leading. A follower defers the removal
+// of a lock, so a waiter would learn of neither event.
+func (v *rangeView) watchLock(lock *mvcc.Lock) <-chan struct{} {
+	changed := v.columns.WatchLock(lock)
+	if !v.isLeading() {
+		v.columns.NotifyWatchers(lock)
+	}
+	return changed
+}
+
+// waitForRelease reports whether, within timeout, lock was removed, replaced or given its commit timestamp, or the
+// leadership ended.
 func (v *rangeView) waitForRelease(ctx context.Context, lock *mvcc.Lock, timeout time.Duration) bool {
 	if v.columns.GetLock(lock.Key) != lock {
 		return true
@@ -20,7 +33,7 @@ func (v *rangeView) waitForRelease(ctx context.Context, lock *mvcc.Lock, timeout
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
-	case <-v.columns.WatchLock(lock):
+	case <-v.watchLock(lock):
 		return true
 	case <-timer.C:
 	case <-ctx.Done():
@@ -46,7 +59,7 @@ func (v *rangeView) startLookup(lock *mvcc.Lock, readTS kv.Timestamp) <-chan str
 	}
 	commitsLater := make(chan struct{})
 	v.store.tasks.Go(func() {
-		status, err := v.store.getStatus(lock, statusQuery{readTS: readTS})
+		status, err := v.store.getStatus(lock, statusQuery{readTS: readTS, mayDeferExpiry: true})
 		if err == nil && isInvisibleAt(status, readTS) {
 			close(commitsLater)
 		}
@@ -68,7 +81,7 @@ func (v *rangeView) waitForReadLock(
 	}
 	// The commit timestamp may have arrived since the read, so the check follows the registration. It is the check that
 	// the read makes, under the same confirmation.
-	changed := v.columns.WatchLock(watched)
+	changed := v.watchLock(watched)
 	if !watched.CommitsAfter(options.ReadTS) {
 		timer := time.NewTimer(v.store.getExpectedWait(lock))
 		defer timer.Stop()
@@ -110,30 +123,44 @@ func (v *rangeView) settleLocksForRead(
 	return nil
 }
 
-// settleOverdueLocks has the primaries of locks decide. It returns early if the first lock changes meanwhile: its
-// transaction is usually only slow, and on a hot key each step of the settlement waits for a successor's latch.
-func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOptions) error {
+// settleUntilRelease is settleLocks, but returns no statuses as soon as isReleased, which it checks at every change of
+// the first lock, is true. The lock's transaction is usually only slow, and the settlement can take longer: the primary's
+// range may be failing over, and on a hot key each step waits for a successor's latch.
+func (v *rangeView) settleUntilRelease(locks []*mvcc.Lock, query statusQuery, isReleased func() bool) (
+	map[kv.Timestamp]*pb.CheckStatusResponse, error,
+) {
 	var statuses map[kv.Timestamp]*pb.CheckStatusResponse
-	query, result := statusQuery{readTS: options.ReadTS, skipsPush: options.SkipsPush}, make(chan error, 1)
+	result := make(chan error, 1)
 	v.store.tasks.Go(func() {
 		var err error
 		statuses, err = v.store.settleLocks(locks, query)
 		result <- err
 	})
-	select {
-	case <-v.columns.WatchLock(locks[0]):
-		return nil
-	case err := <-result:
-		for startTS, status := range statuses {
-			if !isDecided(status) {
-				options.IgnoredStartTS[startTS] = struct{}{}
+	for {
+		select {
+		case <-v.watchLock(locks[0]):
+			if isReleased() {
+				return nil, nil
 			}
+		case err := <-result:
+			return statuses, err
 		}
-		if kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
-			return errViewChanged
-		}
-		return err
 	}
+}
+
+// settleOverdueLocks has the primaries of locks decide. It returns early if the first lock changes meanwhile.
+func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOptions) error {
+	query := statusQuery{readTS: options.ReadTS, skipsPush: options.SkipsPush, mayDeferExpiry: true}
+	statuses, err := v.settleUntilRelease(locks, query, func() bool { return true })
+	for startTS, status := range statuses {
+		if !isDecided(status) {
+			options.IgnoredStartTS[startTS] = struct{}{}
+		}
+	}
+	if kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
+		return errViewChanged
+	}
+	return err
 }
 
 // settleLockForWrite returns nil once lock is gone, and CODE_KEY_LOCKED if the transaction that started at startTS
@@ -142,14 +169,15 @@ func (v *rangeView) settleLockForWrite(ctx context.Context, lock *mvcc.Lock, key
 	deadline time.Time,
 ) error {
 	mayWait := lock.StartTS < startTS
+	isReleased := func() bool { return v.columns.GetLock(lock.Key) != lock || !v.isLeading() }
 	timeout := v.store.getExpectedWait(lock)
 	for (mayWait || timeout <= 0) && time.Now().Before(deadline) && ctx.Err() == nil {
 		if v.waitForRelease(ctx, lock, min(timeout, time.Until(deadline))) {
 			return nil
 		}
-		statuses, err := v.store.settleLocks(v.listTransactionLocks(lock, keys), statusQuery{})
-		if kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
-			return nil // The next evaluation reports the routes.
+		statuses, err := v.settleUntilRelease(v.listTransactionLocks(lock, keys), statusQuery{}, isReleased)
+		if err == nil && statuses == nil || kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
+			return nil // After a split or a change of leader, the next evaluation reports the routes.
 		}
 		status := statuses[lock.StartTS]
 		if err != nil || isDecided(status) {

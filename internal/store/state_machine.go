@@ -152,12 +152,19 @@ func (r *replica) SetLeadership(leadership multiraft.Leadership) {
 			return false
 		})
 	}
+	wasLeading := r.isLeading()
 	r.updateView(func(view *rangeView) {
 		if leadership.LeaderNodeID != view.leadership.LeaderNodeID {
 			view.leadershipChange = time.Now()
 		}
 		view.leadership = leadership
 	})
+	if wasLeading && !leadership.IsServing {
+		r.columns.ListLocks(1, func(lock *mvcc.Lock) bool {
+			r.columns.NotifyWatchers(lock)
+			return false
+		})
+	}
 }
 
 func (r *replica) getState() *pb.RangeState {

@@ -29,7 +29,7 @@ func (s *store) sweepExpiredLocks() {
 		s.tasks.Go(func() {
 			defer view.isSweeping.Store(false)
 			isExpired := func(lock *mvcc.Lock) bool { return lock.GetRemainingTTL() < -sweepDelay }
-			if err := view.settleSelectedLocks(isExpired, statusQuery{}); err != nil {
+			if err := view.settleSelectedLocks(isExpired, statusQuery{mayDeferExpiry: true}); err != nil {
 				s.logger.Debug("lock sweep failed", "range_id", view.descriptor.RangeId, "error", err)
 			}
 		})

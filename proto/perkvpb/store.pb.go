@@ -1132,7 +1132,7 @@ type CheckStatusResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	State          TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=perkv.cluster.TransactionState" json:"state,omitempty"`
 	CommitTs       uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	MinCommitTs    uint64                 `protobuf:"varint,3,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`          // If LOCKED.
+	MinCommitTs    uint64                 `protobuf:"varint,3,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`          // If LOCKED or ABSENT.
 	RemainingTtlMs uint32                 `protobuf:"varint,4,opt,name=remaining_ttl_ms,json=remainingTtlMs,proto3" json:"remaining_ttl_ms,omitempty"` // If LOCKED.
 	// With ROLLED_BACK: start_ts and commit_floor_ts are below the safe point, so a commit record may have been collected.
 	// Remaining locks may be rolled back, but the outcome must not be reported to a user.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -22,7 +23,10 @@ type ReadBudget struct {
 // ReadCharge is the part of a ReadBudget that one call uses.
 type ReadCharge struct {
 	budget *ReadBudget
-	size   atomic.Int64
+
+	mutex      sync.Mutex
+	size       int64
+	isReleased bool // The replies to abandoned attempts may still arrive.
 }
 
 type readChargeKey struct{}
@@ -31,6 +35,11 @@ type readChargeKey struct{}
 func (b *ReadBudget) StartCharge(ctx context.Context) (context.Context, *ReadCharge) {
 	charge := &ReadCharge{budget: b}
 	return context.WithValue(ctx, readChargeKey{}, charge), charge
+}
+
+// WithoutReadCharge returns a context whose reads are not charged, for a caller that keeps no page.
+func WithoutReadCharge(ctx context.Context) context.Context {
+	return context.WithValue(ctx, readChargeKey{}, nil)
 }
 
 // GetReadCharge returns the charge of ctx, or nil.
@@ -44,9 +53,14 @@ func (c *ReadCharge) AddBytes(size int) error {
 	if size <= unchargedReplySize {
 		return nil
 	}
-	ownSize, limit := c.size.Add(int64(size)), c.budget.Limit
-	switch usedSize := c.budget.usedSize.Add(int64(size)); {
-	case ownSize > limit:
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isReleased {
+		return nil
+	}
+	c.size += int64(size)
+	switch usedSize, limit := c.budget.usedSize.Add(int64(size)), c.budget.Limit; {
+	case c.size > limit:
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the values of one call exceed %d bytes: read fewer keys", limit)
 	case usedSize > limit:
 		return kv.NewError(pb.Code_CODE_OVERLOADED, "the values of the reads in flight exceed %d bytes: retry later", limit)
@@ -56,14 +70,20 @@ func (c *ReadCharge) AddBytes(size int) error {
 
 // ReleaseBytes gives up size bytes, or all if c has fewer.
 func (c *ReadCharge) ReleaseBytes(size int64) {
-	previousSize := c.size.Swap(0)
-	size = min(size, previousSize)
-	c.size.Add(previousSize - size)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	size = min(size, c.size)
+	c.size -= size
 	c.budget.usedSize.Add(-size)
 }
 
-// Release gives up all bytes.
-func (c *ReadCharge) Release() { c.ReleaseBytes(c.size.Load()) }
+// Release gives up all bytes, and ends the charge.
+func (c *ReadCharge) Release() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.budget.usedSize.Add(-c.size)
+	c.size, c.isReleased = 0, true
+}
 
 // chargedResponse decodes a reply only if the budget has space for it.
 type chargedResponse struct {

@@ -30,7 +30,7 @@ func (s *storeService) deleteRange(
 ) *kvrpcpb.DeleteRangeResponse {
 	err := s.admitWrite(ctx, request.Context, 0)
 	if err == nil && !request.NotifyOnly {
-		err = s.deleteSpan(ctx, request)
+		err = s.deleteSpan(coordinator.WithoutReadCharge(ctx), request)
 	}
 	if errors.Is(err, errStaleEpoch) {
 		return &kvrpcpb.DeleteRangeResponse{

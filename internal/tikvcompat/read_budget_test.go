@@ -1,0 +1,58 @@
+package tikvcompat
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testcluster"
+)
+
+// runWithSmallBudget writes keys and values of 4 KB to two ranges, and starts a service that can hold the values once.
+func runWithSmallBudget(t *testing.T, test func(t *testing.T, service *storeService, keys [][]byte)) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		var keys [][]byte
+		var operations []client.Operation
+		for index := range 20 {
+			keys = append(keys, fmt.Appendf(nil, "%04000d", index))
+			operations = append(operations, client.SetValue(keys[index], keys[index]))
+		}
+		if _, err := cluster.MustNewClient(t).ExecuteBatch(t.Context(), operations...); err != nil {
+			t.Fatal(err)
+		}
+		if err := cluster.SplitRange(t.Context(), keys[10]); err != nil {
+			t.Fatal(err)
+		}
+		service := startService(t, cluster, 10*time.Second)
+		defer service.Cluster.Close()
+		service.readBudget.Limit = 100_000
+		test(t, service, keys)
+	})
+}
+
+func TestAbandonedReadsLeaveNoCharge(t *testing.T) {
+	runWithSmallBudget(t, func(t *testing.T, service *storeService, keys [][]byte) {
+		request := &kvrpcpb.BatchGetRequest{Keys: keys, Version: latestTimestamp}
+		for timeout := 100 * time.Microsecond; timeout < 20*time.Millisecond; timeout += 100 * time.Microsecond {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, _ = service.KvBatchGet(ctx, request)
+			cancel()
+			time.Sleep(50 * time.Millisecond)
+		}
+		if response, err := service.KvBatchGet(t.Context(), request); err != nil || len(response.Pairs) != len(keys) {
+			t.Fatalf("the read gave %.200v, error %v: expected %d rows", response.String(), err, len(keys))
+		}
+	})
+}
+
+func TestDeleteRangeMayExceedTheReadBudget(t *testing.T) {
+	runWithSmallBudget(t, func(t *testing.T, service *storeService, _ [][]byte) {
+		if response, err := service.KvDeleteRange(t.Context(), &kvrpcpb.DeleteRangeRequest{}); err != nil || response.Size() > 0 {
+			t.Fatalf("the deletion gave %v, error %v: expected success", response, err)
+		}
+	})
+}

@@ -120,7 +120,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 		token := c.newCommitToken(tokenKindBatch, unknown.AnchorKey, unknown.BatchID)
 		return BatchResult{}, &CommitUnknownError{Token: token, cause: unknown.Cause}
 	}
-	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch reads large values.
+	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch reads large values, or many contended keys.
 		return c.executeBatchLocally(ctx, request.Operations)
 	}
 	return BatchResult{}, convertError(err)

@@ -93,7 +93,10 @@ func (h *home) collectGroup() *group {
 	limit, size, keyCount, expiredCount := maxGroupBatchCount, 0, 1, 0
 	for _, m := range h.members {
 		if !m.isReady() {
-			continue
+			if !m.isStarved(g.startTime) {
+				continue
+			}
+			m.hasLostToOthers = true
 		}
 		if m.isExpired(g.startTime) {
 			// It only leaves with the group, so it counts against no limit.
@@ -277,6 +280,9 @@ func (g *group) finishGroup(err error) {
 			m.abortCount++
 		}
 	}
+	if err != nil {
+		g.detachUnreservedWriters(err, homeRank, &d)
+	}
 	var renewals []renewal
 	for index := 1; index < len(g.cells); index++ {
 		c := g.cells[index].claim
@@ -301,4 +307,15 @@ func (g *group) finishGroup(err error) {
 	}
 	g.leader = nil
 	g.advanceAndUnlock(&d)
+}
+
+// detachUnreservedWriters restarts the attempts of the queued members whose blind writes have been found unreachable since
+// they arrived. They would abort the next group too. cause is the failure of this one.
+func (g *group) detachUnreservedWriters(cause error, homeRank uint32, d *departure) {
+	for _, m := range g.home.members {
+		if !m.hasLeft && !m.reservesBlindWrites && m.mayAbortGroup(g.Router) {
+			m.retryCause = cause
+			g.detachMember(m, homeRank, d)
+		}
+	}
 }

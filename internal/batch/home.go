@@ -51,6 +51,7 @@ func viewAsString(key []byte) string { return unsafe.String(unsafe.SliceData(key
 
 // joinHome queues m, and returns the claims that the caller must fetch.
 func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
+	m.reservesBlindWrites = m.mayAbortGroup(e.Router)
 	key := m.getHomeKey()
 	hash := reservation.HashKey(key)
 	shard := &e.shards[hash%homeShardCount]

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -34,12 +36,14 @@ type member struct {
 	deadline     time.Time
 	signals      chan signal
 
-	claims     []*claim // For each of Keys. Nil for the home key.
-	isQueued   bool     // The home had other members when the attempt began.
-	isInGroup  bool
-	hasLeft    bool
-	abortCount int
-	retryCause error // Not nil if the attempt had no effect and another may succeed.
+	claims              []*claim // For each of Keys. Nil for the home key.
+	isQueued            bool     // The home had other members when the attempt began.
+	isInGroup           bool
+	hasLeft             bool
+	abortCount          int
+	reservesBlindWrites bool  // In this attempt.
+	hasLostToOthers     bool  // Other writers of its keys have ended an attempt.
+	retryCause          error // Not nil if the attempt had no effect and another may succeed.
 
 	// A failed condition holds at failureTS if the keys of unvalidated have their values there.
 	failureTS   kv.Timestamp
@@ -91,14 +95,44 @@ func (m *member) getHomeKey() []byte {
 
 func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) }
 
+func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCount }
+
+// newTimeoutError leaves a large batch to its client once other writers have outrun it here in a repeated request. A
+// transaction can hold all of its reservations for as long as it needs.
 func (m *member) newTimeoutError(cause error) *pb.Error {
+	if m.isLarge() && m.hasLostToOthers && m.request.Priority != 0 {
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v",
+			m.request.BatchId, cause)
+	}
 	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d timed out after %d aborts: %v",
 		m.request.BatchId, m.abortCount, cause)
 }
 
-// needsReservation reports whether m waits for the claim of m.Keys[index]. After an abort it also reserves the keys of
-// its blind writes, so that a contended or unreachable one keeps it out of groups instead of aborting them.
-func (m *member) needsReservation(index int) bool { return m.Keys[index].IsRead || m.abortCount > 0 }
+// needsReservation reports whether m waits for the claim of m.Keys[index].
+func (m *member) needsReservation(index int) bool {
+	return m.Keys[index].IsRead || m.reservesBlindWrites
+}
+
+// mayAbortGroup reports whether m has aborted, or blindly writes to a range whose last request failed. It then reserves
+// its blind writes too, so that a contended or unreachable key keeps it out of groups instead of aborting them.
+func (m *member) mayAbortGroup(router *routing.Router) bool {
+	return m.abortCount > 0 || slices.ContainsFunc(m.Keys, func(key PlanKey) bool {
+		return !key.IsRead && router.IsRouteFailing(key.Key)
+	})
+}
+
+// isStarved reports whether m has expired while it waited only for claims that the groups of other members had consumed.
+func (m *member) isStarved(now time.Time) bool {
+	if !m.isLarge() || !m.isExpired(now) {
+		return false
+	}
+	for index, c := range m.claims {
+		if c != nil && !c.hasRank && m.needsReservation(index) {
+			return false
+		}
+	}
+	return true
+}
 
 func (m *member) isReady() bool {
 	for index, c := range m.claims {
@@ -128,6 +162,8 @@ func (m *member) setFailure(err error) {
 			m.response.Failure = kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d is refused: %v", m.request.BatchId, err)
 		} else {
 			m.retryCause = err
+			m.hasLostToOthers = m.hasLostToOthers || coded.Code == pb.Code_CODE_WRITE_CONFLICT ||
+				coded.Code == pb.Code_CODE_KEY_LOCKED
 		}
 	default:
 		m.response.Failure = coded

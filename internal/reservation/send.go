@@ -3,6 +3,8 @@ package reservation
 import (
 	"context"
 	"errors"
+	"iter"
+	"slices"
 	"sync"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -10,6 +12,9 @@ import (
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// maxRequestKeyCount is the number of keys that a store accepts in one request.
+const maxRequestKeyCount = 1024
 
 // Receiver takes the result for the keys [start, end) of a request. It may be called concurrently for disjoint spans.
 type Receiver func(start, end int, response *pb.ReserveKeysResponse, err error)
@@ -63,7 +68,7 @@ func sliceRequest(request *pb.ReserveKeysRequest, start, end int) *pb.ReserveKey
 	}
 	part := &pb.ReserveKeysRequest{
 		Keys: request.Keys[start:end], Owner: request.Owner, Priority: request.Priority, TtlMs: request.TtlMs,
-		HomeKey: request.HomeKey, HomeRank: request.HomeRank, MayRedirect: request.MayRedirect,
+		HomeKey: request.HomeKey, HomeRank: request.HomeRank, MayRedirect: request.MayRedirect, HasLease: request.HasLease,
 	}
 	if len(request.IsOptional) > 0 {
 		part.IsOptional = request.IsOptional[start:end]
@@ -74,13 +79,33 @@ func sliceRequest(request *pb.ReserveKeysRequest, start, end int) *pb.ReserveKey
 // SendRelease releases owner's reservations of the ascending keys without a wait or a retry: a lost request delays a
 // key by one TTL.
 func SendRelease(router *routing.Router, keys [][]byte, owner uint64) {
-	for len(keys) > 0 {
-		count := 1
-		if route := router.GetCachedRoute(keys[0]); route != nil {
-			count = countKeysInRange(keys, route)
-			request := &pb.ReleaseKeysRequest{Keys: keys[:count], Owner: owner}
+	for route, part := range groupByCachedRoute(router, keys) {
+		for chunk := range slices.Chunk(part, maxRequestKeyCount) {
+			request := &pb.ReleaseKeysRequest{Keys: chunk, Owner: owner}
 			router.StartRoute(route, transport.MethodReleaseKeys, request, new(pb.Empty), func(error) {})
 		}
-		keys = keys[count:]
+	}
+}
+
+// sendRenewal extends owner's reservations on the leaders of the ascending keys, without a wait or a retry.
+func sendRenewal(router *routing.Router, keys [][]byte, owner uint64) {
+	for route, part := range groupByCachedRoute(router, keys) {
+		request := &pb.ReserveKeysRequest{Keys: part[:1], Owner: owner, IsRenewal: true}
+		router.StartRoute(route, transport.MethodReserveKeys, request, new(pb.ReserveKeysResponse), func(error) {})
+	}
+}
+
+// groupByCachedRoute yields the ascending keys range by range. It omits those without a cached route.
+func groupByCachedRoute(router *routing.Router, keys [][]byte) iter.Seq2[*routing.Route, [][]byte] {
+	return func(yield func(*routing.Route, [][]byte) bool) {
+		for len(keys) > 0 {
+			count := 1
+			if route := router.GetCachedRoute(keys[0]); route != nil {
+				if count = countKeysInRange(keys, route); !yield(route, keys[:count]) {
+					return
+				}
+			}
+			keys = keys[count:]
+		}
 	}
 }

@@ -8,7 +8,7 @@
 //     A group of batches at its home key waits only for the current holder, so groups take every second turn.
 //     The other turns alternate between interactive writers and batches of other homes while both wait.
 //  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
-//     therefore acquires all of its keys, which rules out deadlock.
+//     therefore acquires all of its keys, which rules out deadlock. A Lease extends only the TTL.
 package reservation
 
 import (
@@ -35,6 +35,10 @@ const (
 	// maxWaiterCount is below the transport's handler limit, so that waiters cannot exclude the holders' prewrites.
 	maxWaiterCount  = 4096
 	tableShardCount = 8192
+	// maxShardQueueCount bounds the table to a million keys. A reservation beyond it is granted without a record.
+	maxShardQueueCount = 128
+	// MaxSmallKeyCount is the size of the largest write set that commits without special protection from starvation.
+	MaxSmallKeyCount = 16
 )
 
 // KeyHash identifies a key. Keys that collide share a queue, which costs only time.
@@ -56,6 +60,8 @@ type Ticket struct {
 	OutranksHome bool
 	// IsInteractive marks a transaction, as opposed to batches.
 	IsInteractive bool
+	// Lease, if not nil, can extend the reservation beyond TTL, but not against older writers.
+	Lease *Lease
 }
 
 func compareTickets(a, b Ticket) int {
@@ -92,6 +98,9 @@ func (q *keyQueue) getRemainingTime() time.Duration {
 	}
 	switch {
 	case !slices.ContainsFunc(q.waiters[:min(len(q.waiters), 2)], isOlder): // The oldest may be behind a group.
+		if lease := q.holder.Lease; lease != nil {
+			return max(ttl-time.Since(q.grantTime), min(lease.getRemainingTime(), ttl)) // The lease may end early.
+		}
 	case q.holder.OutranksHome:
 		ttl -= ttl / revocationDivisor
 	default:
@@ -114,8 +123,9 @@ func (q *keyQueue) removeWaiters(owner uint64, isGranted bool) {
 // tableShard lists its queues. Shards are so many that a list is short, and a look-up of a free key reads one cache
 // line, where a map would read four.
 type tableShard struct {
-	mutex sync.Mutex
-	first *keyQueue
+	mutex      sync.Mutex
+	first      *keyQueue
+	queueCount int
 }
 
 // findLink returns the pointer to the queue of hash, or the nil pointer that ends the list.
@@ -131,6 +141,7 @@ func (s *tableShard) findLink(hash KeyHash) **keyQueue {
 type Table struct {
 	shards      [tableShardCount]tableShard
 	waiterCount atomic.Int32
+	leases      sync.Map // From owner to *Lease.
 }
 
 func (t *Table) lockShard(hash KeyHash) *tableShard {
@@ -149,10 +160,13 @@ func (t *Table) TryAcquire(hash KeyHash, ticket Ticket) bool {
 func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
 	queue := *s.findLink(hash)
 	switch {
+	case queue == nil && s.queueCount >= maxShardQueueCount:
 	case queue == nil:
+		s.queueCount++
 		queue = spareQueues.Get()
 		*queue = keyQueue{hash: hash, next: s.first, holder: ticket, grantTime: time.Now()}
 		s.first = queue
+	case ticket.Lease != nil && queue.holder.Lease == ticket.Lease: // A new grant time would hold off older writers.
 	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:
 		queue.holder, queue.grantTime = ticket, time.Now()
 	default:
@@ -245,6 +259,7 @@ func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
 	}
 	if len(queue.waiters) == 0 {
 		*s.findLink(hash) = queue.next
+		s.queueCount--
 		return
 	}
 	queue.holder, queue.grantTime = queue.selectHolder(), time.Now()
@@ -301,12 +316,14 @@ func (t *Table) CheckWrite(hash KeyHash, owner uint64) (isReserved bool, release
 
 // RemoveExpired frees the memory of the expired reservations that no writer has met.
 func (t *Table) RemoveExpired() {
+	t.removeExpiredLeases()
 	for index := range t.shards {
 		shard := &t.shards[index]
 		shard.mutex.Lock()
 		for link := &shard.first; *link != nil; {
 			if queue := *link; len(queue.waiters) == 0 && queue.getRemainingTime() <= 0 {
 				*link = queue.next
+				shard.queueCount--
 			} else {
 				link = &queue.next
 			}

@@ -12,11 +12,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const (
-	maxConflictKeyCount = 64
-	// maxOptionalKeyCount is the size of the largest write set that is checked for further contended keys.
-	maxOptionalKeyCount = 16
-)
+const maxConflictKeyCount = 64
 
 // Writer holds the reservations of an interactive transaction across its attempts. It is not safe for concurrent use.
 type Writer struct {
@@ -26,27 +22,36 @@ type Writer struct {
 
 	conflictKeys [][]byte // Oldest first.
 	heldKeys     [][]byte // Ascending.
+	stopRenewals func()   // Nil unless the reservations are being renewed.
 }
 
 // ReserveKeys reserves conflictKey, the keys of earlier conflicts, and those keys of the aborted attempt's mutations
-// that other writers hold. The remaining keys stay free, because the wait for a hot key can be long.
+// that other writers hold. The remaining keys stay free, because the wait for a hot key can be long. Only a large
+// write set is reserved as a whole, since it would otherwise meet another conflict in every attempt.
 func (w *Writer) ReserveKeys(
 	ctx context.Context, conflictKey []byte, mutations []*pb.Mutation, ttl time.Duration,
 ) error {
 	if !containsKey(w.conflictKeys, conflictKey) {
 		w.conflictKeys = append(w.conflictKeys[max(len(w.conflictKeys)+1-maxConflictKeyCount, 0):], conflictKey)
 	}
-	keys := slices.Clone(w.conflictKeys)
-	if len(mutations) <= maxOptionalKeyCount {
+	keys, isSmall := slices.Clone(w.conflictKeys), len(mutations) <= MaxSmallKeyCount
+	isWholeSet := !isSmall && (len(w.conflictKeys) > 1 || len(mutations) > maxRequestKeyCount)
+	if isSmall || isWholeSet {
 		for _, mutation := range mutations {
 			keys = append(keys, mutation.Key)
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	w.heldKeys = slices.DeleteFunc(w.heldKeys, func(key []byte) bool { return containsKey(keys, key) })
+	w.heldKeys = slices.DeleteFunc(w.heldKeys, func(key []byte) bool {
+		_, isKept := slices.BinarySearchFunc(keys, key, bytes.Compare)
+		return isKept
+	})
 	w.ReleaseKeys(nil)
 	w.heldKeys = keys
+	if isWholeSet {
+		return w.reserveWriteSet(ctx, ttl)
+	}
 
 	request := &pb.ReserveKeysRequest{
 		Keys: keys, Owner: w.Owner, Priority: w.Owner, TtlMs: uint32(min(ttl, MaxTTL).Milliseconds()),
@@ -55,28 +60,50 @@ func (w *Writer) ReserveKeys(
 		request.IsOptional = append(request.IsOptional, !containsKey(w.conflictKeys, key))
 	}
 	for {
-		var mutex sync.Mutex
-		var failure error
-		isGranted := true
-		SendRequest(ctx, w.Router, request, func(_, _ int, response *pb.ReserveKeysResponse, err error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failure = err
-			}
-			isGranted = isGranted && response.GetStatus() == pb.ReserveStatus_RESERVE_STATUS_GRANTED
-		})
-		if failure != nil || isGranted {
-			return failure
+		if refusedKeys, err := w.sendReservation(ctx, request); err != nil || len(refusedKeys) == 0 {
+			return err
 		}
 	}
 }
 
+// sendReservation returns the ascending keys of request that were not granted.
+func (w *Writer) sendReservation(ctx context.Context, request *pb.ReserveKeysRequest) (refusedKeys [][]byte, failure error) {
+	var mutex sync.Mutex
+	SendRequest(ctx, w.Router, request, func(start, end int, response *pb.ReserveKeysResponse, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			failure = err
+		} else if response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED {
+			refusedKeys = append(refusedKeys, request.Keys[start:end]...)
+		}
+	})
+	slices.SortFunc(refusedKeys, bytes.Compare)
+	return refusedKeys, failure
+}
+
 // ReleaseKeys releases the reservations, except those that the prewrite of committed has consumed.
 func (w *Writer) ReleaseKeys(committed []*pb.Mutation) {
-	SendRelease(w.Router, slices.DeleteFunc(w.heldKeys, func(key []byte) bool {
-		return slices.ContainsFunc(committed, func(mutation *pb.Mutation) bool { return bytes.Equal(mutation.Key, key) })
-	}), w.Owner)
+	if w.stopRenewals != nil {
+		w.stopRenewals()
+		w.stopRenewals = nil
+	}
+	if len(w.heldKeys) == 0 {
+		return
+	}
+	isConsumed := make([]bool, len(w.heldKeys))
+	for _, mutation := range committed {
+		if index, isHeld := slices.BinarySearchFunc(w.heldKeys, mutation.Key, bytes.Compare); isHeld {
+			isConsumed[index] = true
+		}
+	}
+	var keys [][]byte
+	for index, key := range w.heldKeys {
+		if !isConsumed[index] {
+			keys = append(keys, key)
+		}
+	}
+	SendRelease(w.Router, keys, w.Owner)
 	w.heldKeys = nil
 }
 

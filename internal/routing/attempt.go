@@ -77,7 +77,12 @@ func (r *Router) StartRoute(
 	route *Route, method transport.Method, request, response transport.Message, done func(error),
 ) {
 	target := route.target.Load()
-	complete := func(err error) { done(r.recordResult(route, target, err)) }
+	complete := func(err error) {
+		if err != nil || method != transport.MethodReleaseKeys { // A follower also accepts a release.
+			err = r.recordResult(route, target, err)
+		}
+		done(err)
+	}
 	peer, timeout, err := r.selectPeer(target, method, request)
 	if err == nil {
 		err = peer.CheckReachable()

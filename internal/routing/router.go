@@ -86,6 +86,12 @@ func NewBackoff() retry.Backoff {
 // GetCachedRoute returns the route of the range that holds key, or nil. It does not block.
 func (r *Router) GetCachedRoute(key []byte) *Route { return r.cache.findRoute(key, false) }
 
+// IsRouteFailing reports whether the last attempt on the cached range of key found no leader. It does not block.
+func (r *Router) IsRouteFailing(key []byte) bool {
+	route := r.GetCachedRoute(key)
+	return route != nil && route.failureCount.Load() > 0
+}
+
 // LocateKey returns the route of the range that holds key, from the cache if possible.
 func (r *Router) LocateKey(ctx context.Context, key []byte) (*Route, error) {
 	return r.locateRange(ctx, key, false)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/perkv/perkv/internal/batch"
@@ -26,9 +27,10 @@ var errKeyReserved = fmt.Errorf("%w or reservation", errLockFound)
 // reserveCall is one ReserveKeys request.
 type reserveCall struct {
 	*store
-	request  *pb.ReserveKeysRequest
-	ticket   reservation.Ticket
-	deadline time.Time // Set by the first wait.
+	request      *pb.ReserveKeysRequest
+	ticket       reservation.Ticket
+	deadline     time.Time // Set by the first wait.
+	hasQueuedAll bool      // acquireRemainingKeys has run.
 }
 
 // ReserveKeys implements batch.Host and serves MethodReserveKeys. The keys may lie in several ranges that the store
@@ -42,6 +44,13 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 		TTL:    min(time.Duration(max(request.TtlMs, 1))*time.Millisecond, reservation.MaxTTL),
 		IsHome: bytes.Equal(request.Keys[0], request.HomeKey), IsInteractive: len(request.HomeKey) == 0,
 	}}
+	if request.IsRenewal {
+		s.reservations.GetLease(request.Owner).ExtendReservations()
+		return nil
+	}
+	if request.HasLease {
+		call.ticket.Lease = s.reservations.GetLease(request.Owner)
+	}
 	var reads []pb.ReservedKey
 	if len(request.HomeKey) > 0 {
 		reads = make([]pb.ReservedKey, len(request.Keys))
@@ -67,7 +76,7 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 				size, batch.MaxSize)
 		}
 	}
-	if err != nil || response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED {
+	if err != nil || response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED && !request.HasLease {
 		s.releaseReservations(request.Keys, request.Owner)
 	}
 	return err
@@ -90,7 +99,7 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 	status pb.ReserveStatus, err error,
 ) {
 	request, key := c.request, c.request.Keys[index]
-	c.ticket.OutranksHome = request.HomeRank > 0 && request.HomeRank > c.ranks.GetRank(hash)
+	c.ticket.OutranksHome = c.isOutrankedByHome(hash)
 	if request.HomeRank > 0 {
 		if homeHash := reservation.HashKey(request.HomeKey); homeHash != hash {
 			c.ranks.RecordPartner(hash, homeHash)
@@ -111,7 +120,7 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 		if isHolder {
 			// A prewrite that was admitted before this reservation holds the latch until its lock is visible.
 			view.latches.awaitLatch(key)
-			isUnlocked, err := view.readUnlockedKey(key, read, hasWaited)
+			isUnlocked, err := view.readUnlockedKey(key, read, hasWaited || c.hasQueuedAll)
 			if isUnlocked || err != nil {
 				return status, err
 			}
@@ -121,6 +130,13 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 			if request.MayRedirect &&
 				reservation.IsPreferredHome(key, c.ranks.GetRank(hash), request.HomeKey, request.HomeRank) {
 				return pb.ReserveStatus_RESERVE_STATUS_REDIRECTED, nil
+			}
+		}
+		if c.deadline.IsZero() {
+			c.deadline = time.Now().Add(maxReserveWait)
+			if len(request.Keys) > reservation.MaxSmallKeyCount && len(request.IsOptional) == 0 {
+				c.acquireRemainingKeys(ctx, index)
+				continue
 			}
 		}
 		if mayContinue, err := c.waitForKey(ctx, view, key, isHolder); !mayContinue {
@@ -133,11 +149,27 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 	}
 }
 
+func (c *reserveCall) isOutrankedByHome(hash reservation.KeyHash) bool {
+	return c.request.HomeRank > 0 && c.request.HomeRank > c.ranks.GetRank(hash)
+}
+
+// acquireRemainingKeys joins the queues of all keys from startIndex on, and waits for them together. One after another,
+// the waits would add up beyond the deadline, and other writers would take the later keys meanwhile.
+func (c *reserveCall) acquireRemainingKeys(ctx context.Context, startIndex int) {
+	var waits sync.WaitGroup
+	table, deadline := &c.reservations, c.deadline
+	for _, key := range c.request.Keys[startIndex:] {
+		hash, ticket := reservation.HashKey(key), c.ticket
+		if ticket.OutranksHome = c.isOutrankedByHome(hash); !table.TryAcquire(hash, ticket) {
+			waits.Go(func() { _, _ = table.Acquire(ctx, hash, ticket, deadline) }) // reserveKey meets any failure again.
+		}
+	}
+	waits.Wait()
+	c.hasQueuedAll = true
+}
+
 // waitForKey waits for the reservation of key or, if the caller holds that, for the removal of its lock.
 func (c *reserveCall) waitForKey(ctx context.Context, view *rangeView, key []byte, isHolder bool) (bool, error) {
-	if c.deadline.IsZero() {
-		c.deadline = time.Now().Add(maxReserveWait)
-	}
 	if !isHolder {
 		return c.reservations.Acquire(ctx, reservation.HashKey(key), c.ticket, c.deadline)
 	}
@@ -171,6 +203,7 @@ func (v *rangeView) readUnlockedKey(key []byte, read *pb.ReservedKey, isContende
 
 // ReleaseKeys implements batch.Host and serves MethodReleaseKeys.
 func (s *store) ReleaseKeys(_ context.Context, request *pb.ReleaseKeysRequest, _ *pb.Empty) error {
+	s.reservations.EndLease(request.Owner)
 	s.releaseReservations(request.Keys, request.Owner)
 	return nil
 }

@@ -91,7 +91,7 @@ type ReserveStatus int32
 
 const (
 	ReserveStatus_RESERVE_STATUS_GRANTED    ReserveStatus = 0
-	ReserveStatus_RESERVE_STATUS_TIMED_OUT  ReserveStatus = 1 // No key is reserved. A repeated request keeps its position through its priority.
+	ReserveStatus_RESERVE_STATUS_TIMED_OUT  ReserveStatus = 1 // No key is reserved, except with has_lease. A repeated request keeps its position through its priority.
 	ReserveStatus_RESERVE_STATUS_REDIRECTED ReserveStatus = 2 // No key is reserved, because a contended one outranks home_key.
 )
 
@@ -471,6 +471,9 @@ type ReserveKeysRequest struct {
 	Priority   uint64                 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"` // A timestamp. The lowest is served first.
 	TtlMs      uint32                 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	IsOptional []bool                 `protobuf:"varint,5,rep,packed,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"` // Empty, or for each key whether it is skipped unless it is contended.
+	// The reservations also last while owner renews its lease on this store, and a timeout does not release them.
+	HasLease  bool `protobuf:"varint,9,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	IsRenewal bool `protobuf:"varint,10,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"` // Only renews that lease.
 	// The remaining fields are set by the coordinator of a batch, which also receives the values.
 	HomeKey       []byte `protobuf:"bytes,6,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	HomeRank      uint32 `protobuf:"varint,7,opt,name=home_rank,json=homeRank,proto3" json:"home_rank,omitempty"`
@@ -542,6 +545,20 @@ func (x *ReserveKeysRequest) GetIsOptional() []bool {
 		return x.IsOptional
 	}
 	return nil
+}
+
+func (x *ReserveKeysRequest) GetHasLease() bool {
+	if x != nil {
+		return x.HasLease
+	}
+	return false
+}
+
+func (x *ReserveKeysRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 func (x *ReserveKeysRequest) GetHomeKey() []byte {
@@ -780,14 +797,18 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\bR\x05found\"\xed\x01\n" +
+	"\x05found\x18\x03 \x01(\bR\x05found\"\xa9\x02\n" +
 	"\x12ReserveKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x1f\n" +
 	"\vis_optional\x18\x05 \x03(\bR\n" +
-	"isOptional\x12\x19\n" +
+	"isOptional\x12\x1b\n" +
+	"\thas_lease\x18\t \x01(\bR\bhasLease\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\n" +
+	" \x01(\bR\tisRenewal\x12\x19\n" +
 	"\bhome_key\x18\x06 \x01(\fR\ahomeKey\x12\x1b\n" +
 	"\thome_rank\x18\a \x01(\rR\bhomeRank\x12!\n" +
 	"\fmay_redirect\x18\b \x01(\bR\vmayRedirect\"{\n" +

@@ -148,6 +148,8 @@ func (m *ReserveKeysRequest) CloneVT() *ReserveKeysRequest {
 	r.Owner = m.Owner
 	r.Priority = m.Priority
 	r.TtlMs = m.TtlMs
+	r.HasLease = m.HasLease
+	r.IsRenewal = m.IsRenewal
 	r.HomeRank = m.HomeRank
 	r.MayRedirect = m.MayRedirect
 	if rhs := m.Keys; rhs != nil {
@@ -451,6 +453,12 @@ func (this *ReserveKeysRequest) EqualVT(that *ReserveKeysRequest) bool {
 		return false
 	}
 	if this.MayRedirect != that.MayRedirect {
+		return false
+	}
+	if this.HasLease != that.HasLease {
+		return false
+	}
+	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -892,6 +900,26 @@ func (m *ReserveKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.HasLease {
+		i--
+		if m.HasLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.MayRedirect {
 		i--
 		if m.MayRedirect {
@@ -1275,6 +1303,12 @@ func (m *ReserveKeysRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomeRank))
 	}
 	if m.MayRedirect {
+		n += 2
+	}
+	if m.HasLease {
+		n += 2
+	}
+	if m.IsRenewal {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2369,6 +2403,46 @@ func (m *ReserveKeysRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRedirect = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLease = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3739,6 +3813,46 @@ func (m *ReserveKeysRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayRedirect = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLease = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,10 @@ const (
 	maxHotKeyCount      = 16384
 	// hotKeyTTL is how long a rank is used without a reply that repeats it.
 	hotKeyTTL = 30 * time.Second
+	// A rank above maxSharingRank falls only once no reply has repeated it for rankHoldTime, which outlasts a failover. A new
+	// leader starts without ranks, and its first replies would send the batches of a hot payer to each of its payees.
+	rankHoldTime        = 3 * time.Second
+	rankRefreshInterval = 500 * time.Millisecond
 )
 
 // UnknownError reports that the batch with BatchID may commit. Resolving the id at AnchorKey decides it.
@@ -43,6 +47,14 @@ type hotKey struct {
 	rank       uint32
 	updateTime time.Time
 	load       *hotKeyLoad
+}
+
+// isOutdatedBy reports whether a reply with rank replaces k, which is zero for a key that is not hot.
+func (k hotKey) isOutdatedBy(rank uint32) bool {
+	if rank < k.rank {
+		return k.rank <= maxSharingRank || time.Since(k.updateTime) > rankHoldTime
+	}
+	return rank > k.rank || rank > 0 && time.Since(k.updateTime) > rankRefreshInterval
 }
 
 // Sender is the client side of batches. It is safe for concurrent use.
@@ -232,7 +244,7 @@ func (s *Sender) learnRanks(operations []*pb.BatchOperation, ranks []uint32) {
 		s.mutex.RLock()
 		known := s.hotKeys[hash]
 		s.mutex.RUnlock()
-		if known.rank != rank || rank > 0 && time.Since(known.updateTime) > hotKeyTTL/2 {
+		if known.isOutdatedBy(rank) {
 			s.setRank(hash, rank)
 		}
 	}

@@ -7,8 +7,14 @@ quorum and meta stays down, although every store is intact. No wrong answer is g
 
 **Cause.** Retirement is the only reaction to an old disk, and a new id needs a quorum.
 
-**Why it is open.** A member could keep its id and catch up under vote floors, but only if some member is known to hold every
-acknowledged entry. An entry that the two old disks committed alone is on no other member, and the stores record log positions,
-not Raft indexes, so they cannot tell the two cases apart. Serving anyway could repeat timestamps. No fix was built.
+**Why it is open.** It is the loss of a majority. If the third member was down, acknowledged entries exist nowhere, and serving could
+repeat timestamps, so no general fix is possible. If that member has every entry, two designs could recover; neither was built:
+
+- The intact member shrinks the group to itself. The stores must then record Raft indexes, to prove that it has every entry, and must
+  fence the two others, whose newest directories could otherwise return and elect a second leader.
+- The old disks keep their ids and catch up. That needs the same proof, and a durable vote floor: after a crash during the catch-up,
+  their positions would look current.
+
+Restoring the newest data directory of either member ends the outage.
 
 **Test.** `TestMetaRecoversFromOldDisksOfAMajority`, an expected failure.

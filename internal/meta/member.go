@@ -247,8 +247,11 @@ func isVoter(membership *pb.Membership, nodeID kv.NodeID) bool {
 
 func (m *member) listPeerAddresses() []string {
 	addresses := slices.Clone(m.server.config.JoinAddresses)
-	for record := range m.machine.getState().ListMembers() {
-		addresses = append(addresses, record.Address)
+	// The applied state of a removed replica has no index, but may list later members than the logs did at the start.
+	for _, known := range []state.State{m.machine.getState(), m.getNewestState()} {
+		for record := range known.ListMembers() {
+			addresses = append(addresses, record.Address)
+		}
 	}
 	return addresses
 }
@@ -256,7 +259,7 @@ func (m *member) listPeerAddresses() []string {
 // resolveAddress returns "" for an excluded member that was replaced, whose address now belongs to its successor.
 func (m *member) resolveAddress(nodeID kv.NodeID) string {
 	current := m.machine.getState()
-	record := current.GetNode(nodeID)
+	record := cmp.Or(current.GetNode(nodeID), m.getNewestState().GetNode(nodeID))
 	if record.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED && current.IsExcludedMember(nodeID) {
 		return ""
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
@@ -373,5 +374,29 @@ func TestOldImageOfAGracefulStopDoesNotVote(t *testing.T) {
 		s.RestartNodes(damaged, lagging)
 		requireUnavailableKey(s, "a")
 		s.Require(holder.Start())
+	})
+}
+
+// TestRestartedMemberFindsPeersThatOnlyItsLogLists stops the stores, so that the member needs the answers of its peers.
+func TestRestartedMemberFindsPeersThatOnlyItsLogLists(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		originals := s.ListMetaMembers()
+		for range 2 {
+			_, err := s.AddNode(testcluster.RoleMeta)
+			s.Require(err)
+		}
+		waitForMembers(s, 5)
+		for _, original := range originals[1:] {
+			removeNode(s, original)
+			original.WipeDisk()
+			_ = original.TakeExitError() // A removed member stops by itself.
+		}
+		waitForMembers(s, 3)
+		for _, store := range s.ListStores() {
+			store.Kill()
+		}
+		s.RestartNodes(originals[0])
+		s.Require(retry.WaitUntil(s.WithTimeout(3*time.Second), originals[0].CheckHealth))
+		s.RestartNodes(s.ListStores()...)
 	})
 }

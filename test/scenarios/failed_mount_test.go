@@ -101,3 +101,34 @@ func TestMetaMembersReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 		})
 	}
 }
+
+// TestReturnUnderARemovedIDLeavesTheSuccessorReinstatable switches two stores at once from the directories of their
+// successors, which hold the only copies of a write, back to their own.
+func TestReturnUnderARemovedIDLeavesTheSuccessorReinstatable(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		stores := s.ListStores()
+		var restoreOwnDisks []func()
+		for _, store := range stores[:2] {
+			restoreOwnDisks = append(restoreOwnDisks, startOnEmptyDisks(s, store))
+			time.Sleep(10 * time.Second)
+			s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 3 })
+		}
+		stores[2].Kill()
+		s.SetValues("new", "a")
+		successorID := s.FindNodeID(stores[0])
+		stores[0].Kill()
+		stores[1].Kill()
+		successorDisks := []*vfs.MemFS{stores[0].CopyDisk(), stores[1].CopyDisk()}
+		for _, restoreOwnDisk := range restoreOwnDisks {
+			restoreOwnDisk()
+		}
+		s.Require(stores[2].Start())
+		requireUnavailableKey(s, "a")
+		s.WaitForProblem(fmt.Sprintf("the data directory that contains node-%d", successorID))
+		for index, disk := range successorDisks {
+			stores[index].RestoreDisk(disk)
+			s.Require(stores[index].Start())
+		}
+	})
+}

@@ -6,5 +6,6 @@
   secondary locks are resolved.
 - **Fix:** a lock that may commit at or before the snapshot is resolved before the versions count.
 - **Cost:** such a load waits for the resolution. Not measured.
-- **Test:** `TestLoadRowsResolvesLocksBeforeItSkipsOrWritesAKey`, `TestLoadRowsReloadsRowsRightAfterTheirDeletion`. The
-  simulation has no loads yet.
+- **Test:** `TestLoadRowsResolvesLocksBeforeItSkipsOrWritesAKey`, `TestLoadRowsReloadsRowsRightAfterTheirDeletion`. With the
+  bug put back, the simulation fails 6 of seeds 1 to 10. Its checker treats each loaded row as a transaction without a reported outcome;
+  after a successful load, only a later delete explains an absent key.

@@ -35,7 +35,8 @@ more calls to meta, and a graceful stop one, for at most 0.5 s. The meta log has
 **Tests.** `TestOldDiskDoesNotVoteWhileTheHolderIsAbsent`, `TestPowerLossWithOneEmptyDiskNeedsNoOperator`, `TestRemovingADownStoreEndsTheWait`,
 `TestDeclaringAStoreLostEndsTheWait`, `TestRestartedReplicaWaitsForAnAbsentVoter`, `TestVoteFloorHasNoDeadline`,
 `TestRolledBackReplicaAttestsNoForgottenTerm`, `TestHolderOfAnOverwrittenCommitStopsWithoutRetiring`.
-The simulation returned old disks only to a healthy cluster; its new fault "old disk" runs beside any other.
+The simulation returned old and corrupt disks only to a healthy cluster. They now return beside any other fault, usually while the other holder
+is down. 500 seeds passed. Without the position check, 4 of seeds 1 to 32 failed, by not recovering; without the suspension, 1 of 150 lost a commit.
 
 **Changed tests.** `TestUnflushedSplitKeepsTheLogOfTheNewGroup` demanded a vote without the absent node; it now declares that node
 lost, and checks the same.

@@ -64,7 +64,7 @@ func (c *checker) checkOutages() {
 			})
 		}
 	}
-	for _, w := range c.writes {
+	for _, w := range slices.Concat(c.writes, c.finishedLoads) {
 		if w.status == StatusCommitted && !w.isInferred {
 			checkCall(w.Record, w.outcome.ReturnTime, func(span Scan) bool {
 				return slices.ContainsFunc(w.Operations, func(o Operation) bool { return span.containsKey(o.Key) })

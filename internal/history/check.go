@@ -46,6 +46,7 @@ type Result struct {
 	ViolationCount    int
 	CommitCount       int // Transactions and batches.
 	BatchCommitCount  int
+	LoadCount         int // Successful loads.
 	AbortCount        int
 	ResolvedCount     int // Unknown outcomes that a later call resolved.
 	UnresolvedCount   int // Unknown outcomes that no call resolved.
@@ -66,19 +67,20 @@ func (r *Result) GetError() error {
 }
 
 func (r *Result) String() string {
-	return fmt.Sprintf("violations=%d commits=%d batch_commits=%d aborts=%d resolved=%d unresolved=%d reads=%d "+
-		"checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.AbortCount,
-		r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.CheckedKeyCount, r.UncheckedKeyCount)
+	return fmt.Sprintf("violations=%d commits=%d batch_commits=%d loads=%d aborts=%d resolved=%d unresolved=%d reads=%d "+
+		"checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
+		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.CheckedKeyCount, r.UncheckedKeyCount)
 }
 
 type checker struct {
-	options    Options
-	result     Result
-	records    map[Kind][]*Record
-	writes     []*write
-	keys       map[Key]*keyHistory
-	sortedKeys []Key
-	timeline   timeline
+	options       Options
+	result        Result
+	records       map[Kind][]*Record
+	writes        []*write
+	finishedLoads []*write
+	keys          map[Key]*keyHistory
+	sortedKeys    []Key
+	timeline      timeline
 }
 
 // Check verifies records, in O(n log n) time plus the written keys that the scans span.
@@ -94,6 +96,7 @@ func Check(records []Record, options Options) *Result {
 	}
 	c.collectWrites()
 	c.checkTimestamps()
+	c.indexLoads()
 	c.inferCommits()
 	c.checkWriteConflicts()
 	c.replayCommits()
@@ -116,11 +119,10 @@ func validateRecord(record *Record) error {
 	switch record.Kind {
 	case KindHeader:
 		return nil
-	case KindTimestamp, KindRead, KindTransaction:
+	case KindTimestamp, KindRead, KindTransaction, KindLoad:
 		needsTimestamp = true
 	case KindOutcome:
-		needsTimestamp = record.Status == StatusCommitted
-		if !needsTimestamp && record.Status != StatusAborted && record.Status != StatusUnknown {
+		if record.Status != StatusCommitted && record.Status != StatusAborted && record.Status != StatusUnknown {
 			return fmt.Errorf("unknown status %q", record.Status)
 		}
 	case KindRangeOutage:
@@ -145,7 +147,7 @@ func validateRecord(record *Record) error {
 		case OperationCompare, OperationRequire, OperationAdd:
 			isValid = record.Kind == KindBatch
 		}
-		if !isValid {
+		if !isValid || record.Kind == KindLoad && operation.Kind != OperationInsert {
 			return fmt.Errorf("invalid operation kind %q", operation.Kind)
 		}
 	}

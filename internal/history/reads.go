@@ -109,6 +109,9 @@ func (c *checker) checkValue(read *Record, key Key, actual Value) {
 			c.result.UncheckedKeyCount++
 			return
 		}
+		if !actual.IsPresent {
+			c.checkAbsence(read, key, version)
+		}
 		expected = version.value
 		for _, w := range history.listUnresolvedWrites(version, read.Timestamp) {
 			if w.operation.Value == actual {

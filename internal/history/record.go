@@ -7,6 +7,7 @@
 //  2. A transaction or batch is recorded before it is sent, so that a process may die at any time.
 //  3. All recorders read one clock, to within Options.ClockUncertainty.
 //  4. The history ends with final reads that cover every written key.
+//  5. A load's values are unique, and other writes only set or delete its keys.
 package history
 
 import (
@@ -30,6 +31,7 @@ const (
 	KindRead         Kind = "read"          // Timestamp, Keys or Scan, Rows or Error, Operations, IsFinal.
 	KindTransaction  Kind = "transaction"   // ID, Timestamp (the start), Operations (one for each key).
 	KindBatch        Kind = "batch"         // ID, Operations.
+	KindLoad         Kind = "load"          // ID, Timestamp (the snapshot), Operations (inserts). Its outcome has no Timestamp.
 	KindOutcome      Kind = "outcome"       // ID, Status, Timestamp (the commit), Sequence, Values, Failure, Error.
 	KindRangeOutage  Kind = "range_outage"  // Scan: no range in that span had a live majority during the interval.
 	KindOracleOutage Kind = "oracle_outage" // The meta group had no live majority during the interval.
@@ -39,7 +41,7 @@ const (
 // Status is the outcome of a transaction or batch, as the commit call or a later resolution reported it.
 type Status string
 
-// The outcomes. A transaction or batch without a KindOutcome record has StatusUnknown.
+// The outcomes. A transaction or batch without a KindOutcome record has StatusUnknown. So has a failed load.
 const (
 	StatusCommitted Status = "committed"
 	StatusAborted   Status = "aborted"

@@ -50,7 +50,7 @@ func (r *Recorder) Append(record Record) {
 	}
 }
 
-// AppendWrite writes a KindTransaction or KindBatch record that is about to be sent, and returns its new ID.
+// AppendWrite writes a KindTransaction, KindBatch or KindLoad record that is about to be sent, and returns its new ID.
 // startTS is 0 for a batch.
 func (r *Recorder) AppendWrite(kind Kind, startTS uint64, operations []Operation) string {
 	r.mutex.Lock()

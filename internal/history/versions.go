@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"sort"
 )
 
@@ -14,9 +15,10 @@ type version struct {
 
 // keyHistory is everything that was written to one key.
 type keyHistory struct {
-	writes           []keyWrite // With any outcome, locks included.
-	unresolvedWrites []keyWrite // Of transactions without a reported outcome, by start timestamp.
-	versions         []version  // By commitTS. The first is the initial state.
+	writes           []keyWrite     // With any outcome, locks included.
+	unresolvedWrites []keyWrite     // Of transactions without a reported outcome, by start timestamp.
+	versions         []version      // By commitTS. The first is the initial state.
+	finishedLoads    []finishedLoad // Ascending in endTS and in the timestamp of the snapshot.
 	// Unresolved batches may have changed the key between these timestamps.
 	unknownAfterTS, unknownUntilTS uint64
 }
@@ -58,7 +60,8 @@ func (h *keyHistory) listUnresolvedWrites(previous version, highTS uint64) []key
 // getState returns the state at ts, which is unknown if an unresolved transaction may have changed it.
 func (h *keyHistory) getState(ts uint64) keyState {
 	newest := h.getVersion(ts)
-	if len(h.listUnresolvedWrites(newest, ts)) > 0 {
+	canCommit := func(w keyWrite) bool { return w.operation.Kind != OperationInsert || !newest.value.IsPresent }
+	if slices.ContainsFunc(h.listUnresolvedWrites(newest, ts), canCommit) {
 		return unknownState
 	}
 	return newest.keyState

@@ -9,7 +9,7 @@ import (
 	"sort"
 )
 
-// write is a transaction or batch, with all that was reported about its outcome.
+// write is a transaction, a batch, a load or one of its rows, with all that was reported about its outcome.
 type write struct {
 	*Record
 	status       Status
@@ -34,7 +34,7 @@ type keyWrite struct {
 // collectWrites joins writes with their outcomes, checks that those agree, and indexes the writes by key.
 func (c *checker) collectWrites() {
 	writesByID := map[string]*write{}
-	for _, record := range slices.Concat(c.records[KindTransaction], c.records[KindBatch]) {
+	for _, record := range slices.Concat(c.records[KindTransaction], c.records[KindBatch], c.records[KindLoad]) {
 		if writesByID[record.ID] != nil {
 			c.reportViolation(WellFormedHistory, "id=%q is used by two writes", record.ID)
 			continue
@@ -50,6 +50,8 @@ func (c *checker) collectWrites() {
 		switch w := writesByID[outcome.ID]; {
 		case w == nil:
 			c.reportViolation(WellFormedHistory, "outcome for id=%q, which no write has", outcome.ID)
+		case outcome.Status == StatusCommitted && outcome.Timestamp == 0 && w.Kind != KindLoad:
+			c.reportViolation(WellFormedHistory, "outcome for id=%q: ts is missing", outcome.ID)
 		case outcome.Values != nil && len(outcome.Values) != len(w.Operations):
 			c.reportViolation(PromiseSnapshot, "%v returned %d values for %d operations", w, len(outcome.Values),
 				len(w.Operations))
@@ -64,8 +66,11 @@ func (c *checker) collectWrites() {
 				w, outcome.Status, outcome.Timestamp)
 		}
 	}
+	c.splitLoads()
 	for _, w := range c.writes {
-		c.countWrite(w, wasUnknown[w])
+		if w.Kind != KindLoad {
+			c.countWrite(w, wasUnknown[w])
+		}
 		for _, operation := range w.Operations {
 			if history := c.getKeyHistory(operation.Key); operation.isWrite() || operation.Kind == OperationLock {
 				history.writes = append(history.writes, keyWrite{w, operation})

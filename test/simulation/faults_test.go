@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/history"
-	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 )
@@ -41,7 +40,7 @@ func listFaults() []fault {
 		{"add or remove a node", (*simulation).changeNodes, false},
 		{"empty disk", (*simulation).wipeDisk, false},
 		{"old disk", (*simulation).restoreOldDisk, false},
-		{"old or corrupt disk", (*simulation).damageDisk, true},
+		{"corrupt disk", (*simulation).corruptDisk, false},
 		{"no majority", (*simulation).isolateMajority, true},
 	}
 }
@@ -348,35 +347,10 @@ func (s *simulation) beginDamage(role testcluster.Role) bool {
 
 func (s *simulation) wipeDisk(random *rand.Rand) {
 	if n := s.drawNode(random); s.beginDamage(n.Role) {
+		s.updateNode(n, func(state *nodeFaults) { state.nodeID = 0 })
 		n.WipeDisk()
 		s.restartNodes(random, n)
 	}
-}
-
-// damageDisk restores an old image or flips a bit. The node's peers are reachable when it returns: a rollback that
-// only unreachable nodes could reveal is outside the promises.
-func (s *simulation) damageDisk(random *rand.Rand) {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	for _, n := range s.cluster.ListNodes() {
-		n.CancelScheduledFaults()
-	}
-	n := s.drawNode(random)
-	if s.cluster.WaitUntilHealthy(ctx) != nil || !s.beginDamage(n.Role) {
-		return
-	}
-	s.updateNode(n, func(state *nodeFaults) { state.hasBadDisk = true })
-	if random.IntN(2) == 0 {
-		image := n.CopyDisk()
-		sleepDuringFault(random)
-		n.RestoreDisk(image)
-	} else if _, err := n.FlipBit("", random); err != nil {
-		s.t.Errorf("flip a bit on %s: %v", n.Name, err)
-	}
-	s.restartNodes(random, n)
-	ctx, cancel = context.WithTimeout(context.Background(), 15*time.Second)
-	defer cancel()
-	_ = retry.WaitUntil(ctx, n.CheckHealth)
 }
 
 // isolateMajority cuts off all nodes of a role but one, and records that nothing may be served meanwhile.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ type nodeFaults struct {
 	restartCount    int
 	isDraining      bool
 	isRemoved       bool
+	nodeID          kv.NodeID // Of an initial node, until its disk is damaged.
 }
 
 func (s *simulation) updateNode(n *testcluster.Node, update func(*nodeFaults)) {
@@ -54,6 +56,11 @@ func (s *simulation) updateNode(n *testcluster.Node, update func(*nodeFaults)) {
 func (s *simulation) injectFaults(random *rand.Rand) {
 	s.faults.slots = semaphore.NewWeighted(maxInjectorCount)
 	s.faults.nodes, s.faults.damagedRoles = map[*testcluster.Node]*nodeFaults{}, map[testcluster.Role]bool{}
+	for _, n := range s.cluster.ListNodes() {
+		nodeID, err := s.cluster.GetNodeID(s.t.Context(), n)
+		s.requireNoError("get a node id", err)
+		s.faults.nodes[n] = &nodeFaults{nodeID: nodeID}
+	}
 	faults := listFaults()
 	random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
 	faults = faults[:2+random.IntN(len(faults)-1)]
@@ -149,6 +156,21 @@ func (s *simulation) startNode(n *testcluster.Node) {
 	if !isRemoved {
 		_ = n.Start() // An error is the exit error that the next call judges.
 	}
+}
+
+// checkNodeIDs fails if a node has rejected an undamaged disk. Its peers would otherwise conceal the loss by repairing it.
+func (s *simulation) checkNodeIDs(ctx context.Context) error {
+	for _, n := range s.cluster.ListNodes() {
+		var expected nodeFaults
+		s.updateNode(n, func(state *nodeFaults) { expected = *state })
+		if expected.nodeID == 0 || expected.isDraining {
+			continue
+		}
+		if nodeID, err := s.cluster.GetNodeID(ctx, n); err != nil || nodeID != expected.nodeID {
+			return fmt.Errorf("%s has node_id=%d error=%v: expected node_id=%d", n.Name, nodeID, err, expected.nodeID)
+		}
+	}
+	return nil
 }
 
 // changeRanges splits ranges, moves replicas and transfers leaders. Under faults, any of these may fail.

@@ -64,6 +64,7 @@ const (
 	streamAdmin
 	streamExternalCoordinator
 	streamFaults
+	streamLoads = streamFaults + maxInjectorCount
 )
 
 func (s *simulation) newRandom(stream uint64) *rand.Rand {
@@ -149,6 +150,7 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		MaxValueSize:     drawElement(random, 1<<10, 8<<10),
 		MaxSnapshotAge:   drawElement(random, time.Second, 6*time.Second),
 		BatchRate:        drawElement(random, 0, 0.3, 0.7),
+		LoadRate:         drawElement(s.newRandom(streamLoads), 0, 0.02, 0.1),
 	}
 	// A dense workload finds races between requests, and a long one finds sequences of faults, at the same cost.
 	density := drawElement[time.Duration](random, 1, 1, 3)
@@ -255,6 +257,7 @@ func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
 	s.waitUntilRecovered()
 	s.runCheck("read the final state after a power loss", s.drivers[1].ReadFinalState)
 	s.runCheck("compare the replicas after a power loss", s.cluster.CheckAllRanges)
+	s.runCheck("compare the node ids", s.checkNodeIDs)
 	s.recorder.Append(restart)
 	return rangeCount
 }

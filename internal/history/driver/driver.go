@@ -34,6 +34,7 @@ type Config struct {
 	MaxValueSize      int           // Default 4 KiB.
 	MaxSnapshotAge    time.Duration // Limit on the age of past snapshots. Default 5 s.
 	BatchRate         float64       // Writes that use ExecuteBatch instead of an interactive transaction.
+	LoadRate          float64       // Calls of LoadRows.
 	MaxResolutionWait time.Duration // Limit on the random sleep before ResolveCommit. Default 1 s.
 }
 

@@ -1,6 +1,7 @@
 package driver_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,26 @@ func TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite(t *testing.T) {
 		requireNoError(t, err)
 		if result := checkFinalState(); result.ViolationCount != 1 {
 			t.Fatalf("expected one violation after a write that is not recorded: %v", result)
+		}
+	})
+}
+
+func TestLoadsOverUnresolvedLocksPass(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster) {
+		var output bytes.Buffer
+		database := c.MustNewClient(t)
+		workload := driver.NewDriver(database, history.NewRecorder(&output, "process"),
+			driver.Config{KeyCount: 20, WorkerCount: 2, MeanThinkTime: 5 * time.Millisecond, LoadRate: 0.8})
+		requireNoError(t, database.SplitRanges(t.Context(), [][]byte{workload.GetKey(3), workload.GetKey(10)}))
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		requireNoError(t, errors.Join(workload.Run(ctx), workload.ResolveOutcomes(t.Context()), workload.ReadFinalState(t.Context())))
+		records, err := history.ReadRecords(&output)
+		requireNoError(t, err)
+		result := history.Check(records, history.Options{})
+		requireNoError(t, result.GetError())
+		if result.LoadCount == 0 {
+			t.Fatalf("expected loads: %v", result)
 		}
 	})
 }

@@ -20,7 +20,7 @@ type attempt struct {
 }
 
 // runTransaction commits one transaction with BeginTransaction and Commit.
-func (w *worker) runTransaction() error {
+func (w *worker) runTransaction(keys []history.Key, crashRate float64) error {
 	var transaction *client.Transaction
 	invokeTime := w.recorder.GetTime()
 	if w.callWithTimeout(func(ctx context.Context) (err error) {
@@ -31,7 +31,7 @@ func (w *worker) runTransaction() error {
 	}
 	defer transaction.Rollback()
 	w.recordTimestamp(invokeTime, transaction)
-	prepared, err := w.prepareAttempt(transaction, w.drawTransactionKeys())
+	prepared, err := w.prepareAttempt(transaction, keys)
 	if err != nil {
 		return ignoreReadFailure(err)
 	}
@@ -40,7 +40,7 @@ func (w *worker) runTransaction() error {
 	}
 	var commitTS client.Timestamp
 	err = w.callWithTimeout(func(ctx context.Context) (err error) {
-		commitTS, err = transaction.Commit(w.drawCrashPoint(ctx))
+		commitTS, err = transaction.Commit(w.drawCrashPoint(ctx, crashRate))
 		return err
 	})
 	w.finishAttempt(prepared, commitTS, err)
@@ -54,7 +54,7 @@ func (w *worker) runRetriedTransaction() error {
 	var commitTS client.Timestamp
 	invokeTime, keys := w.recorder.GetTime(), w.drawTransactionKeys()
 	err := w.callWithTimeout(func(ctx context.Context) (err error) {
-		commitTS, err = w.client.RunTransaction(w.drawCrashPoint(ctx), func(transaction *client.Transaction) error {
+		commitTS, err = w.client.RunTransaction(w.drawCrashPoint(ctx, w.config.CrashRate), func(transaction *client.Transaction) error {
 			w.recordTimestamp(invokeTime, transaction)
 			if prepared != nil {
 				w.finishAttempt(prepared, 0, client.ErrConflict)
@@ -113,13 +113,13 @@ func (w *worker) prepareAttempt(transaction *client.Transaction, keys []history.
 func (w *worker) bufferWrite(transaction *client.Transaction, key history.Key) (history.Operation, error) {
 	operation, value := history.Operation{Key: key}, w.drawValue(key)
 	switch choice := w.random.IntN(100); {
-	case choice < 70:
+	case choice < 30, choice < 70 && !isLoadKey(key):
 		operation.Kind, operation.Value = history.OperationSet, history.NewValue(value)
 		return operation, transaction.SetValue([]byte(key), value)
-	case choice < 77:
+	case choice < 77 && !isLoadKey(key):
 		operation.Kind, operation.Value = history.OperationInsert, history.NewValue(value)
 		return operation, transaction.InsertValue([]byte(key), value)
-	case choice < 92:
+	case choice < 92, isLoadKey(key):
 		operation.Kind = history.OperationDelete
 		return operation, transaction.DeleteKey([]byte(key))
 	}
@@ -140,8 +140,8 @@ func (w *worker) finishAttempt(prepared *attempt, commitTS client.Timestamp, err
 	}
 }
 
-func (w *worker) drawCrashPoint(ctx context.Context) context.Context {
-	if w.random.Float64() >= w.config.CrashRate {
+func (w *worker) drawCrashPoint(ctx context.Context, crashRate float64) context.Context {
+	if w.random.Float64() >= crashRate {
 		return ctx
 	}
 	point := 1 + w.random.IntN(int(coordinator.CrashAfterPrimaryCommit))

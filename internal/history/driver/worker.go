@@ -31,16 +31,18 @@ func (w *worker) runOperations(ctx context.Context) error {
 		switch choice := w.random.IntN(100); {
 		case isDue:
 			_ = w.callWithTimeout(func(ctx context.Context) error { return w.resolveOutcome(ctx, unknown) })
+		case w.config.LoadRate > 0 && w.random.Float64() < w.config.LoadRate:
+			err = w.runLoad()
 		case choice < 30:
-			w.readSnapshot(w.openSnapshot)
+			w.readSnapshot(w.openSnapshot, w.drawRead)
 		case choice < 40:
-			w.readSnapshot(w.openPastSnapshot)
+			w.readSnapshot(w.openPastSnapshot, w.drawRead)
 		case w.random.Float64() < w.config.BatchRate:
 			w.runBatch()
 		case choice < 60:
 			err = w.runRetriedTransaction()
 		default:
-			err = w.runTransaction()
+			err = w.runTransaction(w.drawTransactionKeys(), w.config.CrashRate)
 		}
 		if err != nil {
 			return err
@@ -93,8 +95,16 @@ func (w *worker) drawValue(key history.Key) []byte {
 	if w.random.IntN(100) == 0 {
 		return []byte{}
 	}
+	return w.extendValue(w.newUniqueValue())
+}
+
+func (w *worker) newUniqueValue() []byte {
 	w.valueCount++
-	value := fmt.Appendf(nil, "value-%d-%d-%d", w.config.Seed, w.id, w.valueCount)
+	return fmt.Appendf(nil, "value-%d-%d-%d", w.config.Seed, w.id, w.valueCount)
+}
+
+// extendValue appends random letters to value, at the rate LongValueRate.
+func (w *worker) extendValue(value []byte) []byte {
 	if w.random.Float64() < w.config.LongValueRate {
 		for range w.random.IntN(w.config.MaxValueSize) - len(value) {
 			value = append(value, 'a'+byte(w.random.IntN(26)))
@@ -130,17 +140,25 @@ func (w *worker) openPastSnapshot(ctx context.Context) (*client.Snapshot, error)
 	return w.client.OpenSnapshotAt(ctx, ts)
 }
 
-func (w *worker) readSnapshot(openSnapshot func(context.Context) (*client.Snapshot, error)) {
-	var snapshot *client.Snapshot
-	if w.callWithTimeout(func(ctx context.Context) (err error) {
+// snapshotOpener is openSnapshot or openPastSnapshot.
+type snapshotOpener func(context.Context) (*client.Snapshot, error)
+
+func (w *worker) openWithTimeout(openSnapshot snapshotOpener) (snapshot *client.Snapshot, err error) {
+	err = w.callWithTimeout(func(ctx context.Context) (err error) {
 		snapshot, err = openSnapshot(ctx)
 		return err
-	}) != nil {
+	})
+	return snapshot, err
+}
+
+func (w *worker) readSnapshot(openSnapshot snapshotOpener, drawRead func() history.Record) {
+	snapshot, err := w.openWithTimeout(openSnapshot)
+	if err != nil {
 		return
 	}
 	defer snapshot.Close()
 	for range 1 + w.random.IntN(2) {
-		if w.callWithTimeout(func(ctx context.Context) error { return w.readKeys(ctx, snapshot, w.drawRead()) }) != nil {
+		if w.callWithTimeout(func(ctx context.Context) error { return w.readKeys(ctx, snapshot, drawRead()) }) != nil {
 			return
 		}
 		w.sleepRarely()

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func runWithMemoryLimit(t *testing.T, memoryLimit int64, test func(*fixture)) {
@@ -69,5 +71,27 @@ func TestLargeTransactionsCommitWithoutOneStore(t *testing.T) {
 		f.cluster.ListStores()[0].Kill()
 		f.commitWrites("after the failover", "a", "i", "z")
 		f.runBesideSmallWrites("small", 3, f.commitLargeTransaction)
+	})
+}
+
+func TestLargeTransactionCommitsBesideTheStaleLocksOfAFollower(t *testing.T) {
+	runWithMemoryLimit(t, 128<<20, func(f *fixture) {
+		transaction := &coordinator.Transaction{StartTS: uint64(f.commitWrites("value", "a"))}
+		for index := range 4500 {
+			transaction.Mutations = append(transaction.Mutations, &pb.Mutation{Key: fmt.Appendf(nil, "b%03999d", index)})
+		}
+		prewrite := coordinator.Prewrite{StartTS: transaction.StartTS, PrimaryKey: transaction.Mutations[0].Key, LockTTL: time.Minute}
+		_, err := f.cluster.Admin.Coordinator.PrewriteKeys(f.ctx, prewrite, transaction.Mutations)
+		f.requireSuccess(err)
+		f.requireSuccess(f.cluster.CheckAllRanges(f.ctx)) // Every replica has applied the locks.
+		stores := f.cluster.ListStores()
+		f.cluster.Network.PartitionHosts([]string{stores[0].Name}, []string{stores[1].Name, stores[2].Name})
+		var keys [][]byte
+		for _, mutation := range transaction.Mutations {
+			keys = append(keys, mutation.Key)
+		}
+		f.requireSuccess(f.cluster.Admin.Coordinator.RollbackKeys(f.ctx, transaction.StartTS, keys))
+		f.requireSuccess(f.commitLargeTransaction(0))
+		f.cluster.Network.HealPartitions()
 	})
 }

@@ -96,7 +96,7 @@ func (c *Coordinator) reserveLockMemory(
 	return release, nil
 }
 
-// waitForLockMemory skips a store that does not answer, because its ranges may have a majority without it.
+// waitForLockMemory skips a store that does not answer or frees no locks, because its ranges may have a majority without it.
 func (c *Coordinator) waitForLockMemory(
 	ctx context.Context, store routing.Store, request *pb.ReserveLockMemoryRequest,
 ) error {

@@ -68,13 +68,14 @@ func (c *ReadCharge) AddBytes(size int) error {
 	return nil
 }
 
-// ReleaseBytes gives up size bytes, or all if c has fewer.
-func (c *ReadCharge) ReleaseBytes(size int64) {
+// releaseBytes undoes AddBytes.
+func (c *ReadCharge) releaseBytes(size int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	size = min(size, c.size)
-	c.size -= size
-	c.budget.usedSize.Add(-size)
+	if size > unchargedReplySize && !c.isReleased {
+		c.size -= int64(size)
+		c.budget.usedSize.Add(-int64(size))
+	}
 }
 
 // Release gives up all bytes, and ends the charge.
@@ -83,6 +84,20 @@ func (c *ReadCharge) Release() {
 	defer c.mutex.Unlock()
 	c.budget.usedSize.Add(-c.size)
 	c.size, c.isReleased = 0, true
+}
+
+// releasePassedPages wraps the consumer of a scan, which holds rows of at most the current and the previous page.
+func (c *ReadCharge) releasePassedPages(yield func(*pb.ScanResponse, error) bool) func(*pb.ScanResponse, error) bool {
+	previousSize := 0
+	return func(page *pb.ScanResponse, err error) bool {
+		size := page.SizeVT()
+		if !yield(page, err) {
+			return false
+		}
+		c.releaseBytes(previousSize)
+		previousSize = size
+		return true
+	}
 }
 
 // chargedResponse decodes a reply only if the budget has space for it.
@@ -99,7 +114,7 @@ type resettableMessage interface {
 
 func (r *chargedResponse) UnmarshalVTUnsafe(data []byte) error {
 	if r.err = r.charge.AddBytes(len(data)); r.err != nil {
-		r.charge.ReleaseBytes(int64(len(data)))
+		r.charge.releaseBytes(len(data))
 		return nil
 	}
 	return r.resettableMessage.UnmarshalVTUnsafe(data)

@@ -29,5 +29,14 @@ func TestReadsReturnTheirMemory(t *testing.T) {
 		if stream.Err() != nil || rowCount != valueCount {
 			t.Fatalf("the scan gave %d rows and error %v: expected %d rows", rowCount, stream.Err(), valueCount)
 		}
+
+		var deletes []*pb.Mutation
+		for index := range valueCount {
+			deletes = append(deletes, &pb.Mutation{Key: fmt.Append(nil, index), Action: &pb.Mutation_DeleteKey{DeleteKey: &pb.Empty{}}})
+		}
+		source := &pb.ScanRequest_TransactionId{TransactionId: h.beginWithMutations(deletes...).TransactionId}
+		if page, err := h.ScanPage(t.Context(), &pb.ScanRequest{Source: source}); err != nil || len(page.Rows) > 0 {
+			t.Fatalf("a scan over the transaction's deletes gave %d rows and error %v: expected neither", len(page.GetRows()), err)
+		}
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -21,7 +19,6 @@ const (
 	// A message of a scan exceeds maxPageSize only if it has one row. gRPC libraries accept 4 MiB by default.
 	maxPageSize     = 256 << 10
 	maxPageRowCount = 4096
-	pageOverhead    = 4*maxPageRowCount + 2*kv.MaxKeySize // Empty values and a resume key.
 )
 
 // readSource is the source field of a request. Both are nil for a new snapshot.
@@ -157,7 +154,7 @@ func (s *service) ScanPage(ctx context.Context, request *pb.ScanRequest) (respon
 func (s *service) streamPages(
 	ctx context.Context, request *pb.ScanRequest, convertReadError func(error) error, sendPage func(*pb.ScanResponse) error,
 ) error {
-	ctx, charge := s.startReads(ctx)
+	ctx, _ = s.startReads(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	readTimer := time.AfterFunc(s.config.RequestTimeout, cancel)
@@ -167,7 +164,6 @@ func (s *service) streamPages(
 		readTimer.Stop()
 		defer readTimer.Reset(s.config.RequestTimeout)
 		sendErr = sendPage(page)
-		charge.ReleaseBytes(int64(proto.Size(page) + pageOverhead)) // At least what its rows took in the stores' replies.
 		return sendErr == nil
 	})
 	return cmp.Or(sendErr, convertReadError(err))

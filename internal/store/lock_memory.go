@@ -19,6 +19,9 @@ const (
 	maxLockReservationCount = 1024
 	// Beyond the limit, transactions with a reservation may use one part in lockSlackDivisor, and small ones two.
 	lockSlackDivisor = 16
+	// A queue without progress for this long is skipped: a replica that is cut off from its leader frees no lock.
+	lockStallTimeout = 5 * time.Second
+	minFreedLockSize = 256 << 10
 )
 
 type lockReservation struct {
@@ -31,21 +34,27 @@ type lockReservation struct {
 type lockReservationQueue struct {
 	mutex        sync.Mutex
 	reservations []lockReservation // In the order of arrival. The granted ones are a prefix.
+	// The queue progresses while it has a granted reservation, or the free memory reaches new heights.
+	progressTime    time.Time
+	highestFreeSize int64
 }
 
 // updateReservation queues or renews the reservation of startTS, and reports whether it is granted. A size of 0 ends it.
 // freeSize is the memory that no lock uses.
-func (q *lockReservationQueue) updateReservation(startTS kv.Timestamp, size, freeSize int64) (isGranted bool) {
+func (q *lockReservationQueue) updateReservation(startTS kv.Timestamp, size, freeSize int64) (isGranted, isStalled bool) {
 	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.reservations = slices.DeleteFunc(q.reservations, func(r lockReservation) bool {
 		return now.After(r.expiryTime) || r.startTS == startTS && size == 0
 	})
+	if len(q.reservations) == 0 || q.reservations[0].isGranted || freeSize > q.highestFreeSize+minFreedLockSize {
+		q.progressTime, q.highestFreeSize = now, freeSize
+	}
 	index := q.findReservation(startTS)
 	if index < 0 {
 		if size == 0 || len(q.reservations) == maxLockReservationCount {
-			return false
+			return false, false
 		}
 		index, q.reservations = len(q.reservations), append(q.reservations, lockReservation{startTS: startTS, size: size})
 	}
@@ -56,7 +65,7 @@ func (q *lockReservationQueue) updateReservation(startTS kv.Timestamp, size, fre
 		}
 		q.reservations[i].isGranted = true
 	}
-	return q.reservations[index].isGranted
+	return q.reservations[index].isGranted, now.Sub(q.progressTime) > lockStallTimeout
 }
 
 func (q *lockReservationQueue) findReservation(startTS kv.Timestamp) int {
@@ -83,11 +92,15 @@ func (s *store) serveReserveLockMemory(_ context.Context, request *pb.ReserveLoc
 			"at most a quarter of its --memory-limit: use smaller transactions", size, s.config.AdvertiseAddress, limit)
 	}
 	// The slack keeps the locks of small transactions from starving a reservation of the whole limit.
-	if s.lockReservations.updateReservation(request.StartTs, size, limit+slack-s.engine.GetLockSize()) || size == 0 {
+	isGranted, isStalled := s.lockReservations.updateReservation(request.StartTs, size, limit+slack-s.engine.GetLockSize())
+	if isGranted || size == 0 {
 		return nil
 	}
-	return kv.NewError(pb.Code_CODE_OVERLOADED, "store %s has no memory for %d more bytes of locks",
-		s.config.AdvertiseAddress, size)
+	code := pb.Code_CODE_OVERLOADED
+	if isStalled {
+		code = pb.Code_CODE_UNAVAILABLE
+	}
+	return kv.NewError(code, "store %s has no memory for %d more bytes of locks", s.config.AdvertiseAddress, size)
 }
 
 // checkLockMemory refuses request if its transaction has used up its share.

@@ -142,7 +142,7 @@ func (s *storeService) collectRows(ctx context.Context, request *kvrpcpb.ScanReq
 	}
 	scan := coordinator.Scan{
 		ReadTS: readTS, StartKey: request.StartKey, EndKey: request.EndKey, Limit: int(request.Limit),
-		IsReverse: request.Reverse, IsKeyOnly: request.KeyOnly, PageTimeout: s.RequestTimeout,
+		IsReverse: request.Reverse, IsKeyOnly: request.KeyOnly, PageTimeout: s.RequestTimeout, KeepsPages: true,
 	}
 	if request.Reverse { // TiKV's start_key is then the exclusive upper bound.
 		scan.StartKey, scan.EndKey = request.EndKey, request.StartKey

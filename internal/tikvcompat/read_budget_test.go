@@ -3,10 +3,13 @@ package tikvcompat
 import (
 	"context"
 	"fmt"
+	"io"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"golang.org/x/net/http2"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testcluster"
@@ -53,6 +56,35 @@ func TestDeleteRangeMayExceedTheReadBudget(t *testing.T) {
 	runWithSmallBudget(t, func(t *testing.T, service *storeService, _ [][]byte) {
 		if response, err := service.KvDeleteRange(t.Context(), &kvrpcpb.DeleteRangeRequest{}); err != nil || response.Size() > 0 {
 			t.Fatalf("the deletion gave %v, error %v: expected success", response, err)
+		}
+	})
+}
+
+func TestSilentClientLosesItsConnection(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		service := startService(t, cluster, time.Second)
+		defer service.Cluster.Close()
+		listener, err := cluster.GetHostNetwork("front-end").Listen("front-end:1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var server sync.WaitGroup
+		defer server.Wait()
+		defer cancel()
+		server.Go(func() { _ = Serve(ctx, listener, service.Config) })
+		connection, err := cluster.GetHostNetwork("caller").Dial(ctx, "front-end:1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		_, _ = io.WriteString(connection, http2.ClientPreface)
+		_ = http2.NewFramer(connection, nil).WriteSettings()
+		startTime := time.Now()
+		_ = connection.SetDeadline(startTime.Add(time.Minute))
+		_, err = io.Copy(io.Discard, connection)
+		if lifetime := time.Since(startTime); lifetime < 9*time.Second || lifetime > 15*time.Second {
+			t.Fatalf("the connection ended after %s with error %v: expected about 10 s", lifetime, err)
 		}
 	})
 }

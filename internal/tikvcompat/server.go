@@ -39,10 +39,11 @@ import (
 
 const (
 	defaultRequestTimeout = 10 * time.Second
-	maxMessageSize        = 256 << 20 // Of a request, and of the rows of one response.
-	maxReadSize           = 384 << 20 // Of the rows of all responses. Encoding takes as much again.
-	maxStreamCount        = 1024      // Concurrent calls on one connection.
-	windowSize            = 4 << 20   // A fixed flow-control window saves gRPC's bandwidth probes.
+	silenceTimeout        = 10 * time.Second // After which a connection that answers no ping is closed.
+	maxMessageSize        = 256 << 20        // Of a request, and of the rows of one response.
+	maxReadSize           = 384 << 20        // Of the rows of all responses. Encoding takes as much again.
+	maxStreamCount        = 1024             // Concurrent calls on one connection.
+	windowSize            = 4 << 20          // A fixed flow-control window saves gRPC's bandwidth probes.
 )
 
 // Config configures a front end.
@@ -62,6 +63,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement also affects the gateway.
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.InitialWindowSize(windowSize), grpc.InitialConnWindowSize(windowSize),
+		// A paused client would keep the memory of its responses.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceTimeout / 2, Timeout: silenceTimeout / 2}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if config.TLS != nil {

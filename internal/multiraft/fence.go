@@ -159,7 +159,7 @@ func (f *fencer) selectFences(isStopping bool) (selected []*peer) {
 	canRecord := h.config.GetServiceSilence == nil || h.config.GetServiceSilence() < maxFenceSilence
 	for _, p := range h.listPeers() {
 		isMonitored, isDown := p.isMonitored(), slices.Contains(downNodeIDs, p.nodeID)
-		isAbsent := p.silentTicks.Load() >= unreachableTicks || isDown && !isMonitored
+		isAbsent := p.silentTicks.Load() >= unreachableTicks && p.progress.receivingTicks.Load() == 0 || isDown && !isMonitored
 		switch hasFence := f.fences[p.nodeID] != nil; {
 		case hasFence && !isStopping && (p.hasFrameSinceFence.Load() || isRecovered && !isMonitored && !isDown):
 			delete(f.fences, p.nodeID)

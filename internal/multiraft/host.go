@@ -137,6 +137,7 @@ func OpenHost(config Config) (*Host, error) {
 		h.loops = append(h.loops, newLoop(h))
 	}
 	h.recoverGroups()
+	h.config.Server.ObservePartialMessages(methodMessages, h.recordPartialFrame)
 	h.handleFrames(methodMessages, h.receiveMessages)
 	h.handleFrames(methodConfirmRequest, h.answerConfirmation)
 	h.handleFrames(methodConfirmReply, h.receiveConfirmation)

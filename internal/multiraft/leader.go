@@ -211,7 +211,7 @@ func (g *Group) handleLeaderTick() bool {
 func (g *Group) sendHeartbeats() {
 	g.raft.Tick()
 	for _, f := range g.leader.followers {
-		if f.unansweredTicks++; !f.peer.isReachable() {
+		if f.unansweredTicks++; !f.peer.isReachable() || f.peer.isReceivingSlowly.Load() {
 			f.unansweredTicks = 0
 		}
 	}

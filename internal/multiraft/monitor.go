@@ -153,6 +153,7 @@ func (p *peer) advanceTick() bool {
 	if p.subscriptionTicks.Load() > 0 {
 		p.subscriptionTicks.Add(-1)
 	}
+	p.progress.advanceTick()
 	if p.isMonitored() {
 		if p.silentTicks.Load() >= unreachableTicks || p.silentTicks.Add(1) >= unreachableTicks {
 			p.reportedStatus.Store(0)

@@ -37,6 +37,9 @@ type peer struct {
 	isCatchingUp      atomic.Bool // Likewise.
 	isWatched         atomic.Bool // See SetWatchedPeers.
 
+	progress          frameProgress
+	isReceivingSlowly atomic.Bool // From the last heartbeat.
+
 	isFenced, hasFrameSinceFence atomic.Bool // See fencer.
 
 	positionMutex sync.Mutex
@@ -129,6 +132,10 @@ func (p *peer) sendFrame(method transport.Method, body []byte) bool {
 	}) == nil
 }
 
+func (h *Host) acceptsFrame(f *frame) bool {
+	return f.to == h.config.NodeID && f.from != h.config.NodeID && f.from != 0 && h.isRunning()
+}
+
 // handleFrames passes the frames of method to receive, unless they are for another node or from a stale sender.
 func (h *Host) handleFrames(method transport.Method, receive func(*peer, frame) error) {
 	h.config.Server.HandleMessage(method, func(payload []byte) error {
@@ -136,7 +143,7 @@ func (h *Host) handleFrames(method transport.Method, receive func(*peer, frame) 
 		if err := f.UnmarshalVTUnsafe(payload); err != nil {
 			return err
 		}
-		if f.to != h.config.NodeID || f.from == h.config.NodeID || f.from == 0 || !h.isRunning() {
+		if !h.acceptsFrame(&f) {
 			return nil
 		}
 		p := h.getPeer(f.from)
@@ -180,6 +187,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 			status |= peerUnreachable << i
 		}
 	}
+	p.isReceivingSlowly.Store(heartbeat.IsReceivingSlowly)
 	p.reportedStatus.Store(uint32(status))
 	p.isDisconnected.Store(heartbeat.IsDisconnected)
 	p.isCatchingUp.Store(heartbeat.IsCatchingUp)
@@ -189,7 +197,8 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 func (p *peer) sendHeartbeat() {
 	body, _ := (&pb.RaftHeartbeat{
 		NeedsHeartbeats: p.isNeeded(), IsReceiverSilent: p.isSilent(),
-		IsStalled: p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
+		IsReceivingSlowly: p.progress.toleratedTicks.Load() > 0,
+		IsStalled:         p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
 		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(),
 	}).MarshalVT()

@@ -157,7 +157,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 			p.clearFailureLocked()
 		}
 	}
-	abort(readFrames(stream, recordRead, p.handleFrame))
+	abort(readFrames(stream, recordRead, nil, p.handleFrame))
 	return context.Cause(ctx)
 }
 

@@ -84,8 +84,9 @@ func measureMessage(method Method, message Message) (int, error) {
 	return size, nil
 }
 
-// readFrame returns the next frame, with its payload in a new allocation of the exact size.
-func readFrame(reader *bufio.Reader) (FrameHeader, []byte, error) {
+// readFrame returns the next frame, with its payload in a new allocation of the exact size. It passes the received part of
+// an incomplete payload to onPartialFrame, unless that is nil.
+func readFrame(reader *bufio.Reader, onPartialFrame func(FrameHeader, []byte)) (FrameHeader, []byte, error) {
 	data, err := reader.Peek(FrameHeaderSize)
 	if err != nil {
 		return FrameHeader{}, nil, err
@@ -105,8 +106,17 @@ func readFrame(reader *bufio.Reader) (FrameHeader, []byte, error) {
 	}
 	_, _ = reader.Discard(FrameHeaderSize)
 	payload := make([]byte, header.PayloadSize)
-	_, err = io.ReadFull(reader, payload)
-	return header, payload, err
+	for size := 0; size < len(payload); {
+		if size > 0 && onPartialFrame != nil {
+			onPartialFrame(header, payload[:size])
+		}
+		count, err := io.ReadAtLeast(reader, payload[size:], 1)
+		if err != nil {
+			return FrameHeader{}, nil, err
+		}
+		size += count
+	}
+	return header, payload, nil
 }
 
 // observedReader invokes onProgress after each read that returns bytes.
@@ -126,14 +136,16 @@ func (r *observedReader) Read(buffer []byte) (int, error) {
 }
 
 // readFrames passes each frame of source to handleFrame until either fails.
-func readFrames(source io.Reader, onProgress func(), handleFrame func(FrameHeader, []byte) error) error {
+func readFrames(
+	source io.Reader, onProgress func(), onPartialFrame func(FrameHeader, []byte), handleFrame func(FrameHeader, []byte) error,
+) error {
 	observed := &observedReader{source: source, onProgress: onProgress}
 	reader := bufio.NewReaderSize(observed, initialReadBufferBytes)
 	for {
 		if observed.hasFilledBuffer && reader.Size() < readBufferBytes {
 			reader = bufio.NewReaderSize(reader, readBufferBytes) // Its reads bypass the initial buffer once that is empty.
 		}
-		header, payload, err := readFrame(reader)
+		header, payload, err := readFrame(reader, onPartialFrame)
 		if err == nil {
 			err = handleFrame(header, payload)
 		}

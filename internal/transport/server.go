@@ -41,6 +41,7 @@ type Server struct {
 	clusterID    atomic.Uint64
 	handlers     [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	receivers    [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
+	observers    [math.MaxUint8 + 1]atomic.Pointer[func([]byte)]
 	workers      workerPool
 	admission    admissionControl
 	connections  *connectionLimit
@@ -84,6 +85,12 @@ func (s *Server) SetClusterID(clusterID uint64) { s.clusterID.Store(clusterID) }
 // in the order of sending, owns payload, and must not block. An error closes the connection.
 func (s *Server) HandleMessage(method Method, receive func(payload []byte) error) {
 	s.receivers[method].Store(&receive)
+}
+
+// ObservePartialMessages registers observe for the received prefix of a message of method, after each read that leaves
+// the message incomplete. It runs on the connection's reader goroutine, and must neither block nor keep prefix.
+func (s *Server) ObservePartialMessages(method Method, observe func(prefix []byte)) {
+	s.observers[method].Store(&observe)
 }
 
 // Close closes the listener and the connections, cancels the handlers' contexts and waits for the handlers.

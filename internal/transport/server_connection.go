@@ -62,7 +62,7 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 			})()
 		}
 		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })
-		err = readFrames(c.stream, c.acknowledgeProgress, c.handleFrame)
+		err = readFrames(c.stream, c.acknowledgeProgress, c.reportPartialFrame, c.handleFrame)
 	}
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	if !isNetworkError && !errors.Is(err, io.EOF) && ctx.Err() == nil {
@@ -93,6 +93,13 @@ func (c *serverConnection) acknowledgeProgress() {
 	}
 	for c.queue.getSize() > replyPauseBytes && !c.queue.isClosed {
 		c.queue.hasSpace.Wait()
+	}
+}
+
+func (c *serverConnection) reportPartialFrame(header FrameHeader, prefix []byte) {
+	observe := c.server.observers[header.Method].Load()
+	if observe != nil && header.Kind == FrameMessage && c.authorizeFrame(header) == nil {
+		(*observe)(prefix)
 	}
 }
 

@@ -25,17 +25,18 @@ const (
 
 // RaftHeartbeat reports the sender's health for all groups that it shares with the receiver.
 type RaftHeartbeat struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	NeedsHeartbeats  bool                   `protobuf:"varint,1,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"`      // The sender has a group with a replica on the receiver.
-	IsReceiverSilent bool                   `protobuf:"varint,2,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"` // The sender does not hear the receiver.
-	IsStalled        bool                   `protobuf:"varint,3,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                        // The sender's disk or one of its event loops makes no progress.
-	IsDiskSlow       bool                   `protobuf:"varint,4,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
-	IsResigning      bool                   `protobuf:"varint,5,opt,name=is_resigning,json=isResigning,proto3" json:"is_resigning,omitempty"`
-	ReceiverPosition *LogPosition           `protobuf:"bytes,6,opt,name=receiver_position,json=receiverPosition,proto3" json:"receiver_position,omitempty"` // The highest position of the receiver that the sender has seen.
-	IsDisconnected   bool                   `protobuf:"varint,7,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`      // The sender has recently been without the service that its leaders need.
-	IsCatchingUp     bool                   `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`          // The sender has just restarted, or one of its voters is far behind its leader.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	NeedsHeartbeats   bool                   `protobuf:"varint,1,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"`      // The sender has a group with a replica on the receiver.
+	IsReceiverSilent  bool                   `protobuf:"varint,2,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"` // The sender does not hear the receiver.
+	IsStalled         bool                   `protobuf:"varint,3,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                        // The sender's disk or one of its event loops makes no progress.
+	IsDiskSlow        bool                   `protobuf:"varint,4,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	IsResigning       bool                   `protobuf:"varint,5,opt,name=is_resigning,json=isResigning,proto3" json:"is_resigning,omitempty"`
+	ReceiverPosition  *LogPosition           `protobuf:"bytes,6,opt,name=receiver_position,json=receiverPosition,proto3" json:"receiver_position,omitempty"`       // The highest position of the receiver that the sender has seen.
+	IsDisconnected    bool                   `protobuf:"varint,7,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`            // The sender has recently been without the service that its leaders need.
+	IsCatchingUp      bool                   `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                // The sender has just restarted, or one of its voters is far behind its leader.
+	IsReceivingSlowly bool                   `protobuf:"varint,9,opt,name=is_receiving_slowly,json=isReceivingSlowly,proto3" json:"is_receiving_slowly,omitempty"` // The sender's answers wait for a large frame from the receiver, which is arriving.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftHeartbeat) Reset() {
@@ -120,6 +121,13 @@ func (x *RaftHeartbeat) GetIsDisconnected() bool {
 func (x *RaftHeartbeat) GetIsCatchingUp() bool {
 	if x != nil {
 		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *RaftHeartbeat) GetIsReceivingSlowly() bool {
+	if x != nil {
+		return x.IsReceivingSlowly
 	}
 	return false
 }
@@ -563,7 +571,7 @@ var File_perkvpb_raft_proto protoreflect.FileDescriptor
 
 const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xe4\x02\n" +
+	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\x94\x03\n" +
 	"\rRaftHeartbeat\x12)\n" +
 	"\x10needs_heartbeats\x18\x01 \x01(\bR\x0fneedsHeartbeats\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12\x1d\n" +
@@ -574,7 +582,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\fis_resigning\x18\x05 \x01(\bR\visResigning\x12G\n" +
 	"\x11receiver_position\x18\x06 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12'\n" +
 	"\x0fis_disconnected\x18\a \x01(\bR\x0eisDisconnected\x12$\n" +
-	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\"x\n" +
+	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12.\n" +
+	"\x13is_receiving_slowly\x18\t \x01(\bR\x11isReceivingSlowly\"x\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +

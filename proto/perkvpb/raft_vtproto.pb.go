@@ -34,6 +34,7 @@ func (m *RaftHeartbeat) CloneVT() *RaftHeartbeat {
 	r.ReceiverPosition = m.ReceiverPosition.CloneVT()
 	r.IsDisconnected = m.IsDisconnected
 	r.IsCatchingUp = m.IsCatchingUp
+	r.IsReceivingSlowly = m.IsReceivingSlowly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -206,6 +207,9 @@ func (this *RaftHeartbeat) EqualVT(that *RaftHeartbeat) bool {
 		return false
 	}
 	if this.IsCatchingUp != that.IsCatchingUp {
+		return false
+	}
+	if this.IsReceivingSlowly != that.IsReceivingSlowly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -438,6 +442,16 @@ func (m *RaftHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReceivingSlowly {
+		i--
+		if m.IsReceivingSlowly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsCatchingUp {
 		i--
@@ -939,6 +953,9 @@ func (m *RaftHeartbeat) SizeVT() (n int) {
 	if m.IsCatchingUp {
 		n += 2
 	}
+	if m.IsReceivingSlowly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1298,6 +1315,26 @@ func (m *RaftHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCatchingUp = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceivingSlowly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceivingSlowly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2441,6 +2478,26 @@ func (m *RaftHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCatchingUp = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReceivingSlowly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReceivingSlowly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,56 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+)
+
+func limitLinksTo(s *scenario.Scenario, store *testcluster.Node, bytesPerSecond int) {
+	for _, peer := range scenario.ExcludeNodes(s.ListStores(), store) {
+		s.Network.SetLink(peer.Name, store.Name, simnet.Link{Latency: time.Millisecond, BytesPerSecond: bytesPerSecond})
+	}
+}
+
+func TestFollowerCatchesUpOnEntriesThatTakeSecondsToArrive(t *testing.T) {
+	const entryCount, entrySize, bytesPerSecond = 6, 1 << 20, 256 << 10
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				leader := s.FindLeader("a")
+				follower := scenario.ExcludeNodes(s.ListStores(), leader)[0]
+				limitLinksTo(s, follower, bytesPerSecond)
+				if isRestarted {
+					follower.Kill()
+				}
+				value, random := make([]byte, entrySize), rand.NewChaCha8([32]byte{})
+				for index := range entryCount {
+					_, _ = random.Read(value) // It never fails.
+					s.SetValues(string(value), fmt.Sprint("key", index))
+				}
+				s.Require(follower.Start())
+				s.Require(s.CheckAllRanges(s.WithTimeout(2 * entryCount * entrySize / bytesPerSecond * time.Second)))
+			})
+		})
+	}
+}
+
+func TestLargeValueCommitsWhenEveryLinkBetweenStoresIsSlow(t *testing.T) {
+	for valueSize, bytesPerSecond := range map[int]int{1 << 20: 256 << 10, 4 << 20: 2_500_000} {
+		t.Run(fmt.Sprint("value_size=", valueSize), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				for _, store := range s.ListStores() {
+					limitLinksTo(s, store, bytesPerSecond)
+				}
+				value := make([]byte, valueSize)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+				s.Require(s.WriteValues(s.WithTimeout(time.Minute), string(value), "a"))
+			})
+		})
+	}
+}

@@ -9,7 +9,7 @@
   the probe or that its leader cannot reach, and a repeated repair prefers another target. A store that reaches no peer is
   `unreachable`, answers 503, and is repaired after the repair delay. `status` names each broken link.
 - **Cost:** one call a second from the meta leader to each store. A new store receives replicas only after its first probe, up to
-  100 ms later. An empty store with one broken link receives none until that link works.
+  100 ms later.
 - **Tests:** `TestRepairAvoidsAnUnreachableEmptyStore`, `TestDrainAvoidsAnUnreachableEmptyStore`,
   `TestStoreThatFailsProbesDoesNotPermitARemoval`, `TestVoterThatReachesOnlyMetaIsReportedAndRepaired`,
   `TestBrokenLinkIsReportedAndIsolatesNoStore`, `TestRepairPrefersATargetThatHasNotFailed`.

@@ -40,6 +40,9 @@ func (l *leader) receiveHeartbeat(
 	}
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
 	response.WatchedPeerIds = slices.Collect(maps.Keys(l.stores.getActivity(request.NodeId).brokenLinks))
+	if peers := l.referencePeers.Load(); peers != nil {
+		response.WatchedPeerIds = append(response.WatchedPeerIds, (*peers)[request.NodeId]...)
+	}
 	if faults := l.reachabilityFaults.Load(); faults != nil {
 		response.ReachabilityFault = (*faults)[request.NodeId]
 	}

@@ -46,6 +46,8 @@ type leader struct {
 	hasRangeReport atomic.Bool
 	// reachabilityFaults holds the results of describeReachability for the heartbeat responses. The map is immutable.
 	reachabilityFaults atomic.Pointer[map[kv.NodeID]string]
+	// referencePeers likewise holds the result of selectReferencePeers.
+	referencePeers atomic.Pointer[map[kv.NodeID][]kv.NodeID]
 }
 
 // startLeader starts the background work of term. Every entry of earlier terms is applied.
@@ -57,10 +59,11 @@ func startLeader(m *member, term uint64) *leader {
 	l.stores.restoreStores(current)
 	l.nextRangeID.Store(current.NextRangeId)
 	l.executor = placement.NewExecutor(placement.ExecutorConfig{
-		Directory: &l.directory,
-		CallStore: l.callStore,
-		OnResult:  m.server.metrics.countAction,
-		Logger:    m.server.logger,
+		Directory:    &l.directory,
+		CallStore:    l.callStore,
+		OfferProxies: l.offerProxies,
+		OnResult:     m.server.metrics.countAction,
+		Logger:       m.server.logger,
 	})
 	l.directive.Store(&directive{message: &pb.OracleDirective{Term: term}})
 	var ctx context.Context

@@ -20,6 +20,7 @@ const (
 	storeProbeInterval = time.Second
 	// maxProbeFailureCount consecutive failures are a fault. A store that has died is suspect before that.
 	maxProbeFailureCount = 3
+	referencePeerCount   = 3 // See selectReferencePeers.
 )
 
 // reachability is the part of a storeActivity that describes connections to the store.
@@ -42,7 +43,7 @@ func (l *leader) probeStore(ctx context.Context, record *pb.NodeRecord) bool {
 }
 
 // runStoreProbes probes each store that has recently been heard, and a store that has just registered at once.
-// It also updates reachabilityFaults.
+// It also updates reachabilityFaults and referencePeers.
 func (l *leader) runStoreProbes(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -53,7 +54,9 @@ func (l *leader) runStoreProbes(ctx context.Context) {
 	starts := map[kv.NodeID]probeStart{}
 	for {
 		uptimeMs, faults := l.clock.readUptimeMs(), map[kv.NodeID]string{}
-		for _, view := range l.listStores(l.getState()) {
+		views := l.listStores(l.getState())
+		l.referencePeers.Store(new(selectReferencePeers(views)))
+		for _, view := range views {
 			if fault := view.describeReachability(); fault != "" {
 				faults[view.NodeID] = fault
 			}
@@ -64,7 +67,8 @@ func (l *leader) runStoreProbes(ctx context.Context) {
 			}
 			starts[record.NodeId] = probeStart{record, time.Now()}
 			probes.Go(func() {
-				hasAnswered := l.probeStore(ctx, record)
+				peer := l.server.pool.GetPeer(record.Address, transport.LaneBulk)
+				hasAnswered := l.probeStore(ctx, record) && !peer.IsProxied()
 				l.stores.recordProbe(record.NodeId, hasAnswered, l.clock.readUptimeMs())
 			})
 		}
@@ -73,6 +77,24 @@ func (l *leader) runStoreProbes(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// selectReferencePeers returns the stores that each empty store with a failed connection must monitor. It has no peers
+// of its own, so one broken link would otherwise make it isolated.
+func selectReferencePeers(views []storeView) map[kv.NodeID][]kv.NodeID {
+	var peerIDs []kv.NodeID
+	for _, view := range views {
+		if len(peerIDs) < referencePeerCount && view.AcceptsRepairs && view.statistics.GetReplicaCount() > 0 {
+			peerIDs = append(peerIDs, view.NodeID)
+		}
+	}
+	selected := map[kv.NodeID][]kv.NodeID{}
+	for _, view := range views {
+		if view.statistics.GetReplicaCount() == 0 && (view.isFailingProbes() || len(view.UnreachablePeers) > 0) {
+			selected[view.NodeID] = peerIDs
+		}
+	}
+	return selected
 }
 
 func (t *storeTable) recordProbe(nodeID kv.NodeID, hasAnswered bool, uptimeMs uint64) {

@@ -3,6 +3,8 @@ package meta
 import (
 	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
@@ -75,12 +77,19 @@ func (l *leader) registerStore(
 }
 
 // waitForDisplacedStores returns once every store whose id or address request would take over is down. It fails if one
-// of them sends heartbeats in the meantime.
+// of them sends heartbeats in the meantime. A returning store that answers at its address does not wait for a store that
+// only advertises it, such as its predecessor on another machine.
 func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.RegisterStoreRequest) error {
+	hasSameAddress := func(record *pb.NodeRecord) bool { return record.Address == request.Address }
+	ownsAddress := cmp.Or(request.NodeId, request.ReplacedNodeId) != 0 &&
+		slices.ContainsFunc(listDisplacedStores(l.getState(), request), hasSameAddress) && l.probeSender(ctx, request)
 	startUptimeMs := l.clock.readUptimeMs()
 	for {
 		isWaiting := false
 		for _, record := range listDisplacedStores(l.getState(), request) {
+			if ownsAddress && hasSameAddress(record) {
+				continue
+			}
 			activity := l.stores.getActivity(record.NodeId)
 			contactUptimeMs := max(activity.contactUptimeMs, activity.restartUptimeMs)
 			// A heartbeat that was in flight when the request arrived proves nothing.
@@ -96,6 +105,18 @@ func (l *leader) waitForDisplacedStores(ctx context.Context, request *pb.Registe
 			return err
 		}
 	}
+}
+
+// probeSender reports whether the sender of request answers at its address. It repeats the probe, because the pool refuses
+// calls to an address that was down until the next dial.
+func (l *leader) probeSender(ctx context.Context, request *pb.RegisterStoreRequest) bool {
+	sender := &pb.NodeRecord{Address: request.Address, RegistrationToken: request.RegistrationToken}
+	for deadline := time.Now().Add(probeTimeout); !l.probeStore(ctx, sender); {
+		if time.Now().After(deadline) || retry.Sleep(ctx, probeInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // probeDisplacedStores fails if a store that request would displace or replace answers at its registered address. A

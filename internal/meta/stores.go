@@ -170,8 +170,8 @@ func (l *leader) listStores(current state.State) []storeView {
 	var views []storeView
 	hasPredecessor := map[string]bool{} // By address: a replaced store with a lower id may return.
 	for record := range current.ListStores() {
-		store := placement.Store{NodeID: record.NodeId, Zone: record.Zone}
-		if !state.IsRetired(record) {
+		store := placement.Store{NodeID: record.NodeId, Zone: record.Zone, IsReplaced: state.IsRetired(record)}
+		if !store.IsReplaced {
 			store.IsProvisional = hasPredecessor[record.Address]
 		} else if !slices.Contains(current.LostNodeIds, record.NodeId) {
 			hasPredecessor[record.Address] = true
@@ -200,7 +200,8 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs)
 	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping()
 	v.EvictsLeaders = v.IsLeaving || isImpaired
-	v.AcceptsRepairs = v.IsUp && statistics != nil && faultMs < suspectDelayMs && v.hasAnsweredProbe && !isImpaired
-	v.AcceptsReplicas = v.AcceptsRepairs && !v.IsLeaving
+	isReachable := v.hasAnsweredProbe || v.isFailingProbes() && statistics.GetReachablePeerCount() > 0
+	v.AcceptsRepairs = v.IsUp && statistics != nil && faultMs < suspectDelayMs && isReachable && !isImpaired
+	v.AcceptsReplicas = v.AcceptsRepairs && v.hasAnsweredProbe && !v.IsLeaving
 	v.AcceptsLeaders = v.AcceptsReplicas && uptimeMs >= v.leaderUptimeMs
 }

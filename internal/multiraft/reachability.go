@@ -22,6 +22,11 @@ func (h *Host) ListUnreachablePeers() (nodeIDs []kv.NodeID, reachableCount uint3
 
 // SetWatchedPeers keeps nodeIDs monitored even if they share no group with this node. It replaces the previous set.
 func (h *Host) SetWatchedPeers(nodeIDs []kv.NodeID) {
+	for _, nodeID := range nodeIDs {
+		if nodeID != h.config.NodeID {
+			h.getPeer(nodeID)
+		}
+	}
 	for _, p := range h.listPeers() {
 		p.isWatched.Store(slices.Contains(nodeIDs, p.nodeID))
 	}

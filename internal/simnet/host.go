@@ -76,7 +76,7 @@ func (h *host) Dial(ctx context.Context, target string) (net.Conn, error) {
 			return nil, newOperationError("dial", address(target), ctx.Err())
 		case time.Now().Before(readyTime):
 			waitUntil(&n.changed, readyTime)
-		case !n.isConnectedLocked(h.name, name):
+		case !n.isConnectedLocked(h.name, name) || n.noDials[direction{h.name, name}]:
 			n.changed.Wait()
 		case n.hosts[name] == nil || n.hosts[name].listeners[port] == nil:
 			return nil, newOperationError("dial", address(target), syscall.ECONNREFUSED)

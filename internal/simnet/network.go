@@ -32,6 +32,7 @@ type Network struct {
 	defaultLink Link
 	links       map[direction]Link
 	blocked     map[direction]bool
+	noDials     map[direction]bool
 	isolated    map[string]bool
 	paused      map[string]bool
 	filter      Filter
@@ -47,6 +48,7 @@ func New(seed uint64) *Network {
 		connections: map[*connection]struct{}{},
 		links:       map[direction]Link{},
 		blocked:     map[direction]bool{},
+		noDials:     map[direction]bool{},
 		isolated:    map[string]bool{},
 		paused:      map[string]bool{},
 		nextPort:    firstEphemeralPort,
@@ -96,6 +98,11 @@ func (n *Network) UnblockLink(from, to string) {
 	n.applyChange(func() { delete(n.blocked, direction{from, to}) })
 }
 
+// BlockDials makes the dials from one host to another hang, as a firewall does. Other connections between them work.
+func (n *Network) BlockDials(from, to string) {
+	n.applyChange(func() { n.noDials[direction{from, to}] = true })
+}
+
 // PartitionHosts blocks both directions between each host of left and each host of right.
 func (n *Network) PartitionHosts(left, right []string) {
 	n.applyChange(func() {
@@ -110,10 +117,11 @@ func (n *Network) PartitionHosts(left, right []string) {
 // IsolateHost blocks both directions between name and every other host.
 func (n *Network) IsolateHost(name string) { n.applyChange(func() { n.isolated[name] = true }) }
 
-// HealPartitions reverts every BlockLink, PartitionHosts and IsolateHost.
+// HealPartitions reverts every BlockLink, BlockDials, PartitionHosts and IsolateHost.
 func (n *Network) HealPartitions() {
 	n.applyChange(func() {
 		clear(n.blocked)
+		clear(n.noDials)
 		clear(n.isolated)
 	})
 }

@@ -168,6 +168,9 @@ func (p *Peer) newForwardRequest(method Method, request Message, timeout time.Du
 	return &forwardRequest{peerKey{p.address, p.lane}, method, timeout, cmp.Or[Message](request, &pb.Empty{})}
 }
 
+// IsProxied reports whether calls go through a proxy, because the direct connection has failed.
+func (p *Peer) IsProxied() bool { return p.proxy.Load() != nil }
+
 // selectProxy returns the Peer through which a call must go, or nil for the direct connection.
 func (p *Peer) selectProxy() *Peer {
 	proxy := p.proxy.Load()

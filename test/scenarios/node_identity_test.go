@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
@@ -163,4 +164,45 @@ func TestDrainingStoreServesAfterARestart(t *testing.T) {
 		s.RequireCode(waitForExit(s, draining), pb.Code_CODE_NODE_REMOVED)
 		s.CheckValues()
 	})
+}
+
+// The machine of a lost store returns with its old --advertise address, which now leads to its successor's machine.
+func TestStoreThatAnswersAtItsAddressRegainsIt(t *testing.T) {
+	for name, isRemoved := range map[string]bool{"replaced": false, "removed": true} {
+		t.Run(name, func(t *testing.T) {
+			config := testcluster.Config{ConfigureNode: func(n *testcluster.Node, config *node.Config) {
+				if n.Name == "store3" {
+					config.AdvertiseAddress = "store0:7400"
+				}
+			}}
+			scenario.Run(t, config, func(s *scenario.Scenario) {
+				s.SetValues("value", "a")
+				successor := s.ListStores()[0]
+				lostID := s.FindNodeID(successor)
+				if !isRemoved {
+					s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+						return simnet.Action{Drop: frame.Method == transport.MethodChangeReplicas}
+					})
+				}
+				successor.Kill()
+				lostDisk := successor.CopyDisk()
+				startOnEmptyDisks(s, successor)
+				s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+					lost := findStoreStatus(status, lostID)
+					return lost == nil || !isRemoved && lost.State == "replaced"
+				})
+				successor.Kill()
+				returned, err := s.AddNode(testcluster.RoleStore)
+				s.Require(err)
+				returned.RestoreDisk(lostDisk)
+				s.Require(returned.Start())
+				time.Sleep(15 * time.Second)
+				s.Network.SetFilter(nil)
+				s.Require(successor.Start())
+				time.Sleep(15 * time.Second)
+				s.Require(successor.GetExitError())
+				requireExit(s, returned, "is running and advertises "+successor.Address)
+			})
+		})
+	}
 }

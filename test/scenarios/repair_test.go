@@ -199,7 +199,14 @@ func TestDrainingStoreTakesReplicasThatNoOtherCan(t *testing.T) {
 }
 
 func TestNoReplicaMovesToAStoreWhoseRemovalIsEnding(t *testing.T) {
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+	for _, replicaCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("replica_count=", replicaCount), func(t *testing.T) { testMoveDuringRemoval(t, replicaCount) })
+	}
+}
+
+func testMoveDuringRemoval(t *testing.T, replicaCount int) {
+	config := testcluster.Config{StoreCount: replicaCount, Settings: &pb.ClusterSettings{ReplicaCount: uint32(replicaCount)}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
 		stores := s.ListStores()
 		added, err := s.AddNode(testcluster.RoleStore)
 		s.Require(err)
@@ -216,7 +223,7 @@ func TestNoReplicaMovesToAStoreWhoseRemovalIsEnding(t *testing.T) {
 		})
 		s.Require(s.RemoveNode(s.Context, addedID))
 		<-isVacated
-		sourceID := s.FindNodeID(scenario.ExcludeNodes(stores, leader)[0])
+		sourceID := s.FindNodeID(append(scenario.ExcludeNodes(stores, leader), leader)[0]) // A follower, if there is one.
 		s.RequireCode(s.MoveReplica(s.Context, []byte("a"), sourceID, addedID), pb.Code_CODE_INVALID_ARGUMENT)
 		added.Kill()
 	})

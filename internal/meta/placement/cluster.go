@@ -7,7 +7,8 @@
 //  2. Each balancing action lowers the sum of the squared store scores, so balancing ends on a steady cluster.
 //  3. A range's voters end up in one group of the layout, which bounds the peers of each store. Only a repair that has
 //     no target in any group leaves the layout.
-//  4. No action makes the quorum of a range depend on provisional stores.
+//  4. No action makes the quorum of a range depend on provisional stores, except a repair that has no other target
+//     while every range is available. No range then needs the return of a predecessor.
 package placement
 
 import (
@@ -28,8 +29,9 @@ type Store struct {
 	Zone            string
 	IsUp            bool
 	IsLeaving       bool // Draining, replaced, or down for longer than the repair delay.
+	IsReplaced      bool // Another store has taken its address.
 	AcceptsReplicas bool
-	AcceptsRepairs  bool // A healthy store takes a replica that no other store can take, even while it is draining.
+	AcceptsRepairs  bool // It takes a replica that no other store can take, even if it is draining or meta cannot dial it.
 	AcceptsLeaders  bool
 	EvictsLeaders   bool // The store must hand over the ranges that it leads.
 	// IsProvisional means that the store may be running on an empty directory in place of its predecessor's, whose

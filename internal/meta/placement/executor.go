@@ -35,6 +35,8 @@ type ExecutorConfig struct {
 	Directory *directory.Directory
 	// CallStore sends request to the store nodeID. The method's response is Empty.
 	CallStore func(ctx context.Context, nodeID kv.NodeID, method transport.Method, request transport.Message) error
+	// OfferProxies names the stores that may forward later calls to nodeID.
+	OfferProxies func(nodeID kv.NodeID, proxyIDs []kv.NodeID)
 	// OnResult is called after each action.
 	OnResult func(reason Reason, err error)
 	Logger   *slog.Logger
@@ -225,6 +227,9 @@ func (e *Executor) callLeader(
 	defer cancel()
 	for redirectCount := 0; ; redirectCount++ {
 		err := e.config.CallStore(ctx, *leader, method, request)
+		if kv.HasCode(err, pb.Code_CODE_NOT_SENT) {
+			e.config.OfferProxies(*leader, e.config.Directory.FindRange(key).Voters)
+		}
 		isRedirect := kv.HasCode(err, pb.Code_CODE_NOT_LEADER) || kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH)
 		if !isRedirect || redirectCount == maxRedirectCount {
 			return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -76,6 +77,7 @@ type planner struct {
 	meanReplicaScore          float64
 	leaderTolerance           float64
 	transferRateLimit         int
+	isEveryRangeAvailable     func() bool // Caches checkAvailability, which few plans need.
 	isScattering              bool
 	copyCount, transferCount  int
 	actions                   []Action
@@ -111,6 +113,7 @@ func Plan(cluster *Cluster) []Action {
 
 func newPlanner(cluster *Cluster) *planner {
 	p := &planner{topology: newTopology(cluster.Stores, cluster.ReplicaCount), cluster: cluster}
+	p.isEveryRangeAvailable = sync.OnceValue(p.checkAvailability)
 	p.stores = make([]storeState, max(len(p.zones), 1))
 	for index := range p.stores {
 		p.stores[index].IsLeaving = true

@@ -12,7 +12,8 @@ import (
 
 const (
 	// learnerTimeout plus the time of a slow copy is the age at which a learner that no action has added counts as left
-	// over. A younger one may belong to an administrator's move, unless the range inherited it in a split.
+	// over. A younger one may belong to an administrator's move, unless the range inherited it in a split. Repairs and
+	// drains do not wait for it.
 	learnerTimeout = 30 * time.Second
 	// repairCopyPenalty is the score difference, as a fraction of the mean, that justifies one more copy in a repair.
 	repairCopyPenalty = 0.2
@@ -32,8 +33,9 @@ type voterQuery struct {
 	// provisionalLimit is the number of provisional stores that may be added to current.
 	provisionalLimit int
 	excluded         []kv.NodeID // Stores that may not be added to current.
-	// includesDraining admits the leaving stores that accept repairs.
+	// includesDraining admits the stores that accept only repairs.
 	includesDraining bool
+	omittedCount     int // The set has this many voters fewer than the replica count.
 }
 
 // selectVoters returns the voter set in nodeIDs with the lowest sum of scores, and that sum, or nil and infinity.
@@ -66,7 +68,7 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 				}
 			}
 			p.selectedNodes, score = append(p.selectedNodes, nodeID), score+getScore(nodeID)
-			if len(p.selectedNodes) == p.replicaCount {
+			if len(p.selectedNodes) == p.replicaCount-query.omittedCount {
 				return p.selectedNodes, score
 			}
 		}
@@ -194,7 +196,7 @@ func (p *planner) repairRanges(copysets []*copyset) {
 			switch {
 			case p.copyCount >= maxActionCount:
 				return
-			case set.reason > ReasonRepair && state.hasLearner && !p.hasLeftoverLearner(state):
+			case set.reason > ReasonDrain && state.hasLearner && !p.hasLeftoverLearner(state):
 			case set.reason == reasonNone:
 				if state.hasLearner && p.hasCopyBudget(state.leader, ReasonConform) {
 					p.addAction(state, ReasonConform, state.voters, state.leader)
@@ -235,18 +237,79 @@ func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 			func(id kv.NodeID) bool { return !p.getStore(id).IsUp },
 		)
 	}
-	unreachable, failed := p.getStore(state.leader).UnreachablePeers, p.cluster.FailedTargets[state.Descriptor.RangeId]
-	query.excluded = slices.Concat(unreachable, failed)
-	voters := p.selectRepairVoters(state, reason, query)
-	if query.excluded = unreachable; voters == nil && len(failed) > 0 {
-		voters = p.selectRepairVoters(state, reason, query)
+	learners := directory.ListNodes(state.Descriptor.Membership.Learners)
+	if reason == ReasonDrain && len(learners) == 1 && p.getStore(learners[0]).AcceptsReplicas &&
+		!p.getStore(learners[0]).IsProvisional && !p.hasLeftoverLearner(state) &&
+		!slices.Contains(p.cluster.FailedTargets[state.Descriptor.RangeId], learners[0]) {
+		query.current = slices.Concat(query.current, learners) // The drain completes the interrupted move.
+	}
+	voters, leader := p.selectReachableVoters(state, reason, query)
+	if voters == nil && reason == ReasonRepair {
+		voters, leader = p.selectFallbackVoters(state, query)
 	}
 	lacksBudget := func(nodeID kv.NodeID) bool { return !p.hasCopyBudget(nodeID, reason) }
 	if voters == nil || slices.ContainsFunc(subtractNodes(voters, state.voters), lacksBudget) {
 		return false
 	}
-	p.addAction(state, reason, voters, p.selectLeader(state, voters))
+	if leader != state.leader {
+		p.transferLeader(state, leader) // The next plan changes the voters.
+	} else {
+		p.addAction(state, reason, voters, p.selectLeader(state, voters))
+	}
 	return true
+}
+
+// selectReachableVoters returns the sorted voters for state, or nil, and the leader that can copy the range to them.
+// That is the current leader if possible.
+func (p *planner) selectReachableVoters(state *rangeState, reason Reason, query voterQuery) ([]kv.NodeID, kv.NodeID) {
+	leaders, failed := []kv.NodeID{state.leader}, p.cluster.FailedTargets[state.Descriptor.RangeId]
+	for _, nodeID := range state.voters {
+		if nodeID != state.leader && p.getStore(nodeID).AcceptsLeaders && len(p.getStore(state.leader).UnreachablePeers) > 0 {
+			leaders = append(leaders, nodeID)
+		}
+	}
+	for _, leader := range leaders {
+		unreachable := p.getStore(leader).UnreachablePeers
+		query.excluded = slices.Concat(unreachable, failed)
+		voters := p.selectRepairVoters(state, reason, query)
+		if query.excluded = unreachable; voters == nil && len(failed) > 0 {
+			voters = p.selectRepairVoters(state, reason, query)
+		}
+		if voters != nil {
+			return voters, leader
+		}
+	}
+	return nil, 0
+}
+
+// selectFallbackVoters is selectReachableVoters for a repair that has too few targets. It admits more provisional stores,
+// which would otherwise wait for each other's predecessors to leave. Then it replaces only some of the lost voters.
+func (p *planner) selectFallbackVoters(state *rangeState, query voterQuery) (voters []kv.NodeID, leader kv.NodeID) {
+	if p.isEveryRangeAvailable() {
+		query.provisionalLimit = p.replicaCount
+	}
+	var lost []kv.NodeID // The first are kept: those that are the most likely to return.
+	for _, nodeID := range state.voters {
+		if store := p.getStore(nodeID); store.IsReplaced {
+			lost = append(lost, nodeID)
+		} else if store.IsLeaving && !store.IsUp {
+			lost = slices.Insert(lost, 0, nodeID)
+		}
+	}
+	for query.omittedCount = range min(len(lost), p.replicaCount) {
+		if voters, leader = p.selectReachableVoters(state, ReasonRepair, query); voters != nil {
+			return slices.Sorted(slices.Values(append(voters, lost[:query.omittedCount]...))), leader
+		}
+	}
+	return nil, 0
+}
+
+// checkAvailability reports whether every range is reported, and has a leader and a majority that are up.
+func (p *planner) checkAvailability() bool {
+	return !p.cluster.HasGap && !slices.ContainsFunc(p.cluster.Ranges, func(entry *directory.Range) bool {
+		_, upCount := p.diagnoseVoters(entry.Voters)
+		return upCount <= len(entry.Voters)/2 || !p.getStore(entry.Leader).IsUp
+	})
 }
 
 // selectRepairVoters returns the sorted voters for state, or nil. In a repair, redundancy matters more than the layout,

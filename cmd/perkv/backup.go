@@ -68,11 +68,11 @@ type backupCommand struct {
 func (c *backupCommand) Run(ctx context.Context) error {
 	return c.runJob(c.Output, "Backed up", func(options backup.Options) (summary backup.Summary, err error) {
 		err = c.runSession(ctx, func(session *admin.Session) error {
-			openContext, cancel := c.limitTime(ctx)
+			openContext, cancel := context.WithTimeout(ctx, c.RetryTimeout)
 			defer cancel()
 			snapshot, err := c.At.openSnapshot(openContext, session.Client)
 			if err != nil {
-				return err
+				return describeBulkError(err, "no backup was made")
 			}
 			defer snapshot.Close()
 			summary, err = backup.CreateBackup(ctx, session, snapshot, options)

@@ -17,6 +17,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/process"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -61,6 +64,9 @@ type Cluster struct {
 	Endpoints      []string `json:"endpoints"`
 	Nodes          []*Node  `json:"nodes"`
 
+	// InitialSettings are those of the first start, which may be killed before it initializes the cluster.
+	InitialSettings *pb.ClusterSettings `json:"initial_settings,omitempty"`
+
 	// Services are not members of the cluster, so they are not in Nodes.
 	Services       []*Node  `json:"services,omitempty"`
 	GatewayAddress string   `json:"gateway_address,omitempty"`
@@ -79,7 +85,7 @@ type Node struct {
 	LogFile       string   `json:"log_file"`
 	PIDFile       string   `json:"pid_file"`
 	Command       []string `json:"command"`
-	IsRemoved     bool     `json:"is_removed,omitempty"`  // The cluster removed the node, so it is not started again.
+	IsRemoved     bool     `json:"is_removed,omitempty"`  // It is not started until its directory is emptied.
 	StartError    string   `json:"start_error,omitempty"` // Why an optional service did not start.
 }
 
@@ -134,12 +140,20 @@ func (c *Cluster) saveManifest() error {
 	return replaceFile(c.getManifestPath(), append(content, '\n'), 0o644)
 }
 
-// replaceFile writes path atomically.
+// replaceFile writes path atomically and durably.
 func replaceFile(path string, content []byte, mode fs.FileMode) error {
-	if err := os.WriteFile(path+".tmp", content, mode); err != nil {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 func (o Options) validateValues() error {
@@ -170,7 +184,7 @@ func planCluster(options Options) (*Cluster, error) {
 	}
 	cluster := &Cluster{
 		FormatVersion: formatVersion, Directory: options.Directory, CertsDirectory: options.CertsDirectory,
-		Endpoints: addresses[:options.MetaCount],
+		Endpoints: addresses[:options.MetaCount], InitialSettings: options.Settings,
 	}
 	coreCount := runtime.GOMAXPROCS(0)
 	for index := range nodeCount {

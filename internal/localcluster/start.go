@@ -115,13 +115,14 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 	}
 	for _, node := range s.cluster.ListProcesses() {
 		node.Command[0] = executable
+		node.IsRemoved = node.IsRemoved && !isDirectoryEmpty(node.DataDirectory)
 	}
 	// The manifest precedes the processes, so that Stop finds them if this process is killed.
 	if err := s.cluster.saveManifest(); err != nil {
 		return err
 	}
 	if s.cluster.ClusterID == "" {
-		if err := s.initCluster(ctx, options.Settings); err != nil {
+		if err := s.initCluster(ctx, cmp.Or(s.cluster.InitialSettings, options.Settings)); err != nil {
 			return err
 		}
 	}
@@ -139,6 +140,12 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 		return err
 	}
 	return s.cluster.saveManifest()
+}
+
+// isDirectoryEmpty is also true for an absent directory.
+func isDirectoryEmpty(path string) bool {
+	entries, err := os.ReadDir(path)
+	return err == nil && len(entries) == 0 || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *starter) initCluster(ctx context.Context, settings *pb.ClusterSettings) error {

@@ -77,7 +77,29 @@ func CreateCertificates(directory string, hosts ...string) error {
 			return err
 		}
 	}
-	return nil
+	return syncAncestors(directory)
+}
+
+// syncAncestors makes the entries of directory durable, and those that lead to it. Package fsutil would link the storage
+// engine into every client.
+func syncAncestors(directory string) error {
+	path, err := filepath.Abs(directory)
+	if err == nil {
+		err = syncDirectory(path)
+	}
+	for err == nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		_ = syncDirectory(path) // An ancestor may be inaccessible or read-only.
+	}
+	return err
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func loadKeyPair(directory, name string) (tls.Certificate, error) {
@@ -157,6 +179,9 @@ func issueCertificate(directory, name string, template *x509.Certificate, author
 	// The rename keeps a running node from loading a partial file.
 	path := getCertificatePath(directory, name)
 	if err := writePEMFile(path+".tmp", os.O_TRUNC, 0o644, "CERTIFICATE", encoded); err != nil {
+		return err
+	}
+	if err := syncDirectory(directory); err != nil { // A certificate must not outlast its key in a power loss.
 		return err
 	}
 	return os.Rename(path+".tmp", path)

@@ -44,3 +44,11 @@ func TestBackupUnderWalletLoadRestoresValidLedgers(t *testing.T) {
 	requireSuccess(t, os.Remove(filepath.Join(directory, "manifest.json")))
 	target.requireFailure("incomplete", "restore", "--input", directory, "--verify-only")
 }
+
+func TestBackupWaitsForItsSnapshotUntilTheRetryTimeout(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	cluster := s.startCluster("--store-count", "1", "--no-gateway")
+	requireSuccess(t, localcluster.KillNodes(cluster.Nodes[:2]...))
+	s.requireFailure("no progress within --retry-timeout", "backup", "--output", t.TempDir(), "--retry-timeout", "1s")
+}

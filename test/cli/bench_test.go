@@ -42,6 +42,7 @@ func TestBenchInstancesShareAClusterAndDetectAWrongBalance(t *testing.T) {
 		t.Errorf("merged result is %+v: expected %d transfers, crashes, a report, CPU times and no error",
 			merged, transferCount)
 	}
+	s.requireFailure("hold the same result", append(mergeArguments, mergeArguments[2])...)
 
 	s.setVariable("PERKV_DURATION", "1s")
 	s.runCommand("bench", "wallet", "--rate", "100", "--skew", "single")

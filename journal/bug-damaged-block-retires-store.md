@@ -14,8 +14,8 @@
   - Quarantine by the table's bounds: one table of level 0 can span every range.
   - A confirmed leadership as the proof: replicas without data confirm it too.
   - Treating a missing table as an empty one: putting the file back would no longer help.
-  - Silence while the store waits for its proof: restarted peers wait for its log position, so no quorum would form. It answers
-    without log ends, like a retired id.
+  - Silence while the store waits for its proof: restarted peers wait for its log position, so no quorum would form. An answer without
+    log ends [lost a commit](bug-damaged-store-hides-its-log.md).
 - **Not covered:** a damaged frame in the Raft log still costs the store's id, because the frame may hold a vote or an entry of
   any range. Such damage on two stores is the loss of a majority of the ranges that they share.
 - **Cost:** a repair reopens the store, so its leaders fail over once. The proof reads the store's ranges on their other

@@ -68,6 +68,7 @@ type Group struct {
 	receivedIndex             uint64 // The end of the last append that was stepped.
 	appliedIndex, appliedTerm uint64
 	checkpointIndex           uint64 // Written, but not necessarily flushed.
+	isOffering                bool   // See offerSnapshot.
 	isWaitingForSlot          bool   // The group is in snapshotTransfers.waiting.
 
 	// Before the loop's tick splitEndTick, the members of splitMembership get no snapshot.

@@ -95,7 +95,8 @@ func (p *peer) compareLogs() {
 	result := check.state.Load().peers[p.nodeID]
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
 	for result.isRequired || check.state.Load().hasUnansweredPeer {
-		if response := p.queryPosition(); response != nil {
+		// A node that cannot finish its recovery still answers, and may be declared lost.
+		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
 				check.failure.Store(&err)
 				h.stopWithError(err)

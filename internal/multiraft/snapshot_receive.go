@@ -66,7 +66,7 @@ func (h *Host) findIncomingSnapshot(request *pb.RaftSnapshotRequest) (*incomingS
 	for _, other := range t.incoming {
 		if other.start.GroupId == start.GroupId {
 			isBusy = true
-			if start.LeaderTerm >= other.start.LeaderTerm {
+			if !start.IsOffer && start.LeaderTerm >= other.start.LeaderTerm {
 				other.cancel(errSnapshotObsolete) // Its sender has given up or has been deposed.
 			}
 		}
@@ -189,11 +189,13 @@ func (s *incomingSnapshot) runAndSync(task func() error) error {
 // replica id and a term of at least the checkpoint's durable before the checkpoint is.
 func (s *incomingSnapshot) admitTransfer() (bool, error) {
 	start := s.start
-	g := s.host.getLoop(start.GroupId).findReplica(start.GroupId, start.ToReplicaId, true)
+	g := s.host.getLoop(start.GroupId).findReplica(start.GroupId, start.ToReplicaId, !start.IsOffer)
 	if g == nil {
 		return false, ErrReplicaRemoved
 	}
-	s.group = g
+	if s.group = g; start.IsOffer {
+		return s.checkNeed()
+	}
 	g.handleMessage(&message{
 		kind: raftpb.MsgHeartbeat, from: start.FromReplicaId, to: g.replicaID, term: start.LeaderTerm,
 		incarnation: s.host.getPeer(kv.GetNodeID(start.FromReplicaId)).incarnation.Load(),
@@ -210,6 +212,9 @@ func (s *incomingSnapshot) checkNeed() (bool, error) {
 		return false, ErrReplicaRemoved
 	}
 	g.handleReady()
+	if s.start.IsOffer {
+		return s.checkOffer()
+	}
 	if g.term != s.start.LeaderTerm || g.isLeader() {
 		return false, errSnapshotObsolete
 	}

@@ -108,7 +108,7 @@ func (g *Group) startSnapshot(f *follower) {
 	}
 	start := &pb.RaftSnapshotStart{
 		GroupId: g.id, FromReplicaId: g.replicaID, ToReplicaId: f.replicaID, LeaderTerm: g.term,
-		AppliedIndex: g.appliedIndex, AppliedTerm: g.appliedTerm, Membership: g.membership,
+		AppliedIndex: g.appliedIndex, AppliedTerm: g.appliedTerm, Membership: g.membership, IsOffer: !g.isLeader(),
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
 	f.snapshotIndex, f.stopSnapshot = g.appliedIndex, cancel
@@ -117,7 +117,10 @@ func (g *Group) startSnapshot(f *follower) {
 		cancel()
 		source.Close()
 		h.snapshots.releaseSendSlot()
-		g.loop.postTask(func() { g.finishSnapshot(f, err) })
+		g.loop.postTask(func() {
+			g.isOffering = g.isOffering && !start.IsOffer
+			g.finishSnapshot(f, err)
+		})
 	}) {
 		source.Close()
 	}

@@ -50,6 +50,9 @@ func (g *Group) handleMessage(m *message) {
 		if m.from == g.leaderID && m.term == g.term {
 			g.forgetLeader()
 		}
+		if m.reject {
+			g.offerSnapshot(m)
+		}
 		return
 	case msgCommitHint:
 		g.applyCommitHint(m)
@@ -166,6 +169,8 @@ func (l *loop) answerLeaderQuery(query *message) {
 		if f != nil && (query.term != g.term || query.commit < g.appliedIndex || query.reject) {
 			f.requestHeartbeat()
 		}
+	} else if g != nil && !g.isRemoved && g.replicaID == query.to && g.hasOnlyItsLog() {
+		g.requestOffer(query)
 	} else if query.to>>32 != 0 {
 		l.sendMessage(&message{
 			kind: msgNotLeader, groupID: query.groupID, from: query.to, to: query.from, term: query.term,

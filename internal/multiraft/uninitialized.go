@@ -1,28 +1,41 @@
 package multiraft
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // UninitializedReplica is a replica that was recovered from the log and got no state machine.
 type UninitializedReplica struct {
-	GroupID     uint64
-	ReplicaID   kv.ReplicaID
-	CommitIndex uint64 // The replica has applied no split above it.
+	GroupID    uint64
+	ReplicaID  kv.ReplicaID
+	SplitIndex uint64 // Of the last committed split in its log, or 0.
 }
 
 // ListUninitializedReplicas must be called after AddGroup for the stored replicas, and before Start.
-func (h *Host) ListUninitializedReplicas() (replicas []UninitializedReplica) {
+func (h *Host) ListUninitializedReplicas() (replicas []UninitializedReplica, err error) {
 	h.groupMutex.RLock()
-	defer h.groupMutex.RUnlock()
 	for groupID, g := range h.groups {
 		if !g.isClaimed {
-			_, _, commitIndex := h.log.GetGroup(groupID).GetHardState()
-			replicas = append(replicas, UninitializedReplica{groupID, g.replicaID, commitIndex})
+			replicas = append(replicas, UninitializedReplica{GroupID: groupID, ReplicaID: g.replicaID})
 		}
 	}
-	return replicas
+	h.groupMutex.RUnlock()
+	for i := range replicas {
+		log := h.log.GetGroup(replicas[i].GroupID)
+		_, _, commit := log.GetHardState()
+		if err := visitEntries(log, 0, commit, func(entry *raftpb.Entry) error {
+			if len(h.decodeSplits([]*raftpb.Entry{entry})) > 0 {
+				replicas[i].SplitIndex = entry.GetIndex()
+			}
+			return nil
+		}); err != nil {
+			return nil, classifyFailure(err)
+		}
+	}
+	return replicas, nil
 }
 
 // IsUninitialized returns false once replica is removed, or a split or a snapshot supplies its state machine.

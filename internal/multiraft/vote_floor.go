@@ -19,16 +19,20 @@ func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
 	return ends
 }
 
-// listSharedLogEnds returns the ends of the groups in which this node and p vote, or all ends if isRecovering. A
-// replica that does not know itself as a voter cannot be elected, and is never the only other holder of a commit: it
-// counted only in a joint membership, whose other half holds the entry too.
+// listSharedLogEnds returns the ends of the groups in which this node and p vote, or all ends if isRecovering. A replica
+// that has lost its state machine may be such a voter. One that knows itself as no voter cannot be elected, and is never
+// the only other holder of a commit: it counted only in a joint membership, whose other half holds the entry too.
 func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLogEnd) {
 	allEnds := h.listLogEnds()
 	h.groupMutex.RLock()
 	defer h.groupMutex.RUnlock()
 	for _, end := range allEnds {
 		g := h.groups[end.GroupId]
-		if g == nil || !isRecovering && !g.view.Load().voters.isSharedWith(p) {
+		if g == nil {
+			continue
+		}
+		voters := g.view.Load().voters
+		if !isRecovering && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
 		}
 		if g.recovered.vote == g.replicaID {

@@ -16,20 +16,23 @@ import (
 )
 
 // A damaged table costs the replicas that had records in its damaged blocks, and never the node's id, log or votes.
-// The engine quarantines those replicas. Their groups vote and append as uninitialized ones until a leader sends a snapshot.
+// The engine quarantines those replicas. Their groups vote and append as uninitialized ones until a peer sends a snapshot.
 
 // recoveryInterval spaces the attempts to prove that damaged data is no longer needed.
 const recoveryInterval = time.Second
 
 // repairEngine precedes startComponents after a run that ended with cause, an mvcc.ErrCorrupt. If the whole engine is
-// unusable, it changes no file and returns multiraft.ErrStaleDisk, but only once no range needs this node id.
+// unusable, it changes none of its files and returns multiraft.ErrStaleDisk, but only once no range needs this node id.
 func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Timestamp) error {
 	config := mvcc.Config{FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
 	damage := mvcc.RepairTables(config, cause, safePoint)
 	if !errors.Is(damage, mvcc.ErrCorrupt) {
 		return damage
 	}
-	multiraft.ServeEmptyPositions(s.listener, s.nodeID) // The quorums may need restarted peers.
+	// The host never starts. It tells restarted peers whether the log holds entries that they lack.
+	if err := s.openHost(nil); err != nil {
+		return err
+	}
 	for attemptCount := 0; ; attemptCount++ {
 		err := s.verifyQuorums(ctx, s.nodeID)
 		if err == nil {
@@ -46,16 +49,19 @@ func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Time
 }
 
 // startQuarantine follows the addition of the stored replicas, and precedes the start of the host.
-func (s *store) startQuarantine() {
+func (s *store) startQuarantine() (err error) {
 	if !s.engine.HasQuarantine() {
-		return
+		return nil
 	}
-	s.quarantined = s.host.ListUninitializedReplicas()
+	if s.quarantined, err = s.host.ListUninitializedReplicas(); err != nil {
+		return err
+	}
 	s.tasks.Go(func() {
 		for s.engine.HasQuarantine() && retry.Sleep(s.ctx, recoveryInterval) == nil {
 			_ = s.checkEngineError(s.releaseQuarantine()) // It is repeated while the disk is full.
 		}
 	})
+	return nil
 }
 
 // checkQuarantine returns an error while a replica that may have lost records is neither replaced nor removed.
@@ -71,8 +77,8 @@ func (s *store) checkQuarantine() error {
 // the split created may have truncated their logs since.
 func (s *store) checkSnapshotIndex(groupID, index uint64) error {
 	for _, replica := range s.quarantined {
-		if replica.GroupID == groupID && index < replica.CommitIndex {
-			return fmt.Errorf("snapshot of range_id=%d has index=%d: expected at least %d", groupID, index, replica.CommitIndex)
+		if replica.GroupID == groupID && index < replica.SplitIndex {
+			return fmt.Errorf("snapshot of range_id=%d has index=%d: expected at least %d", groupID, index, replica.SplitIndex)
 		}
 	}
 	return nil

@@ -126,26 +126,15 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	if err != nil {
 		return err
 	}
-	s.host, err = multiraft.OpenHost(multiraft.Config{
-		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
-		FS: s.config.FS, Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
-		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
-		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
-		MinVoterCount: int(s.settings.ReplicaCount),
-		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
-		IsBusy:            s.isBusy,
-		UpdateFences:      s.updateFences,
-		StopRecord:        s.loadStopRecord(),
-		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
-		GetReadDelay:      engineFS.GetReadDelay, DecodeSplit: s.decodeSplit,
-	})
-	if err != nil {
+	if err := s.openHost(engineFS.GetReadDelay); err != nil {
 		return err
 	}
 	if err := s.replicas.update(func() error { return s.addReplicas(ranges, false) }); err != nil {
 		return err
 	}
-	s.startQuarantine()
+	if err := s.startQuarantine(); err != nil {
+		return err
+	}
 	if err := s.directory.MarkInitialized(); err != nil {
 		return err
 	}
@@ -173,6 +162,24 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.runReplicaScans(servingInterval, s.collectServingRanges)
 	s.logger.Info("store is serving", "address", s.config.AdvertiseAddress, "replica_count", len(ranges))
 	return nil
+}
+
+func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
+	clusterID, memoryLimit := s.directory.GetIdentity().ClusterID, s.config.MemoryLimit
+	s.host, err = multiraft.OpenHost(multiraft.Config{
+		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
+		FS: s.config.FS, Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
+		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
+		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
+		MinVoterCount: int(s.settings.ReplicaCount),
+		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		IsBusy:            s.isBusy,
+		UpdateFences:      s.updateFences,
+		StopRecord:        s.loadStopRecord(),
+		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
+		GetReadDelay:      getReadDelay, DecodeSplit: s.decodeSplit,
+	})
+	return err
 }
 
 func (s *store) registerHandlers() {

@@ -184,3 +184,57 @@ func TestCheckFailsAReplicaWhoseAddressAnotherStoreHasTaken(t *testing.T) {
 		}
 	})
 }
+
+// commitOnLeaderAndOneFollower commits "new" at the key "a" while lagging is down, and kills the other two stores. With
+// isRolledBack, the follower loses that commit. The leader has tables.
+func commitOnLeaderAndOneFollower(s *scenario.Scenario, isRolledBack bool) (holder, follower, lagging *testcluster.Node) {
+	s.SetValues("old", "a")
+	time.Sleep(31 * time.Second) // A checkpoint is flushed.
+	if isRolledBack {
+		return rollBackLastCommit(s, false)
+	}
+	holder, follower, lagging = findReplicaStores(s)
+	commitOnTwoStores(s, follower, lagging)
+	holder.Kill()
+	return holder, follower, lagging
+}
+
+func TestQuarantinedReplicaWithTheLongestLogIsElected(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_rolled_back=", isRolledBack), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				holder, follower, lagging := commitOnLeaderAndOneFollower(s, isRolledBack)
+				damageFiles(s, holder, ".sst", fileDamage{})
+				if !isRolledBack {
+					follower.WipeDisk()
+				}
+				s.Require(holder.Start())
+				time.Sleep(time.Second)
+				s.Require(errors.Join(follower.Start(), lagging.Start()))
+				s.CheckValues()
+			})
+		})
+	}
+}
+
+func TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds(t *testing.T) {
+	for _, isDeclaredLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_declared_lost=", isDeclaredLost), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				holder, follower, lagging := commitOnLeaderAndOneFollower(s, true)
+				holderID, intactDisk := s.FindNodeID(holder), holder.CopyDisk()
+				damageFiles(s, holder, ".sst", fileDamage{isRemoval: true})
+				s.Require(errors.Join(holder.Start(), follower.Start(), lagging.Start()))
+				requireUnavailableKey(s, "a")
+				if s.WaitForProblem("declare-lost"); isDeclaredLost {
+					s.Require(declareNodeLost(s, holderID))
+					s.ExpectValues("old", "a")
+					waitForConsistentRanges(s)
+				} else {
+					holder.RestoreDisk(intactDisk)
+					s.Require(holder.Start())
+				}
+			})
+		})
+	}
+}

@@ -21,18 +21,18 @@ commit index without comparing terms.
 - A fence with positions alone: a leader sends entries before it syncs them, so its last frame does not cover its last commit.
   The fence also lists the owner's uncommitted log ends. At first those included entries of its own terms, such as the first entry of a new
   range without a quorum, so a store that had crashed seconds earlier waited for it (`TestFenceOmitsEntriesOfItsOwnersTerms`).
-- Waiting for a replaced id, whose disk may only have failed to mount. A power loss with one empty disk, which is the loss of a
-  minority, then needed an operator, and `TestStoreWithALostDiskNeitherVotesNorLosesACommit/empty` failed. The wait would help only if
-  both holders of a commit start without it, one on an empty and one on an old disk. That is the loss of a majority, and no record tells
-  the two cases apart. If the empty disk's store returns with its own, it exits at the conflict and keeps its data.
+- Counting a replaced id as lost, so that a power loss with one empty disk needs no operator. A model-run test on real processes then lost a
+  commit with one flipped bit on B and a failed mount on A: repair replaced A's id, and A deleted its intact directory on its return.
+  No record tells an empty disk from a failed mount.
 
 The first version let a suspended replica campaign, and the new tests and the real processes both lost the commit.
 
-**Cost.** If two voters of a range crash within about 1 s of each other, or during a meta outage, and one never starts
-again, the range waits for the operator. Two stores that have fenced each other need a meta commit to reconnect. A start makes two
+**Cost.** If two voters of a range crash within about 1 s of each other, or during a meta outage, and one never returns
+with its disk, the range waits for the operator. Two stores that have fenced each other need a meta commit to reconnect. A start makes two
 more calls to meta, and a graceful stop one, for at most 0.5 s. The meta log has two new commands.
 
-**Tests.** `TestOldDiskDoesNotVoteWhileTheHolderIsAbsent`, `TestPowerLossWithOneEmptyDiskNeedsNoOperator`, `TestRemovingADownStoreEndsTheWait`,
+**Tests.** `TestOldDiskDoesNotVoteWhileTheHolderIsAbsent`, `TestOldDiskDoesNotVoteWhileTheHolderRunsOnAnEmptyDirectory`,
+`TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames`, `TestHolderWithoutItsStateMachineSetsAVoteFloor`, `TestRemovingADownStoreEndsTheWait`,
 `TestDeclaringAStoreLostEndsTheWait`, `TestRestartedReplicaWaitsForAnAbsentVoter`, `TestVoteFloorHasNoDeadline`,
 `TestRolledBackReplicaAttestsNoForgottenTerm`, `TestHolderOfAnOverwrittenCommitStopsWithoutRetiring`.
 The simulation returned old and corrupt disks only to a healthy cluster. They now return beside any other fault, usually while the other holder
@@ -40,3 +40,6 @@ is down. 500 seeds passed. Without the position check, 4 of seeds 1 to 32 failed
 
 **Changed tests.** `TestUnflushedSplitKeepsTheLogOfTheNewGroup` demanded a vote without the absent node; it now declares that node
 lost, and checks the same.
+`TestStoreWithALostDiskNeitherVotesNorLosesACommit/empty` stops the holder and wipes the other disk at the same moment, which is the state
+above. It now requires `status` to name `declare-lost`, runs that, and checks the same. The simulation, `TestRandomFaultsLoseNoCommit`, the
+audit and `TestQuarantinedReplicaWithTheLongestLogIsElected` run that command only for a replaced id, and only when the status names it.

@@ -10,7 +10,7 @@ import (
 
 type nodeCommand struct {
 	Remove      nodeRemoveCommand      `cmd:"" help:"Drain and remove a store, or remove a meta member."`
-	DeclareLost nodeDeclareLostCommand `cmd:"" help:"Let restarted stores vote without a store whose disk is lost."`
+	DeclareLost nodeDeclareLostCommand `cmd:"" help:"Let restarted nodes vote without a node whose disk is lost."`
 }
 
 type nodeRemoveCommand struct {
@@ -46,25 +46,29 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 }
 
 type nodeDeclareLostCommand struct {
-	Node string `arg:"" help:"Id or address of the store. Writes that only its disk still holds are lost."`
+	Node string `arg:"" help:"Id or address of the node. Writes that only its disk still holds are lost."`
 	connectionFlags
 	outputFlags
 }
 
 func (c *nodeDeclareLostCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
+		declareLost := session.DeclareMemberLost
+		node, err := session.FindMember(c.Node)
 		if err != nil {
-			return err
+			status, err := session.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if node, err = admin.FindNode(status.ListNodes(), c.Node); err != nil {
+				return err
+			}
+			declareLost = session.DeclareNodeLost
 		}
-		node, err := admin.FindNode(status.ListNodes(), c.Node)
-		if err != nil {
-			return err
-		}
-		if err := session.DeclareNodeLost(ctx, node.NodeID); err != nil {
+		if err := declareLost(ctx, node.NodeID); err != nil {
 			return err
 		}
 		return c.printLine(map[string]any{"node_id": node.NodeID, "address": node.Address},
-			"Declared store %d lost. The other stores no longer wait for it.", node.NodeID)
+			"Declared node %d lost. The other nodes no longer wait for it.", node.NodeID)
 	})
 }

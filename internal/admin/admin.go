@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -21,7 +22,8 @@ import (
 
 const (
 	// listenTimeout is how long InitCluster waits for the first endpoint to accept a connection.
-	listenTimeout = 2 * time.Second
+	listenTimeout     = 2 * time.Second
+	memberCallTimeout = 2 * time.Second
 )
 
 // Session is a connection to one cluster, for both data and administration. It is safe for concurrent use.
@@ -103,6 +105,32 @@ func FindNode(nodes []Node, name string) (Node, error) {
 // DeclareNodeLost lets restarted stores vote without an answer from the store nodeID, which must be down.
 func (s *Session) DeclareNodeLost(ctx context.Context, nodeID kv.NodeID) error {
 	return s.Meta.Call(ctx, transport.MethodDeclareNodeLost, &pb.DeclareNodeLostRequest{NodeId: nodeID}, &pb.Empty{})
+}
+
+// FindMember returns the meta member whose id or address is name. It needs no meta leader.
+func (s *Session) FindMember(name string) (Node, error) {
+	var members []Node
+	for _, member := range s.Meta.GetCluster().Members {
+		members = append(members, Node{NodeID: member.NodeId, Address: member.Address})
+	}
+	return FindNode(members, name)
+}
+
+// DeclareMemberLost ends the wait of each restarted meta member for the member nodeID. It fails if none accepts that.
+func (s *Session) DeclareMemberLost(ctx context.Context, nodeID kv.NodeID) error {
+	members := s.Meta.GetCluster().Members
+	errs := make([]error, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			peer, request := s.Pool.GetPeer(member.Address, transport.LaneRequest), &pb.DeclareNodeLostRequest{NodeId: nodeID}
+			errs[index] = peer.Call(ctx, transport.MethodDeclareMemberLost, request, &pb.Empty{}, memberCallTimeout)
+		})
+	}
+	if calls.Wait(); slices.Contains(errs, nil) {
+		return nil
+	}
+	return fmt.Errorf("no meta member waits for node_id=%d: `perkv node remove` removes a member: %w", nodeID, errors.Join(errs...))
 }
 
 // RemoveNode starts to drain and remove a store, or removes a meta member.

@@ -88,6 +88,7 @@ func (s *Server) answerProbe(
 	request *pb.ProbeMemberRequest,
 	response *pb.ProbeMemberResponse,
 ) error {
+	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response.Member = s.newRecord()
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.directory.GetIdentity().ClusterID
@@ -101,6 +102,7 @@ func (s *Server) answerProbe(
 			response.LoggedState = m.describeLoggedState()
 		}
 		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
+		response.Wait = m.describeWait()
 		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
 		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()
 		response.StoreLatencyUs = m.storeLatency.getUpperBoundUs()

@@ -42,6 +42,8 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
 	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireWitnesses(s, (*leader).updateFences))
 	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireLeader(s, (*leader).declareNodeLost))
+	transport.HandleFunc(s.listener, transport.MethodDeclareMemberLost, s.declareMemberLost)
+	transport.HandleFunc(s.listener, transport.MethodReportMetaPositions, s.receivePositionReport)
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
 	transport.HandleFunc(s.listener, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
@@ -96,6 +98,7 @@ func (s *Server) convertError(err error) error {
 		notLeader := kv.NewError(pb.Code_CODE_NOT_LEADER, "meta member %s is not the leader", s.config.AdvertiseAddress)
 		if m := s.member.Load(); m != nil {
 			notLeader.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
+			notLeader.Message += m.explainMissingLeader()
 		}
 		return notLeader
 	case errors.Is(err, multiraft.ErrOutcomeUnknown), errors.Is(err, context.Canceled):

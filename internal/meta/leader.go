@@ -150,6 +150,7 @@ func (l *leader) runTicks(ctx context.Context) {
 		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
 		l.markUnusedStores(current, tick.DownStores)
 		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
+		tick.AbsentMemberIds, _ = l.host.ListUnreachablePeers()
 		tick.IsFirstRangeReported = l.hasRangeReport.Load()
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint

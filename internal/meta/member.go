@@ -186,8 +186,13 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 	answers := m.server.probeMembers(ctx, m.listPeerAddresses())
 	err = cmp.Or(m.clusterCheck.checkProbes(&m.server.config, answers, m.leaderNodeID.Load() != 0),
 		m.checkRecord(current.GetNode(m.nodeID), current.IsExcludedMember(m.nodeID)))
+	peerWait := ""
 	for _, answer := range answers {
+		peerWait = cmp.Or(peerWait, answer.GetWait())
 		if err == nil && answer.GetClusterId() == current.Genesis.ClusterId {
+			for _, nodeID := range answer.FormerNodeIds {
+				m.diskCheck.lostNodeIDs.Store(nodeID, true)
+			}
 			if answer.Genesis != nil {
 				opened = append(opened, answer)
 			}
@@ -196,6 +201,7 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 			}
 		}
 	}
+	m.diskCheck.peerWait.Store(&peerWait)
 	return opened, err
 }
 
@@ -279,7 +285,9 @@ func (m *member) getDiskFault() string {
 
 // setLeadership ends the previous term's leader and starts that of a new term. It runs on the event loop.
 func (m *member) setLeadership(leadership multiraft.Leadership) {
-	m.leaderNodeID.Store(leadership.LeaderNodeID)
+	if m.leaderNodeID.Store(leadership.LeaderNodeID); leadership.LeaderNodeID != 0 {
+		m.diskCheck.peerWait.Store(nil)
+	}
 	previous := m.leader.Load()
 	if previous != nil && leadership.IsServing && previous.term == leadership.Term {
 		return

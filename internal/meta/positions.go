@@ -24,6 +24,10 @@ type diskCheck struct {
 	newestState atomic.Pointer[pb.MetaState]
 	// storeAnswers maps a store's id to false while a call is in progress, and to true once it has found the log current.
 	storeAnswers sync.Map
+
+	awaitedNodeIDs atomic.Pointer[[]kv.NodeID] // The voters that have not answered, until the member starts.
+	lostNodeIDs    sync.Map                    // Its keys are the members that are declared lost or have retired their ids.
+	peerWait       atomic.Pointer[string]      // The wait that a peer reported at the last probe, or "".
 }
 
 // replayLog sets newestState from the local log, without changing the applied state.
@@ -53,11 +57,12 @@ func (m *member) describeLoggedState() *pb.MetaState {
 	return &pb.MetaState{
 		AppliedIndex: newest.AppliedIndex, Membership: newest.Membership, Nodes: newest.Nodes,
 		Positions: newest.Positions, DownStores: newest.DownStores,
+		AbsentMemberIds: newest.AbsentMemberIds, LacksWitnesses: newest.LacksWitnesses,
 	}
 }
 
 // verifyDisk compares the local log with what the peers and the stores remember of it. It waits, without a timeout,
-// until the member has no majority with the voters that do not answer, or a majority of the stores has answered.
+// until the member has no majority with the voters whose answers it lacks, or a majority of the stores has answered.
 func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 	if err := m.replayLog(); err != nil {
 		return err
@@ -74,7 +79,9 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 			}
 		}
 		hasWaited := slices.ContainsFunc(answers, probe.GetIsLeader) || !time.Now().Before(deadline)
-		if isNew || m.hasStoreMajority() || hasWaited && m.hasEnoughVoters(answers) {
+		awaitedNodeIDs, hasEnoughVoters := m.checkVoterAnswers(answers)
+		m.diskCheck.awaitedNodeIDs.Store(&awaitedNodeIDs)
+		if isNew || m.hasStoreMajority() || hasWaited && hasEnoughVoters {
 			return ctx.Err()
 		}
 		if err := retry.Sleep(ctx, probeInterval); err != nil {
@@ -83,38 +90,58 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 	}
 }
 
-// hasEnoughVoters reports whether every majority of the voters includes a peer that is among answers. A sole
-// voter needs none if there is no witness to ask.
-func (m *member) hasEnoughVoters(answers []probe) bool {
+// checkVoterAnswers returns the voters that are not among answers and cannot be skipped, and whether they and this member
+// are no majority. A sole voter needs no answer if there is no witness to ask.
+func (m *member) checkVoterAnswers(answers []probe) (awaitedNodeIDs []kv.NodeID, isEnough bool) {
 	newest := m.getNewestState()
 	membership, hasWitnesses := newest.Membership, len(listWitnesses(newest)) > 0
+	isEnough = membership != nil
 	for _, voters := range [][]kv.ReplicaID{membership.GetVoters(), membership.GetOutgoingVoters()} {
-		unanswered := slices.DeleteFunc(slices.Clone(voters), func(voter kv.ReplicaID) bool {
-			return slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == kv.GetNodeID(voter) })
-		})
-		if len(unanswered) > len(voters)/2 && (len(voters) > 1 || hasWitnesses) {
-			return false
+		unansweredCount := 0
+		for _, voter := range voters {
+			nodeID := kv.GetNodeID(voter)
+			hasAnswered := slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == nodeID })
+			if nodeID == m.nodeID {
+				unansweredCount++
+			} else if !hasAnswered && !m.canSkipVoter(nodeID) {
+				unansweredCount, awaitedNodeIDs = unansweredCount+1, append(awaitedNodeIDs, nodeID)
+			}
 		}
+		isEnough = isEnough && (unansweredCount <= len(voters)/2 || len(voters) == 1 && !hasWitnesses)
 	}
-	return membership != nil
+	return awaitedNodeIDs, isEnough
 }
 
-// hasStoreMajority reports whether a majority of the witnesses has found the log current. It is false without
-// witnesses, because an old disk may lack the registration of every store.
-func (m *member) hasStoreMajority() bool {
-	witnesses, answerCount := listWitnesses(m.getNewestState()), 0
+// countStoreAnswers returns the number of witnesses that have found the log current, and that of all witnesses.
+func (m *member) countStoreAnswers() (answerCount, witnessCount int) {
+	witnesses := listWitnesses(m.getNewestState())
 	for _, store := range witnesses {
 		if hasAnswered, _ := m.diskCheck.storeAnswers.Load(store.NodeId); hasAnswered == true {
 			answerCount++
 		}
 	}
-	return answerCount > len(witnesses)/2
+	return answerCount, len(witnesses)
+}
+
+// hasStoreMajority reports whether a majority of the witnesses has found the log current, and would know otherwise. It is
+// false without witnesses, because an old disk may lack the registration of every store.
+func (m *member) hasStoreMajority() bool {
+	answerCount, witnessCount := m.countStoreAnswers()
+	return answerCount > witnessCount/2 && !m.getNewestState().LacksWitnesses
 }
 
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.
-func (m *member) isPeerDispensable(kv.NodeID) bool {
+func (m *member) isPeerDispensable(nodeID kv.NodeID) bool {
 	m.askStores()
-	return m.hasStoreMajority()
+	return m.hasStoreMajority() || m.canSkipVoter(nodeID)
+}
+
+// receivePositionReport takes the answer of a store that askStores may not reach, because its address has changed.
+func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositionsRequest, _ *pb.Empty) error {
+	if m := s.member.Load(); m != nil {
+		return m.receiveStorePositions(request.NodeId, request.Positions)
+	}
+	return nil
 }
 
 // askStores calls the stores that have not answered yet, in the background. An answer may stop the member.
@@ -124,7 +151,7 @@ func (m *member) askStores() {
 			continue
 		}
 		m.host.StartGoroutine(func() {
-			if m.exchangePositions(store, nil) != nil {
+			if m.exchangePositions(m.ctx, store, nil) != nil {
 				m.diskCheck.storeAnswers.CompareAndDelete(store.NodeId, false)
 			}
 		})
@@ -132,10 +159,10 @@ func (m *member) askStores() {
 }
 
 // exchangePositions makes store save positions, and checks the positions that it remembers.
-func (m *member) exchangePositions(store *pb.NodeRecord, positions []*pb.LogPosition) error {
+func (m *member) exchangePositions(ctx context.Context, store *pb.NodeRecord, positions []*pb.LogPosition) error {
 	request, response := &pb.MetaPositionsRequest{NodeId: store.NodeId, Positions: positions}, &pb.LogPositions{}
 	peer := m.server.pool.GetPeer(store.Address, transport.LaneRequest)
-	if err := peer.Call(m.ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
+	if err := peer.Call(ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
 		return err
 	}
 	return m.receiveStorePositions(store.NodeId, response.Positions)

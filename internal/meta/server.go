@@ -105,12 +105,13 @@ func (s *Server) CheckHealth() error {
 	case m == nil:
 		return errors.New(*s.idleReason.Load())
 	case !m.isStarted.Load():
-		return errors.New("the meta member is comparing its disk with what its peers and the stores remember: " +
-			"it needs the other members, or a majority of the stores, to be running")
+		return errors.New("the meta member is comparing its disk with what its peers and the stores remember" +
+			m.explainMissingLeader())
 	case m.machine.getState().AppliedIndex == 0:
 		return fmt.Errorf("meta member node_id=%d waits for its first snapshot from the leader", m.nodeID)
 	case m.leaderNodeID.Load() == 0:
-		return errors.New("the meta group has no leader: a majority of its members must be running and reachable")
+		return errors.New("the meta group has no leader: a majority of its members must be running and reachable" +
+			m.explainMissingLeader())
 	case m.isDiskFull.Load():
 		return errors.New("the disk of the meta member is full: free space")
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
@@ -13,11 +14,13 @@ import (
 
 // A restarted member votes without an absent voter once a majority of the stores has found its log position current.
 // That is safe because the leader acknowledges an entry only when it is witnessed: every voter has it, or half of the
-// stores have saved log positions that cover it.
+// stores have saved log positions that cover it. If too few stores can, the leader first commits LacksWitnesses, which
+// voids their majority: waiting for them would stop the oracle after the loss of one zone.
 
 const (
 	// voterWaitDuration is how long an entry waits for the last voter before the leader turns to the stores.
 	voterWaitDuration  = 10 * time.Millisecond
+	witnessTimeout     = 400 * time.Millisecond
 	minWitnessInterval = 200 * time.Microsecond
 	maxWitnessInterval = 10 * time.Millisecond
 )
@@ -81,27 +84,43 @@ func (l *leader) waitForWitnesses(ctx context.Context) error {
 	return nil
 }
 
-// runWitnessRound asks the stores to save the members' positions, and raises witnessedIndex if enough of them do.
+// runWitnessRound asks the stores to save the members' positions, and then raises witnessedIndex.
 func (l *leader) runWitnessRound() {
 	defer l.witnesses.isRoundActive.Store(false)
 	current := l.getState()
 	positions := l.listMemberPositions() // They cover the acknowledgements of every entry of current.
-	all := listWitnesses(current)
-	results := make(chan error, len(all))
-	for _, store := range all {
-		if !l.host.StartGoroutine(func() { results <- l.exchangePositions(store, positions) }) {
+	witnesses := listWitnesses(current)
+	results, pendingCount := make(chan error, len(witnesses)), 0
+	for _, store := range witnesses {
+		if current.FindDownStore(store.NodeId) != nil {
+			continue
+		}
+		if pendingCount++; !l.host.StartGoroutine(func() { results <- l.savePositions(store, positions) }) {
 			return
 		}
 	}
-	missingCount := (len(all) + 1) / 2
-	for remainingCount := len(all); missingCount > 0 && remainingCount >= missingCount; remainingCount-- {
+	missingCount := (len(witnesses) + 1) / 2
+	for ; missingCount > 0 && pendingCount > 0; pendingCount-- {
 		if <-results == nil {
 			missingCount--
 		}
 	}
-	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. A later commit proves
+	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. This commit also proves
 	// that a quorum still holds the entries.
-	if missingCount == 0 && l.proposeCommand(l.ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{}}) == nil {
+	command := &pb.MetaCommand_SetLacksWitnesses{SetLacksWitnesses: missingCount > 0}
+	if l.proposeCommand(l.ctx, &pb.MetaCommand{Command: command}) == nil {
 		l.witnesses.witnessedIndex.Store(current.AppliedIndex)
+	}
+}
+
+// savePositions repeats exchangePositions, for up to witnessTimeout, while store is writing earlier positions.
+func (l *leader) savePositions(store *pb.NodeRecord, positions []*pb.LogPosition) error {
+	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
+	defer cancel()
+	for {
+		err := l.exchangePositions(ctx, store, positions)
+		if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) || retry.Sleep(ctx, maxWitnessInterval) != nil {
+			return err
+		}
 	}
 }

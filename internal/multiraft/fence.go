@@ -137,7 +137,7 @@ func (f *fencer) updateRecord(isStopping bool) error {
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, fenceCallTimeout)
 	defer cancel()
-	if err := f.saveRecord(ctx); err != nil || !isRefreshDue || !h.HasPendingPeers() {
+	if err := f.saveRecord(ctx); err != nil || !isRefreshDue || len(h.ListPendingPeers()) == 0 {
 		return err
 	}
 	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID})

@@ -204,5 +204,5 @@ func (h *Host) ListAwaitedPeers() []kv.NodeID {
 	return nil
 }
 
-// HasPendingPeers reports whether the comparison with a required peer is unfinished.
-func (h *Host) HasPendingPeers() bool { return len(h.peerCheck.state.Load().pendingNodeIDs) > 0 }
+// ListPendingPeers returns the required peers with which the comparison is unfinished. The caller must not modify them.
+func (h *Host) ListPendingPeers() []kv.NodeID { return h.peerCheck.state.Load().pendingNodeIDs }

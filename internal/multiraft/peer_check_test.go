@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/simnet"
 )
 
@@ -47,6 +48,20 @@ func TestRestartedReplicaWaitsForAnAbsentVoter(t *testing.T) {
 	runWithLostCommit(t, func(_ *testing.T, c *testCluster) {
 		c.startNodes(2, 3)
 		c.requireNoLeaderUntilNodeStarts(1)
+	})
+}
+
+func TestHolderWithoutItsStateMachineSetsAVoteFloor(t *testing.T) {
+	runWithLostCommit(t, func(t *testing.T, c *testCluster) {
+		c.nodes[1].flushed = nil
+		c.startNodes(1)
+		time.Sleep(time.Second)
+		c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: kv.GetNodeID(m.from) == 1} })
+		c.startNodes(2, 3)
+		time.Sleep(time.Minute)
+		if leader := c.findLeader(1); leader != nil {
+			t.Errorf("node_id=%d leads: expected no leader without the log of node_id=1", leader.getNodeID())
+		}
 	})
 }
 

@@ -12,12 +12,16 @@ import (
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
-	metaPositionsFile         = "meta-positions"
-	metaPositionsSaveInterval = time.Second
+	metaPositionsFile           = "meta-positions"
+	metaPositionsReportInterval = 500 * time.Millisecond
+	metaPositionsSaveInterval   = time.Second
 )
 
 // metaPositions holds the highest log position that the store has seen of each meta member. The store sends them back
@@ -59,6 +63,32 @@ func (m *metaPositions) servePositions(
 		return nil
 	}
 	return m.writePositions()
+}
+
+// startReports sends the positions to every member until stop is called. Restarted members need them to elect the leader
+// that registers the store, and cannot ask a store whose address has changed.
+func (m *metaPositions) startReports(
+	ctx context.Context, pool *transport.Pool, meta *metaclient.Client, joinAddresses []string,
+) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	request := &pb.MetaPositionsRequest{NodeId: m.directory.GetIdentity().NodeID, Positions: m.listPositions()}
+	addresses := slices.Clone(joinAddresses)
+	for _, member := range meta.GetCluster().Members {
+		addresses = append(addresses, member.Address)
+	}
+	var reporters sync.WaitGroup
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		reporters.Go(func() {
+			for request.NodeId != 0 && retry.Sleep(ctx, metaPositionsReportInterval) == nil {
+				peer := pool.GetPeer(address, transport.LaneRequest)
+				_ = peer.Call(ctx, transport.MethodReportMetaPositions, request, &pb.Empty{}, callTimeout) // It is repeated.
+			}
+		})
+	}
+	return func() {
+		cancel()
+		reporters.Wait()
+	}
 }
 
 // mergePositions keeps the higher position of each member.

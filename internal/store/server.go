@@ -136,7 +136,9 @@ func (s *Server) runNode(ctx context.Context) error {
 		return err
 	}
 	defer meta.Close()
+	stopReports := positions.startReports(ctx, pool, meta, s.config.JoinAddresses)
 	registration, err := s.registerStore(ctx, meta, positions)
+	stopReports()
 	if err != nil {
 		return err
 	}

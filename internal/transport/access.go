@@ -34,7 +34,7 @@ func getRequiredRole(method Method) security.Role {
 		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
-		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost:
+		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost:
 		return security.RoleAdmin
 	default:
 		return security.RoleNode

@@ -62,6 +62,9 @@ const (
 	MethodAttestTerm       Method = 90 // AttestTermRequest, Empty.
 	MethodUpdateFences     Method = 91 // UpdateFencesRequest, UpdateFencesResponse.
 	MethodDeclareNodeLost  Method = 92 // DeclareNodeLostRequest, Empty.
+
+	MethodDeclareMemberLost   Method = 93 // DeclareNodeLostRequest, Empty. Any member serves it.
+	MethodReportMetaPositions Method = 94 // MetaPositionsRequest, Empty. Any member serves it.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

@@ -412,7 +412,7 @@ func (x *UpdateFencesResponse) GetDownNodeIds() []uint32 {
 	return nil
 }
 
-// DeclareNodeLostRequest lets restarted stores vote without an answer from node_id, a store that is down.
+// DeclareNodeLostRequest lets restarted nodes vote without an answer from node_id, which is down.
 type DeclareNodeLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`

@@ -628,11 +628,13 @@ type MetaState struct {
 	FirstRange           *RangeDescriptor       `protobuf:"bytes,16,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
 	IsFirstRangeReported bool                   `protobuf:"varint,17,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
 	Layout               *PlacementLayout       `protobuf:"bytes,18,opt,name=layout,proto3" json:"layout,omitempty"`
-	HoldChanges          []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                // The last change of each name above hold_change_floor. Ascending by name.
-	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"` // Changes with a request_ts up to it are refused.
-	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`             // Ascending by node_id.
-	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`      // Stores for which no restarted store waits.
-	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                           // Only in the state file, where it reserves disk space.
+	HoldChanges          []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                       // The last change of each name above hold_change_floor. Ascending by name.
+	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"`        // Changes with a request_ts up to it are refused.
+	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`                    // Ascending by node_id.
+	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`             // Stores for which no restarted store waits.
+	AbsentMemberIds      []uint32               `protobuf:"varint,32,rep,packed,name=absent_member_ids,json=absentMemberIds,proto3" json:"absent_member_ids,omitempty"` // Meta members that the leader did not reach at the last tick.
+	LacksWitnesses       bool                   `protobuf:"varint,33,opt,name=lacks_witnesses,json=lacksWitnesses,proto3" json:"lacks_witnesses,omitempty"`             // The leader acknowledges entries that too few stores have witnessed.
+	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                                  // Only in the state file, where it reserves disk space.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -821,6 +823,20 @@ func (x *MetaState) GetLostNodeIds() []uint32 {
 	return nil
 }
 
+func (x *MetaState) GetAbsentMemberIds() []uint32 {
+	if x != nil {
+		return x.AbsentMemberIds
+	}
+	return nil
+}
+
+func (x *MetaState) GetLacksWitnesses() bool {
+	if x != nil {
+		return x.LacksWitnesses
+	}
+	return false
+}
+
 func (x *MetaState) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
@@ -836,6 +852,7 @@ type MetaTick struct {
 	DownStores           []*DownStore           `protobuf:"bytes,3,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
 	SettledTs            uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
 	IsFirstRangeReported bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
+	AbsentMemberIds      []uint32               `protobuf:"varint,30,rep,packed,name=absent_member_ids,json=absentMemberIds,proto3" json:"absent_member_ids,omitempty"`
 	PausesRetention      bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // A range is unavailable: the time since the last tick does not count towards the GC retention.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -904,6 +921,13 @@ func (x *MetaTick) GetIsFirstRangeReported() bool {
 		return x.IsFirstRangeReported
 	}
 	return false
+}
+
+func (x *MetaTick) GetAbsentMemberIds() []uint32 {
+	if x != nil {
+		return x.AbsentMemberIds
+	}
+	return nil
 }
 
 func (x *MetaTick) GetPausesRetention() bool {
@@ -988,6 +1012,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RequestRemoval
 	//	*MetaCommand_UpdateFences
 	//	*MetaCommand_DeclareNodeLost
+	//	*MetaCommand_SetLacksWitnesses
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1192,6 +1217,15 @@ func (x *MetaCommand) GetDeclareNodeLost() uint32 {
 	return 0
 }
 
+func (x *MetaCommand) GetSetLacksWitnesses() bool {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_SetLacksWitnesses); ok {
+			return x.SetLacksWitnesses
+		}
+	}
+	return false
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1268,6 +1302,10 @@ type MetaCommand_DeclareNodeLost struct {
 	DeclareNodeLost uint32 `protobuf:"varint,31,opt,name=declare_node_lost,json=declareNodeLost,proto3,oneof"`
 }
 
+type MetaCommand_SetLacksWitnesses struct {
+	SetLacksWitnesses bool `protobuf:"varint,32,opt,name=set_lacks_witnesses,json=setLacksWitnesses,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1303,6 +1341,8 @@ func (*MetaCommand_RequestRemoval) isMetaCommand_Command() {}
 func (*MetaCommand_UpdateFences) isMetaCommand_Command() {}
 
 func (*MetaCommand_DeclareNodeLost) isMetaCommand_Command() {}
+
+func (*MetaCommand_SetLacksWitnesses) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1371,6 +1411,8 @@ type ProbeMemberResponse struct {
 	HasJoinedRecently bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
 	StoreLatencyUs    uint32                 `protobuf:"varint,70,opt,name=store_latency_us,json=storeLatencyUs,proto3" json:"store_latency_us,omitempty"`          // A recent upper bound on the time in which the receiver reaches the stores, or 0.
 	LoggedState       *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                      // The membership, nodes and positions at the end of the receiver's log.
+	FormerNodeIds     []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`      // Ids that the receiver has retired. They never vote again.
+	Wait              string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                       // Names the absent member that this one waits for after its restart, if any.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1496,6 +1538,20 @@ func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
 	return nil
 }
 
+func (x *ProbeMemberResponse) GetFormerNodeIds() []uint32 {
+	if x != nil {
+		return x.FormerNodeIds
+	}
+	return nil
+}
+
+func (x *ProbeMemberResponse) GetWait() string {
+	if x != nil {
+		return x.Wait
+	}
+	return ""
+}
+
 type JoinClusterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1600,7 +1656,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xc7\b\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x9c\t\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1628,8 +1684,10 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
-	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x12\x18\n" +
-	"\apadding\x18F \x01(\fR\apadding\"\xb8\x02\n" +
+	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x12*\n" +
+	"\x11absent_member_ids\x18  \x03(\rR\x0fabsentMemberIds\x12'\n" +
+	"\x0flacks_witnesses\x18! \x01(\bR\x0elacksWitnesses\x12\x18\n" +
+	"\apadding\x18F \x01(\fR\apadding\"\xe4\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1637,11 +1695,12 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"downStores\x12\x1d\n" +
 	"\n" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
-	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12)\n" +
+	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12*\n" +
+	"\x11absent_member_ids\x18\x1e \x03(\rR\x0fabsentMemberIds\x12)\n" +
 	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xe3\a\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\x95\b\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1665,11 +1724,12 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12)\n" +
 	"\x0frequest_removal\x184 \x01(\rH\x00R\x0erequestRemoval\x12I\n" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
-	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLostB\t\n" +
+	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x120\n" +
+	"\x13set_lacks_witnesses\x18  \x01(\bH\x00R\x11setLacksWitnessesB\t\n" +
 	"\acommand\"[\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xf0\x04\n" +
+	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xac\x05\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1687,7 +1747,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	" \x01(\tR\tdiskFault\x12.\n" +
 	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12(\n" +
 	"\x10store_latency_us\x18F \x01(\rR\x0estoreLatencyUs\x12;\n" +
-	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\"\x81\x01\n" +
+	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\x12&\n" +
+	"\x0fformer_node_ids\x18& \x03(\rR\rformerNodeIds\x12\x12\n" +
+	"\x04wait\x18' \x01(\tR\x04wait\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
@@ -1810,6 +1872,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_RequestRemoval)(nil),
 		(*MetaCommand_UpdateFences)(nil),
 		(*MetaCommand_DeclareNodeLost)(nil),
+		(*MetaCommand_SetLacksWitnesses)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 	"github.com/perkv/perkv/test/audit"
 )
@@ -40,6 +41,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	})
 	requireNoError(t, "open the audit", err)
 	defer run.Close()
+	defer testcluster.StartDeclaringLostStores(c.session.Meta)()
 	faults := &injector{
 		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, hadOldDisk: map[*node]bool{},
 		recorder: history.NewRecorder(io.Discard, "test"), beginOutage: run.BeginOutage, waitForLoad: run.WaitForLoad,

@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
+	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -45,6 +46,7 @@ func TestRandomFaultsLoseNoCommit(t *testing.T) {
 		storeCount: *storeCount, memoryLimit: 512 << 20, maxProcs: 2, hasProxies: true,
 		settings: &pb.ClusterSettings{RangeSizeBytes: *rangeSize, GcRetentionMs: 8000, StoreRepairDelayMs: 3000},
 	})
+	defer testcluster.StartDeclaringLostStores(c.session.Meta)()
 	faults := &injector{
 		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, hadOldDisk: map[*node]bool{},
 	}

@@ -39,9 +39,11 @@ func rollBackLastCommit(s *scenario.Scenario, isLeaderDamaged bool) (holder, dam
 	return holder, damaged, lagging
 }
 
-func dropHeartbeats(s *scenario.Scenario) {
+func dropHeartbeats(s *scenario.Scenario) { dropMethod(s, transport.MethodStoreHeartbeat) }
+
+func dropMethod(s *scenario.Scenario, method transport.Method) {
 	s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
-		return simnet.Action{Drop: frame.Method == transport.MethodStoreHeartbeat}
+		return simnet.Action{Drop: frame.Method == method}
 	})
 }
 
@@ -71,7 +73,17 @@ func TestOldDiskDoesNotVoteWhileTheHolderIsAbsent(t *testing.T) {
 	}
 }
 
-func TestPowerLossWithOneEmptyDiskNeedsNoOperator(t *testing.T) {
+func TestOldDiskDoesNotVoteWhileTheHolderRunsOnAnEmptyDirectory(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		holder, damaged, lagging := rollBackLastCommit(s, false)
+		restoreDisk := startOnEmptyDisks(s, holder)
+		s.RestartNodes(damaged, lagging)
+		requireUnavailableKey(s, "a")
+		restoreDisk()
+	})
+}
+
+func TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader := s.FindLeader("a")
@@ -80,6 +92,7 @@ func TestPowerLossWithOneEmptyDiskNeedsNoOperator(t *testing.T) {
 		}
 		leader.WipeDisk()
 		s.RestartNodes(s.ListNodes()...)
+		defer testcluster.StartDeclaringLostStores(s.Admin.Meta)()
 		s.RequireDuration(10*time.Second, s.CheckValues)
 	})
 }

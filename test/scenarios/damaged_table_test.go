@@ -207,6 +207,7 @@ func TestQuarantinedReplicaWithTheLongestLogIsElected(t *testing.T) {
 				damageFiles(s, holder, ".sst", fileDamage{})
 				if !isRolledBack {
 					follower.WipeDisk()
+					defer testcluster.StartDeclaringLostStores(s.Admin.Meta)() // The follower crashed together with the holder.
 				}
 				s.Require(holder.Start())
 				time.Sleep(time.Second)

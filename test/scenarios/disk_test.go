@@ -175,6 +175,10 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 				s.RequireCode(err, pb.Code_CODE_UNAVAILABLE)
 				s.WaitForProblem("lost a majority")
 				s.Require(holder.Start())
+				if damage == "empty" { // The holder cannot tell an empty disk from a failed mount, nor its own from an old one.
+					s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", oldID))
+					s.Require(declareNodeLost(s, oldID))
+				}
 				s.CheckValues()
 				if s.FindNodeID(damaged) == oldID {
 					s.T.Errorf("%s kept node_id=%d", damaged.Name, oldID)

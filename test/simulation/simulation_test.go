@@ -88,6 +88,7 @@ func runSimulation(t *testing.T, seed uint64, directory string) {
 		startTime, random := time.Now(), s.newRandom(streamConfig)
 		s.startCluster(random, logFile)
 		defer s.cluster.Close()
+		defer testcluster.StartDeclaringLostStores(s.cluster.Admin.Meta)()
 		s.createDrivers(random)
 		s.runWorkload(random)
 		rangeCount := s.checkRecoveredCluster()

@@ -44,11 +44,9 @@ func (s State) ListStorePeers(nodeID kv.NodeID) (peers []*pb.StorePeer) {
 	return peers
 }
 
-// IsNodeLost reports whether restarted stores vote without an answer from nodeID. That includes a replaced store: a write
-// is then lost only if a second holder lacks it too, which is the loss of a majority.
-func (s State) IsNodeLost(nodeID kv.NodeID) bool {
-	return slices.Contains(s.LostNodeIds, nodeID) || s.IsReplacedStore(nodeID)
-}
+// IsNodeLost reports whether restarted stores vote without an answer from nodeID. A replacement does not make a store
+// lost, because its disk may only have failed to mount.
+func (s State) IsNodeLost(nodeID kv.NodeID) bool { return slices.Contains(s.LostNodeIds, nodeID) }
 
 // ListDownStoreIDs returns the stores that were down at the last tick.
 func (s State) ListDownStoreIDs() (nodeIDs []kv.NodeID) {
@@ -116,7 +114,7 @@ func (d Draft) declareNodeLost(nodeID kv.NodeID) error {
 }
 
 func (d Draft) addLostNode(nodeID kv.NodeID) {
-	if !slices.Contains(d.LostNodeIds, nodeID) {
+	if !d.IsNodeLost(nodeID) {
 		d.LostNodeIds = append(slices.Clip(d.LostNodeIds), nodeID)
 	}
 }

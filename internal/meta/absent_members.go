@@ -1,0 +1,74 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A restarted member needs no answer from a voter with which it cannot have committed its last entries: one that the
+// leader had found absent. An operator can declare any other voter lost.
+
+// canSkipVoter reports whether the member may vote without an answer from nodeID. An old disk may predate the return of an
+// absent member, so that case also needs the answer of one store, which has probably saved a later position.
+func (m *member) canSkipVoter(nodeID kv.NodeID) bool {
+	if _, isLost := m.diskCheck.lostNodeIDs.Load(nodeID); isLost {
+		return true
+	}
+	newest := m.getNewestState()
+	answerCount, witnessCount := m.countStoreAnswers()
+	return (slices.Contains(newest.AbsentMemberIds, nodeID) || slices.Contains(newest.AbsentMemberIds, m.nodeID)) &&
+		answerCount >= min(witnessCount, 1)
+}
+
+// declareMemberLost needs no leader. The declaration lasts for this process: a new leader finds the member absent.
+func (s *Server) declareMemberLost(_ context.Context, request *pb.DeclareNodeLostRequest, _ *pb.Empty) error {
+	m := s.member.Load()
+	if m == nil {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "meta member %s: %v", s.config.AdvertiseAddress, s.CheckHealth())
+	}
+	if !slices.Contains(m.listAwaitedMembers(), request.NodeId) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta member %s does not wait for node_id=%d",
+			s.config.AdvertiseAddress, request.NodeId)
+	}
+	s.logger.Warn("continuing without a meta member that was declared lost", "peer_id", request.NodeId)
+	m.diskCheck.lostNodeIDs.Store(request.NodeId, true)
+	return nil
+}
+
+// listAwaitedMembers returns the voters whose answers or entries the member still needs after its restart.
+func (m *member) listAwaitedMembers() []kv.NodeID {
+	if m.isStarted.Load() {
+		return m.host.ListPendingPeers()
+	}
+	if nodeIDs := m.diskCheck.awaitedNodeIDs.Load(); nodeIDs != nil {
+		return *nodeIDs
+	}
+	return nil
+}
+
+// describeWait returns "" unless the member has no leader and waits for an absent one.
+func (m *member) describeWait() string {
+	nodeIDs := m.listAwaitedMembers()
+	if len(nodeIDs) == 0 || m.leaderNodeID.Load() != 0 {
+		return ""
+	}
+	return fmt.Sprintf("the restarted meta member %d waits for member %d at %s, which may hold the only copy of its last "+
+		"writes: start that member or more stores; if its disk is lost for good, run `perkv node declare-lost %[2]d`",
+		m.nodeID, nodeIDs[0], m.getNewestState().GetNode(nodeIDs[0]).GetAddress())
+}
+
+// explainMissingLeader returns a suffix for an error message: the wait of this member or of a peer, or "".
+func (m *member) explainMissingLeader() string {
+	wait := m.describeWait()
+	if peerWait := m.diskCheck.peerWait.Load(); wait == "" && peerWait != nil && m.leaderNodeID.Load() == 0 {
+		wait = *peerWait
+	}
+	if wait == "" {
+		return ""
+	}
+	return ": " + wait
+}

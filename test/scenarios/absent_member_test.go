@@ -1,0 +1,121 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// runWithLargeZone passes the nodes of a zone with one meta member and all stores but two. Those hold replicas of key "a".
+func runWithLargeZone(t *testing.T, storeCount int, script func(s *scenario.Scenario, zone []*testcluster.Node)) {
+	scenario.Run(t, testcluster.Config{StoreCount: storeCount}, func(s *scenario.Scenario) {
+		loadSpreadKeys(s)
+		s.SetValues("old", "a")
+		time.Sleep(10 * time.Second) // Balancing ends.
+		zone := append(scenario.ExcludeNodes(s.ListStores(), s.ListReplicaStores("a")[:2]...), s.ListMetaMembers()[0])
+		script(s, zone)
+		s.RestartNodes(zone...)
+	})
+}
+
+func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
+	for _, storeCount := range []int{4, 5} {
+		t.Run(fmt.Sprint("store_count=", storeCount), func(t *testing.T) {
+			runWithLargeZone(t, storeCount, func(s *scenario.Scenario, zone []*testcluster.Node) {
+				for _, n := range zone {
+					n.CutPower(0)
+				}
+				s.RequireDuration(3*time.Second, func() { s.SetValues("without the zone", "a") })
+				time.Sleep(2 * time.Second)
+				member := s.ListMetaMembers()[1]
+				s.Require(errors.Join(member.Stop(), member.Start()))
+				s.RequireDuration(5*time.Second, func() { s.SetValues("after a restart", "a") })
+				s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), zone...)...)
+				s.RequireDuration(8*time.Second, func() { s.SetValues("after a crash", "a") })
+			})
+		})
+	}
+}
+
+func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
+	runWithLargeZone(t, 4, func(s *scenario.Scenario, zone []*testcluster.Node) {
+		members := s.ListMetaMembers()
+		lostID, session := s.FindNodeID(members[0]), &admin.Session{Connection: s.Admin}
+		s.RequireCode(session.DeclareMemberLost(s.Context, lostID), pb.Code_CODE_INVALID_ARGUMENT)
+		for _, n := range zone {
+			n.CutPower(0)
+		}
+		s.RestartNodes(members[1])
+		_, err := s.GetStatus(s.WithTimeout(absenceDuration))
+		command := fmt.Sprintf("`perkv node declare-lost %d`", lostID)
+		for _, err := range []error{err, members[1].CheckHealth(), members[2].CheckHealth()} {
+			if !strings.Contains(fmt.Sprint(err), command) {
+				t.Errorf("error=%v: expected the command %s", err, command)
+			}
+		}
+		s.Require(session.DeclareMemberLost(s.Context, lostID))
+		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
+	})
+}
+
+func TestTimestampsContinueWithoutAMemberWhileStoreDisksAreExhausted(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		member := s.ListMetaMembers()[0]
+		member.Kill()
+		for _, store := range s.ListStores() {
+			store.SetDiskExhausted(true)
+		}
+		time.Sleep(10 * time.Second)
+		s.RequireDuration(time.Second, func() { s.GetTimestamp() })
+		for _, store := range s.ListStores() {
+			store.SetDiskExhausted(false)
+		}
+		s.RestartNodes(append(s.ListStores(), member)...)
+	})
+}
+
+// TestRestartedMembersHearFromStoresThatTheyCannotCall drops the members' calls, as a change of the stores' addresses would.
+func TestRestartedMembersHearFromStoresThatTheyCannotCall(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		lost := s.ListMetaMembers()[0]
+		lost.CutPower(0)
+		dropMethod(s, transport.MethodGetMetaPositions)
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), lost)...)
+		s.RequireDuration(15*time.Second, s.CheckValues)
+		s.Require(lost.Start())
+	})
+}
+
+// TestMetaDiskFromJustBeforeAStoreOutageIsDetected takes the image in the moment in which most stores crash.
+func TestMetaDiskFromJustBeforeAStoreOutageIsDetected(t *testing.T) {
+	var violation error
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
+		stores := s.ListStores()
+		_, followers := rollBackMetaFollower(s, func() {
+			stores[0].Kill()
+			stores[1].Kill()
+			s.Require(s.Client.CreateHold(s.WithTimeout(time.Minute), "report", client.Timestamp(s.GetTimestamp()), time.Hour))
+		})
+		stores[2].Kill()
+		s.RestartNodes(append(followers, stores[:2]...)...)
+		if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil &&
+			!slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" }) {
+			violation = errors.New("the status lacks the acknowledged hold")
+		}
+	})
+	knownbug.ExpectFailure(t, "stores that were down cannot reveal a meta disk from the moment of their crash", violation)
+}

@@ -49,12 +49,13 @@ type availability struct {
 	claims   *claimTable
 	uptimeMs uint64
 	isUp     map[kv.NodeID]bool
+	isCutOff map[kv.NodeID]bool // Such a store is down to meta, but still votes.
 }
 
 func (l *leader) getAvailability(stores []storeView) availability {
-	a := availability{&l.claims, l.clock.readUptimeMs(), map[kv.NodeID]bool{}}
+	a := availability{&l.claims, l.clock.readUptimeMs(), map[kv.NodeID]bool{}, map[kv.NodeID]bool{}}
 	for _, store := range stores {
-		a.isUp[store.NodeID] = store.IsUp
+		a.isUp[store.NodeID], a.isCutOff[store.NodeID] = store.IsUp, store.isCutOff
 	}
 	return a
 }
@@ -66,7 +67,7 @@ func (a availability) listDownVoters(entry *directory.Range) []kv.NodeID {
 func (a availability) hasMajority(entry *directory.Range) bool {
 	upCount := 0
 	for _, nodeID := range entry.Voters {
-		if a.isUp[nodeID] {
+		if a.isUp[nodeID] || a.isCutOff[nodeID] {
 			upCount++
 		}
 	}

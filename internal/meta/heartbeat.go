@@ -39,6 +39,7 @@ func (l *leader) receiveHeartbeat(
 		l.gcRound.addSpans(request.SettledTs, request.SettledSpans)
 	}
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
+	l.stores.recordSightings(request.HeardPeerIds, l.clock.readUptimeMs())
 	response.WatchedPeerIds = slices.Collect(maps.Keys(l.stores.getActivity(request.NodeId).brokenLinks))
 	if peers := l.referencePeers.Load(); peers != nil {
 		response.WatchedPeerIds = append(response.WatchedPeerIds, (*peers)[request.NodeId]...)

@@ -29,6 +29,8 @@ type reachability struct {
 	probeFailureCount    int
 	probeFailureUptimeMs uint64 // Of the first of those failures.
 	peerContactUptimeMs  uint64 // Of the last heartbeat with a reachable peer.
+	// sightingUptimeMs is when a peer last reported frames from the store, or the store answered a probe while silent.
+	sightingUptimeMs uint64
 	// brokenLinks maps each running store that this one cannot reach to the uptime of the first report. It is immutable.
 	brokenLinks map[kv.NodeID]uint64
 }
@@ -37,12 +39,16 @@ func (r reachability) isFailingProbes() bool { return r.probeFailureCount >= max
 
 // probeStore reports whether the store of record answers at its registered address.
 func (l *leader) probeStore(ctx context.Context, record *pb.NodeRecord) bool {
-	peer, holder := l.server.pool.GetPeer(record.Address, transport.LaneBulk), &pb.NodeRecord{}
+	return probePeer(ctx, l.server.pool.GetPeer(record.Address, transport.LaneBulk), record)
+}
+
+func probePeer(ctx context.Context, peer *transport.Peer, record *pb.NodeRecord) bool {
+	holder := &pb.NodeRecord{}
 	return peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) == nil &&
 		holder.RegistrationToken == record.RegistrationToken && holder.Address == record.Address
 }
 
-// runStoreProbes probes each store that has recently been heard, and a store that has just registered at once.
+// runStoreProbes probes each store periodically, and a store that has just registered at once.
 // It also updates reachabilityFaults and referencePeers.
 func (l *leader) runStoreProbes(ctx context.Context) {
 	var probes sync.WaitGroup
@@ -51,7 +57,7 @@ func (l *leader) runStoreProbes(ctx context.Context) {
 		record *pb.NodeRecord // Every registration replaces it.
 		time   time.Time
 	}
-	starts := map[kv.NodeID]probeStart{}
+	starts, silentStarts := map[kv.NodeID]probeStart{}, map[kv.NodeID]time.Time{}
 	for {
 		uptimeMs, faults := l.clock.readUptimeMs(), map[kv.NodeID]string{}
 		views := l.listStores(l.getState())
@@ -61,8 +67,14 @@ func (l *leader) runStoreProbes(ctx context.Context) {
 				faults[view.NodeID] = fault
 			}
 			record, last := view.record, starts[view.NodeID]
-			if state.IsRetired(record) || last.record == record && time.Since(last.time) < storeProbeInterval ||
-				view.getSilenceMs(uptimeMs) >= suspectDelayMs {
+			if state.IsRetired(record) || last.record == record && time.Since(last.time) < storeProbeInterval {
+				continue
+			}
+			if view.getSilenceMs(uptimeMs) >= suspectDelayMs {
+				if time.Since(silentStarts[record.NodeId]) >= storeProbeInterval {
+					silentStarts[record.NodeId] = time.Now()
+					probes.Go(func() { l.probeSilentStore(ctx, record) })
+				}
 				continue
 			}
 			starts[record.NodeId] = probeStart{record, time.Now()}
@@ -77,6 +89,30 @@ func (l *leader) runStoreProbes(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// probeSilentStore has a lane of its own, because a failed connection refuses calls until its next dial.
+func (l *leader) probeSilentStore(ctx context.Context, record *pb.NodeRecord) {
+	if probePeer(ctx, l.server.pool.GetPeer(record.Address, transport.LaneRequest), record) {
+		l.stores.recordSightings([]kv.NodeID{record.NodeId}, l.clock.readUptimeMs())
+	}
+}
+
+func (t *storeTable) recordSightings(nodeIDs []kv.NodeID, uptimeMs uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, nodeID := range nodeIDs {
+		activity := t.getActivityLocked(nodeID)
+		activity.sightingUptimeMs = uptimeMs
+		t.activities[nodeID] = activity
+	}
+}
+
+// isCutOffFromMeta reports whether the store sends no heartbeats although it runs. The peers of a store that has stopped
+// report its frames for less than suspectDelayMs.
+func (a storeActivity) isCutOffFromMeta(uptimeMs uint64) bool {
+	return a.getSilenceMs(uptimeMs) >= downDelayMs && !a.isStarting() &&
+		a.sightingUptimeMs >= a.contactUptimeMs+suspectDelayMs && uptimeMs < a.sightingUptimeMs+downDelayMs
 }
 
 // selectReferencePeers returns the stores that each empty store with a failed connection must monitor. It has no peers

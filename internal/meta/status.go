@@ -185,11 +185,15 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
 		}
 	case fault != "":
 		b.addProblem("%s", fault)
+	case store.isCutOff:
+		b.addProblem("store %d at %s is down only to meta, which it cannot reach: check its network and its /health, and "+
+			"keep it running, because it cannot start without meta", nodeID, address)
 	case store.isInCrashLoop() || !store.IsUp && store.isStarting():
 		b.addProblem("store %d at %s is down: it has restarted, but has not recovered or keeps failing: read its log, and "+
 			"keep its data directory; its replicas are rebuilt after %s if enough other stores are up", nodeID, address, repairDelay)
 	case !store.IsUp && isNeeded:
-		b.addProblem("store %d at %s is down, and unavailable ranges need it: restart it with its data directory",
+		b.addProblem("store %d at %s is down, and unavailable ranges need it: restart it with its data directory, "+
+			"unless it runs and its /health names another cause",
 			nodeID, address)
 	case !store.IsUp && isDraining:
 		b.addProblem("store %d at %s is down during its removal: keep its data directory while it is listed", nodeID, address)
@@ -252,8 +256,8 @@ func (b statusBuilder) addRanges(ranges *directory.Directory, stores []storeView
 	}
 	b.addUnavailableRanges()
 	if rangeCount := b.health.UnderReplicatedCount - len(b.health.gaps); rangeCount > 0 {
-		b.addProblem("%d ranges have fewer than replica_count=%d replicas on stores that are up: restart those stores "+
-			"or add others", rangeCount, b.Settings.ReplicaCount)
+		b.addProblem("%d ranges have fewer than replica_count=%d replicas on stores that are up: restart the stores "+
+			"that have stopped, or add others", rangeCount, b.Settings.ReplicaCount)
 	}
 	var hottest []*directory.Range
 	for _, entry := range ranges.ListAllRanges() {
@@ -279,8 +283,8 @@ func (b statusBuilder) addUnavailableRanges() {
 			"their data directories; if a majority is lost for good, restore a backup into a new cluster", lostCount)
 	}
 	if len(ranges) > lostCount {
-		b.addProblem("%d ranges have no leader that can commit, although most of their stores are up: restart the others, "+
-			"check the network and the disks, and keep every data directory", len(ranges)-lostCount)
+		b.addProblem("%d ranges have no leader that can commit, although most of their stores are up: restart those "+
+			"that have stopped, check the network and the disks, and keep every data directory", len(ranges)-lostCount)
 	}
 	for _, entry := range ranges[:min(len(ranges), maxNamedCount)] {
 		b.addProblem("range %d with the keys in %s is unavailable: voters=%v, down or unreachable=%v",

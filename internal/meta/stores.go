@@ -162,6 +162,7 @@ type storeView struct {
 	storeActivity
 	record      *pb.NodeRecord
 	isolationMs uint64 // For how long no peer has been able to reach the store. See addReachability.
+	isCutOff    bool   // See isCutOffFromMeta.
 }
 
 // listStores returns the stores that are not removed, by id.
@@ -193,6 +194,7 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	}
 	faultMs := max(silenceMs, v.isolationMs)
 	v.IsUp = faultMs < downDelayMs && !state.IsRetired(v.record)
+	v.isCutOff = v.isCutOffFromMeta(uptimeMs) && !v.IsReplaced
 	if v.isInCrashLoop() {
 		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.shortRunUptimeMs))
 	}

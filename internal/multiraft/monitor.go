@@ -162,6 +162,7 @@ func (p *peer) advanceTick() bool {
 		p.sendHeartbeat()
 	} else {
 		// Silence is no evidence against a peer that has no reason to send.
+		p.isHeard.Store(false)
 		p.silentTicks.Store(0)
 		p.reportedStatus.Store(0)
 	}

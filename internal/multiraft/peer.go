@@ -35,6 +35,7 @@ type peer struct {
 	incarnation       atomic.Uint64
 	isDisconnected    atomic.Bool // From the last heartbeat. It is no peerStatus, because it must not affect elections.
 	isCatchingUp      atomic.Bool // Likewise.
+	isHeard           atomic.Bool // A frame has arrived since the monitoring began.
 	isWatched         atomic.Bool // See SetWatchedPeers.
 
 	progress          frameProgress
@@ -158,6 +159,9 @@ func (h *Host) handleFrames(method transport.Method, receive func(*peer, frame) 
 		p.setAddress(f.address)
 		if p.silentTicks.Load() != 0 {
 			p.silentTicks.Store(0)
+		}
+		if !p.isHeard.Load() {
+			p.isHeard.Store(true)
 		}
 		if p.isFenced.Load() { // After recordPosition, so that a new fence covers every frame that passes.
 			if p.recordFencedFrame(); method == methodMessages {

@@ -20,6 +20,16 @@ func (h *Host) ListUnreachablePeers() (nodeIDs []kv.NodeID, reachableCount uint3
 	return nodeIDs, reachableCount
 }
 
+// ListHeardPeers returns the reachable peers that are proven to run. A new peer counts as reachable without that proof.
+func (h *Host) ListHeardPeers() (nodeIDs []kv.NodeID) {
+	for _, p := range h.listPeers() {
+		if p.isMonitored() && p.isHeard.Load() && p.isReachable() {
+			nodeIDs = append(nodeIDs, p.nodeID)
+		}
+	}
+	return nodeIDs
+}
+
 // SetWatchedPeers keeps nodeIDs monitored even if they share no group with this node. It replaces the previous set.
 func (h *Host) SetWatchedPeers(nodeIDs []kv.NodeID) {
 	for _, nodeID := range nodeIDs {

@@ -22,6 +22,8 @@ const (
 	leaderlessDelay = 3 * time.Second
 	// servingInterval is the least time between two lists of the ranges that can commit.
 	servingInterval = time.Second
+	// disconnectionDelay without an answer from meta, or without any peer, fails the health check. It exceeds a failover.
+	disconnectionDelay = 5 * time.Second
 	// maxReportedKeySize bounds the range bounds in one heartbeat, which must fit in a message.
 	maxReportedKeySize = 2 << 20
 )
@@ -30,6 +32,7 @@ const (
 type reporter struct {
 	wake            chan struct{}
 	unansweredSince atomic.Pointer[time.Time] // When the first heartbeat without an answer was sent, or nil.
+	isolatedSince   atomic.Pointer[time.Time] // Since when the store has replicas but neither leads nor reaches a peer, or nil.
 
 	mutex   sync.Mutex
 	changed map[*replica]struct{}
@@ -138,6 +141,7 @@ func (s *store) sendHeartbeat() error {
 		NodeId: s.nodeID, Address: s.config.AdvertiseAddress, Position: s.host.GetPosition(),
 		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
 		MetaPositions: s.metaPositions.listPositions(), PeerPositions: s.host.ListPeerPositions(),
+		HeardPeerIds: s.host.ListHeardPeers(),
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
@@ -175,6 +179,27 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.ReplicaCount = uint32(len(s.replicas.listReplicas()))
 	statistics.LeaderCount, statistics.LockCount = s.reporter.leaderCount, s.reporter.lockCount
 	request.Statistics = statistics
+	if statistics.ReplicaCount > 0 && statistics.LeaderCount == 0 && statistics.ReachablePeerCount == 0 &&
+		len(statistics.UnreachablePeerIds) > 0 {
+		s.reporter.isolatedSince.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		s.reporter.isolatedSince.Store(nil)
+	}
+}
+
+// checkConnections returns an error if the store has long been without meta or without any peer.
+func (r *reporter) checkConnections() error {
+	if silence := r.getMetaSilence(); silence >= disconnectionDelay {
+		return fmt.Errorf("meta has not answered for %s: check the meta members and the network, and keep the store "+
+			"running, because it cannot start without meta", silence.Round(time.Second))
+	}
+	if fault := r.reachabilityFault.Load(); fault != nil && *fault != "" {
+		return errors.New(*fault)
+	}
+	if since := r.isolatedSince.Load(); since != nil && time.Since(*since) >= disconnectionDelay {
+		return errors.New("the store reaches none of its peers, so it serves no range: check the other stores and the network")
+	}
+	return nil
 }
 
 // collectServingRanges runs apart from the heartbeats, which a blocked event loop must not stop.

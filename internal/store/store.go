@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -327,10 +328,7 @@ func (s *store) newDiskFullError() error {
 }
 
 func (s *store) checkHealth() error {
-	if fault := s.reporter.reachabilityFault.Load(); fault != nil && *fault != "" {
-		return errors.New(*fault)
-	}
-	if err := s.checkAwaitedPeers(); err != nil {
+	if err := cmp.Or(s.checkAwaitedPeers(), s.reporter.checkConnections()); err != nil {
 		return err
 	}
 	switch {

@@ -1244,6 +1244,7 @@ type StoreHeartbeatRequest struct {
 	VacatedSpans      []*KeySpan             `protobuf:"bytes,14,rep,name=vacated_spans,json=vacatedSpans,proto3" json:"vacated_spans,omitempty"`                    // Of ranges without a replica on its nodes, whose leadership was confirmed after it.
 	ServingRangeIds   []uint64               `protobuf:"varint,60,rep,packed,name=serving_range_ids,json=servingRangeIds,proto3" json:"serving_range_ids,omitempty"` // Led ranges that can commit. Sent once in each serving_interval_ms.
 	ServingIntervalMs uint32                 `protobuf:"varint,61,opt,name=serving_interval_ms,json=servingIntervalMs,proto3" json:"serving_interval_ms,omitempty"`
+	HeardPeerIds      []uint32               `protobuf:"varint,62,rep,packed,name=heard_peer_ids,json=heardPeerIds,proto3" json:"heard_peer_ids,omitempty"` // Stores that are exchanging frames with this one.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1388,6 +1389,13 @@ func (x *StoreHeartbeatRequest) GetServingIntervalMs() uint32 {
 		return x.ServingIntervalMs
 	}
 	return 0
+}
+
+func (x *StoreHeartbeatRequest) GetHeardPeerIds() []uint32 {
+	if x != nil {
+		return x.HeardPeerIds
+	}
+	return nil
 }
 
 type StoreHeartbeatResponse struct {
@@ -2465,7 +2473,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x120\n" +
 	"\x14unreachable_peer_ids\x18\x16 \x03(\rR\x12unreachablePeerIds\x120\n" +
-	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\"\xb7\x06\n" +
+	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\"\xdd\x06\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -2486,7 +2494,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
 	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\x12*\n" +
 	"\x11serving_range_ids\x18< \x03(\x04R\x0fservingRangeIds\x12.\n" +
-	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\"\xfa\x04\n" +
+	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\x12$\n" +
+	"\x0eheard_peer_ids\x18> \x03(\rR\fheardPeerIds\"\xfa\x04\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +

@@ -260,3 +260,58 @@ func TestRequestWithoutAHandlerNamesTheCauses(t *testing.T) {
 		}
 	})
 }
+
+func TestStoresThatCannotReachMetaAreNotTakenForStopped(t *testing.T) {
+	for name, test := range map[string]struct {
+		storeCount  int
+		isPartition bool // Meta cannot dial the stores either.
+	}{"two partitioned": {2, true}, "two cannot dial": {2, false}, "all cannot dial": {3, false}} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				s.SplitRanges("m")
+				stores, members := s.ListStores()[:test.storeCount], listHostNames(s.ListMetaMembers())
+				for _, store := range stores {
+					for _, member := range members {
+						s.Network.BlockDials(store.Name, member)
+						s.Network.ResetConnections(store.Name, member)
+					}
+				}
+				if test.isPartition {
+					s.Network.PartitionHosts(listHostNames(stores), members)
+				}
+				time.Sleep(12 * time.Second)
+				status, err := s.GetStatus(s.Context)
+				s.Require(err)
+				if hasProblem(status, "restart it with") || hasProblem(status, "restore a backup") {
+					t.Errorf("problems=%q: expected no advice to restart or restore", status.Problems)
+				}
+				for _, store := range stores {
+					if !hasProblem(status, store.Address+" is down only to meta") || store.CheckHealth() == nil {
+						t.Errorf("problems=%q, health=%v: expected %s in both", status.Problems, store.CheckHealth(), store.Name)
+					}
+				}
+				if test.storeCount == 2 {
+					s.SetValues("value", "a", "z")
+					waitForUnavailableRanges(s, 0)
+				}
+				stores[0].Kill()
+				s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+					return !hasProblem(status, stores[0].Address+" is down only to meta")
+				})
+				s.Require(stores[0].Start())
+			})
+		})
+	}
+}
+
+func TestStoreThatReachesNoPeerIsUnhealthy(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.Network.PartitionHosts(listHostNames(s.ListStores()), listHostNames(s.ListStores()))
+		time.Sleep(10 * time.Second)
+		for _, store := range s.ListStores() {
+			if store.CheckHealth() == nil {
+				t.Errorf("%s is healthy: expected an error", store.Name)
+			}
+		}
+	})
+}

@@ -25,6 +25,8 @@ const (
 	reflectionPrefix = "/grpc.reflection." // Of the procedures of gRPC reflection.
 )
 
+var errInFlightLimit = fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, maxInFlightSize)
+
 var errRequestTooLarge = fmt.Errorf("%w: the request exceeds %d bytes", client.ErrTooLarge, maxRequestSize)
 
 // requestCharge is one request's part of the bytes in flight. Its owner calls releaseBytes, also after a failure.
@@ -40,7 +42,7 @@ type requestChargeKey struct{}
 func (c *requestCharge) chargeBytes(size int) error {
 	c.chargedSize += int64(size)
 	if c.inFlightSize.Add(int64(size)) > maxInFlightSize {
-		return fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, maxInFlightSize)
+		return errInFlightLimit
 	}
 	return nil
 }

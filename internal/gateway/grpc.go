@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -33,6 +34,10 @@ const (
 type cancelKey struct{}
 
 func (s *service) newGRPCServer() *grpc.Server {
+	var maxAge time.Duration
+	if s.config.TLS != nil { // grpc-go cannot drain a single connection that has failed its verification.
+		maxAge = security.VerificationInterval
+	}
 	server := grpc.NewServer(
 		grpc.StreamInterceptor(s.admitStream),
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
@@ -43,7 +48,7 @@ func (s *service) newGRPCServer() *grpc.Server {
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(4*windowSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
-			MaxConnectionIdle: connectionIdleTimeout, Time: transferTimeout, Timeout: transferTimeout,
+			MaxConnectionIdle: connectionIdleTimeout, Time: transferTimeout, Timeout: transferTimeout, MaxConnectionAge: maxAge,
 		}),
 		// As on net/http, a caller may ping at any interval.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}),

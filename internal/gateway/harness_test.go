@@ -57,7 +57,13 @@ func (l pipeListener) dialPipe(context.Context, string, string) (net.Conn, error
 }
 
 func runGateway(t *testing.T, config gateway.Config, test func(*testing.T, *harness)) {
+	runWithConfig(t, func() gateway.Config { return config }, test)
+}
+
+// runWithConfig calls newConfig in virtual time.
+func runWithConfig(t *testing.T, newConfig func() gateway.Config, test func(*testing.T, *harness)) {
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		config := newConfig()
 		ctx, cancel := context.WithCancel(t.Context())
 		listener := pipeListener{make(chan net.Conn), ctx}
 		config.Connect = func(ctx context.Context) (*client.Client, error) { return cluster.NewClient(ctx, "gateway") }

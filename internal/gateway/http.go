@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -21,9 +22,22 @@ import (
 // responseControllerKey is the context key of the *http.ResponseController of a streaming call.
 type responseControllerKey struct{}
 
+// drainCountKey is the context key of the service's drainCount when it accepted the connection.
+type drainCountKey struct{}
+
+// drainConnections makes every open HTTP connection end with its next reply, because one has failed its verification.
+// Closing that one at once would lose the outcomes of its commits.
+func (s *service) drainConnections(cause error) {
+	s.config.Logger.Warn("asking the callers to reconnect", "error", cause)
+	s.drainCount.Add(1)
+}
+
 func (s *service) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler: s.newHTTPHandler(), MaxHeaderBytes: maxHeaderSize,
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, drainCountKey{}, s.drainCount.Load())
+		},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: connectionIdleTimeout,
 		WriteTimeout: 2*transferTimeout + s.config.RequestTimeout,
 		// A stream's write deadline has no effect while the connection cannot carry its reset.
@@ -43,6 +57,9 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.Context().Value(drainCountKey{}) != s.drainCount.Load() {
+			writer.Header().Set("Connection", "close")
+		}
 		body := &meteredBody{Closer: request.Body, reader: request.Body, requestCharge: requestCharge{inFlightSize: &s.inFlightSize}}
 		defer body.releaseBytes()
 		err := s.admitRequest(request.URL.Path, getCallerRole(request), request.Header["Origin"], &body.requestCharge)

@@ -56,6 +56,7 @@ type service struct {
 	inFlightSize atomic.Int64 // The sum of every requestCharge.
 	readBudget   coordinator.ReadBudget
 	client       atomic.Pointer[client.Client]
+	drainCount   atomic.Int64  // See drainConnections.
 	connectSlot  chan struct{} // Serializes config.Connect.
 }
 
@@ -78,7 +79,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-		listener = tls.NewListener(security.WatchListener(listener, tlsConfig))
+		listener = tls.NewListener(security.WatchListener(listener, tlsConfig, s.drainConnections))
 	}
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return runHTTPServer(ctx, http1Server, listener) })

@@ -13,6 +13,9 @@ import (
 // VerificationInterval is the time between two verifications of an established connection.
 const VerificationInterval = time.Minute
 
+// DrainTime lets a service finish the calls of a connection that has failed its verification, and ask the caller to leave.
+const DrainTime = 2 * VerificationInterval
+
 // RepeatVerification calls fail once config would refuse the peer of state, unless stop was called before.
 func RepeatVerification(config *tls.Config, state tls.ConnectionState, fail func(error)) (stop func()) {
 	if config.VerifyConnection == nil { // A caller's own configuration. The server still verifies the caller.
@@ -36,13 +39,16 @@ func RepeatVerification(config *tls.Config, state tls.ConnectionState, fail func
 }
 
 // WatchListener applies RepeatVerification to the connections of a server that performs its own handshakes. That server
-// uses both results. config must be complete.
-func WatchListener(listener net.Listener, config *tls.Config) (net.Listener, *tls.Config) {
+// uses both results. config must be complete. A connection is closed DrainTime after the call of onFailure.
+func WatchListener(listener net.Listener, config *tls.Config, onFailure func(error)) (net.Listener, *tls.Config) {
 	watching := config.Clone()
 	watching.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		connection, selected := hello.Conn.(*watchedConnection), config.Clone()
 		selected.VerifyConnection = func(state tls.ConnectionState) error {
-			connection.replaceStop(RepeatVerification(config, state, func(error) { _ = connection.Close() }))
+			connection.replaceStop(RepeatVerification(config, state, func(err error) {
+				onFailure(err)
+				time.AfterFunc(DrainTime, func() { _ = connection.Close() })
+			}))
 			return config.VerifyConnection(state)
 		}
 		return selected, nil

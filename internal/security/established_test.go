@@ -23,7 +23,7 @@ func TestWatchedListenerClosesAConnectionOfAReplacedAuthority(t *testing.T) {
 		config, err := LoadServerConfig(directory)
 		requireSuccess(t, err)
 		callerEnd, serverEnd := net.Pipe()
-		accepted, err := tls.NewListener(WatchListener(pipeListener{connection: serverEnd}, config)).Accept()
+		accepted, err := tls.NewListener(WatchListener(pipeListener{connection: serverEnd}, config, func(error) {})).Accept()
 		requireSuccess(t, err)
 		defer accepted.Close()
 		go func() { _, _ = io.Copy(io.Discard, accepted) }()
@@ -32,8 +32,8 @@ func TestWatchedListenerClosesAConnectionOfAReplacedAuthority(t *testing.T) {
 		time.AfterFunc(validTime, func() { copyFiles(t, createDirectory(t), directory, "ca.crt", "node.crt", "node.key") })
 		requireSuccess(t, callerEnd.SetDeadline(startTime.Add(2*validTime)))
 		_, _ = io.Copy(io.Discard, tls.Client(callerEnd, loadClient(t, clientDirectory, RoleAdmin)))
-		if lifetime := time.Since(startTime); lifetime < validTime || lifetime > validTime+VerificationInterval {
-			t.Fatalf("the connection ended after %s: expected one interval after %s", lifetime, validTime)
+		if lifetime := time.Since(startTime); lifetime != 6*VerificationInterval+DrainTime {
+			t.Fatalf("the connection ended after %s: expected DrainTime after the first verification past %s", lifetime, validTime)
 		}
 	})
 }

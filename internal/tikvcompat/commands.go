@@ -24,6 +24,7 @@ type storeService struct {
 	tikvpb.UnimplementedTikvServer
 	Config
 	epochRefusals epochRefusalTable
+	deletionTurns [deletionTurnCount]deletionTurn // By the hash of the span.
 	readBudget    coordinator.ReadBudget
 	probes        probeLimiter
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
@@ -19,7 +21,10 @@ import (
 // A DeleteRange request has no timestamp, and may run after its caller has given up. The version of its region epoch is
 // a timestamp that precedes the request, so it deletes only the rows that were written up to that one (invariant 5).
 
-const deleteKeyCount = 1024 // Keys that one transaction of a DeleteRange deletes.
+const (
+	deleteKeyCount    = 1024 // Keys that one transaction of a DeleteRange deletes.
+	deletionTurnCount = 1024
+)
 
 var errStaleEpoch = errors.New("the span has a row that is newer than region_epoch.version: reload the region")
 
@@ -51,6 +56,7 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 	deletion := spanDeletion{
 		Config: &s.Config, startKey: request.StartKey, endKey: request.EndKey,
 		boundTS: request.Context.GetRegionEpoch().GetVersion(), keyLimit: deleteKeyCount,
+		turn: &s.deletionTurns[s.epochRefusals.hashSpan(request)%deletionTurnCount],
 	}
 	switch {
 	case deletion.boundTS > arrivalTS:
@@ -67,6 +73,18 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 	return err
 }
 
+// deletionTurn serializes the transactions of the attempts on one span. Abandoned attempts keep running, and would
+// abort each other and the one whose caller still waits. Its zero value is ready.
+type deletionTurn struct {
+	once sync.Once
+	slot *semaphore.Weighted
+}
+
+func (t *deletionTurn) acquireSlot(ctx context.Context) error {
+	t.once.Do(func() { t.slot = semaphore.NewWeighted(1) })
+	return t.slot.Acquire(ctx, 1)
+}
+
 // spanDeletion deletes the rows of [startKey, endKey) whose newest version is at or below boundTS.
 type spanDeletion struct {
 	*Config
@@ -74,6 +92,7 @@ type spanDeletion struct {
 	boundTS           kv.Timestamp
 	isBoundWithinCall bool // Otherwise a newer row ends the deletion with errStaleEpoch.
 
+	turn           *deletionTurn
 	keyLimit       int    // Of the next transaction. It shrinks while keys are overwritten.
 	overwrittenKey []byte // The last key that was found to have a version above boundTS.
 }
@@ -109,6 +128,10 @@ func (d *spanDeletion) deleteRows(ctx context.Context) error {
 
 // deleteFirstKeys advances startKey past up to keyLimit keys, with at most one transaction.
 func (d *spanDeletion) deleteFirstKeys(ctx context.Context) (isFinished bool, err error) {
+	if err := d.turn.acquireSlot(ctx); err != nil {
+		return false, err
+	}
+	defer d.turn.slot.Release(1)
 	startTS, err := d.fetchTimestamp(ctx, d.RequestTimeout)
 	if err != nil {
 		return false, err

@@ -2,11 +2,17 @@ package tikvcompat
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
@@ -27,6 +33,7 @@ func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
 		}
 		deletion := spanDeletion{
 			Config: &service.Config, boundTS: uint64(writeRows(1)), isBoundWithinCall: true, keyLimit: deleteKeyCount,
+			turn: &deletionTurn{},
 		}
 		writeRows(2)
 		startTime := time.Now()
@@ -40,6 +47,38 @@ func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
 		keys, err := (&spanDeletion{Config: &service.Config, keyLimit: rowCount}).listKeys(t.Context(), readTS)
 		if err != nil || len(keys) != rowCount/2 {
 			t.Fatalf("%d rows remain (error %v): expected the %d overwritten ones", len(keys), err, rowCount/2)
+		}
+	})
+}
+
+func TestConcurrentDeletionsOfOneSpanDoNotAbortEachOther(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		service, database := startService(t, cluster, 10*time.Second), cluster.MustNewClient(t)
+		defer service.Cluster.Close()
+		var operations []client.Operation
+		for index := range 8 * deleteKeyCount {
+			operations = append(operations, client.SetValue(fmt.Append(nil, index), nil))
+		}
+		if _, err := database.ExecuteBatch(t.Context(), operations...); err != nil {
+			t.Fatal(err)
+		}
+		var requestCount atomic.Int64
+		cluster.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			if from == "front-end" && frame.Method == transport.MethodPrewrite {
+				requestCount.Add(1)
+			}
+			return simnet.Action{}
+		})
+		var attempts sync.WaitGroup
+		for range 10 {
+			attempts.Go(func() {
+				if response := service.deleteRange(t.Context(), &kvrpcpb.DeleteRangeRequest{}); response.Size() > 0 {
+					t.Error(response)
+				}
+			})
+		}
+		if attempts.Wait(); requestCount.Load() > 16 {
+			t.Fatalf("the attempts sent %d prewrites: expected at most two for each of 8 transactions", requestCount.Load())
 		}
 	})
 }

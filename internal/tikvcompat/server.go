@@ -69,7 +69,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	if config.TLS != nil {
 		var tlsConfig *tls.Config
-		listener, tlsConfig = security.WatchListener(listener, config.TLS)
+		listener, tlsConfig = security.WatchListener(listener, config.TLS, func(err error) {
+			config.Logger.Warn("closing a connection", "error", err)
+		})
 		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
 	}
 	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}

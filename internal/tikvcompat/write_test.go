@@ -1,6 +1,7 @@
 package tikvcompat
 
 import (
+	"hash/maphash"
 	"testing"
 	"time"
 
@@ -16,7 +17,10 @@ func startService(t *testing.T, cluster *testcluster.Cluster, requestTimeout tim
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &storeService{Config: Config{Cluster: shared, RequestTimeout: requestTimeout}}
+	return &storeService{
+		Config:        Config{Cluster: shared, RequestTimeout: requestTimeout},
+		epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
+	}
 }
 
 func TestLockOfAnOldTransactionExpiresOnAnIdleFrontEnd(t *testing.T) {

@@ -347,8 +347,7 @@ func (s *simulation) beginDamage(role testcluster.Role) bool {
 
 func (s *simulation) wipeDisk(random *rand.Rand) {
 	if n := s.drawNode(random); s.beginDamage(n.Role) {
-		s.updateNode(n, func(state *nodeFaults) { state.nodeID = 0 })
-		n.WipeDisk()
+		s.wipeNode(n)
 		s.restartNodes(random, n)
 	}
 }

@@ -36,6 +36,7 @@ type faultState struct {
 type nodeFaults struct {
 	failedSyncCount int // Each permits one exit.
 	hasBadDisk      bool
+	wasWiped        bool
 	restartCount    int
 	isDraining      bool
 	isRemoved       bool
@@ -151,7 +152,7 @@ func (s *simulation) startNode(n *testcluster.Node) {
 		}
 	})
 	if needsNewDisk {
-		n.WipeDisk()
+		s.wipeNode(n)
 	}
 	if !isRemoved {
 		_ = n.Start() // An error is the exit error that the next call judges.

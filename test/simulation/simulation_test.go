@@ -31,6 +31,7 @@ const (
 	callTimeout          = 3 * time.Second
 	maxReadLatency       = time.Second
 	livenessTimeout      = 15 * time.Second // For each check on the recovered cluster.
+	operatorInterval     = 10 * time.Second
 	clientCount          = 3
 )
 
@@ -209,7 +210,15 @@ func (s *simulation) waitUntilRecovered() {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		for retry.Sleep(ctx, operatorInterval) == nil {
+			s.declareWipedMembersLost()
+		}
+	})
 	err := s.runSupervised(func() error { return s.cluster.WaitUntilHealthy(ctx) })
+	cancel()
+	operator.Wait()
 	s.requireNoError("wait for a healthy cluster", err)
 }
 

@@ -26,7 +26,8 @@ Waiting for every voter would be simpler, but power loss with one lost member wo
   of all stores would stop the oracle for good in a cluster whose dead stores were repaired but not removed. Ticks now mark such stores.
 - The leader then waited for half of the stores without a limit, and a restart had no other way. A model-run test lost one zone with a member
   and half of the stores: a graceful restart of a second member stopped meta for good, with no command to recover. Full store disks stopped
-  the oracle, and stores at new addresses were never asked; they now report to every member.
+  the oracle, and stores at new addresses were never asked; they now report to every member. A sole member could not restart
+  without most stores either; it now needs one.
 - A member whose disk listed no store started after 1.5 s. It now needs the other voters.
 
 **What remains.** An old disk lacks the flag if its image is from just before it was set, and the stores that crashed then know no later
@@ -45,5 +46,6 @@ start without a store.
 **Tests.** `TestOldMetaDiskLosesNoAcknowledgedState`, `TestMetaRecoversFromPowerLossWithoutOneMember`,
 `TestMetaSurvivesTheLossOfUnacknowledgedEntries`, `TestOldMetaDiskIsDetectedByOtherStores`, `TestOldDiskThatListsNoStoreDoesNotVote`,
 `TestMetaOutlivesStoresThatWereRepairedButNotRemoved`, `TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores`,
-`TestDeclaringAMetaMemberLostNeedsNoLeader`, `TestTimestampsContinueWithoutAMemberWhileStoreDisksAreExhausted`,
+`TestSoleMetaMemberRestartsBesideOneStore`, `TestDeclaringAMetaMemberLostNeedsNoLeader`,
+`TestTimestampsContinueWithoutAMemberWhileStoreDisksAreExhausted`,
 `TestRestartedMembersHearFromStoresThatTheyCannotCall`.

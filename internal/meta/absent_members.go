@@ -19,9 +19,8 @@ func (m *member) canSkipVoter(nodeID kv.NodeID) bool {
 		return true
 	}
 	newest := m.getNewestState()
-	answerCount, witnessCount := m.countStoreAnswers()
 	return (slices.Contains(newest.AbsentMemberIds, nodeID) || slices.Contains(newest.AbsentMemberIds, m.nodeID)) &&
-		answerCount >= min(witnessCount, 1)
+		m.hasStoreAnswer()
 }
 
 // declareMemberLost needs no leader. The declaration lasts for this process: a new leader finds the member absent.
@@ -50,8 +49,11 @@ func (m *member) listAwaitedMembers() []kv.NodeID {
 	return nil
 }
 
-// describeWait returns "" unless the member has no leader and waits for an absent one.
+// describeWait returns "" unless the member has no leader and waits for an absent node.
 func (m *member) describeWait() string {
+	if !m.isStarted.Load() && len(m.getNewestState().Membership.GetVoters()) == 1 && !m.hasStoreAnswer() {
+		return fmt.Sprintf("the restarted meta member %d has no peer, and checks its disk with the stores: start one store", m.nodeID)
+	}
 	nodeIDs := m.listAwaitedMembers()
 	if len(nodeIDs) == 0 || m.leaderNodeID.Load() != 0 {
 		return ""

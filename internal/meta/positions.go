@@ -91,10 +91,9 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 }
 
 // checkVoterAnswers returns the voters that are not among answers and cannot be skipped, and whether they and this member
-// are no majority. A sole voter needs no answer if there is no witness to ask.
+// are no majority. A sole voter needs one store, which reveals an old disk from before the group grew.
 func (m *member) checkVoterAnswers(answers []probe) (awaitedNodeIDs []kv.NodeID, isEnough bool) {
-	newest := m.getNewestState()
-	membership, hasWitnesses := newest.Membership, len(listWitnesses(newest)) > 0
+	membership := m.getNewestState().Membership
 	isEnough = membership != nil
 	for _, voters := range [][]kv.ReplicaID{membership.GetVoters(), membership.GetOutgoingVoters()} {
 		unansweredCount := 0
@@ -107,7 +106,7 @@ func (m *member) checkVoterAnswers(answers []probe) (awaitedNodeIDs []kv.NodeID,
 				unansweredCount, awaitedNodeIDs = unansweredCount+1, append(awaitedNodeIDs, nodeID)
 			}
 		}
-		isEnough = isEnough && (unansweredCount <= len(voters)/2 || len(voters) == 1 && !hasWitnesses)
+		isEnough = isEnough && (unansweredCount <= len(voters)/2 || len(voters) == 1 && m.hasStoreAnswer())
 	}
 	return awaitedNodeIDs, isEnough
 }
@@ -121,6 +120,12 @@ func (m *member) countStoreAnswers() (answerCount, witnessCount int) {
 		}
 	}
 	return answerCount, len(witnesses)
+}
+
+// hasStoreAnswer reports whether a witness has found the log current, or there is none to ask.
+func (m *member) hasStoreAnswer() bool {
+	answerCount, witnessCount := m.countStoreAnswers()
+	return answerCount > 0 || witnessCount == 0
 }
 
 // hasStoreMajority reports whether a majority of the witnesses has found the log current, and would know otherwise. It is

@@ -48,6 +48,23 @@ func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
 	}
 }
 
+func TestSoleMetaMemberRestartsBesideOneStore(t *testing.T) {
+	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		member, stores := s.ListMetaMembers()[0], s.ListStores()
+		for _, store := range stores {
+			store.Kill()
+		}
+		s.RestartNodes(member)
+		if _, err := s.GetStatus(s.WithTimeout(absenceDuration)); !strings.Contains(fmt.Sprint(err), "start one store") {
+			t.Errorf("error=%v: expected the remedy", err)
+		}
+		s.Require(stores[0].Start())
+		s.RequireDuration(3*time.Second, func() { s.GetTimestamp() })
+		s.RestartNodes(stores[1:]...)
+	})
+}
+
 func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
 	runWithLargeZone(t, 4, func(s *scenario.Scenario, zone []*testcluster.Node) {
 		members := s.ListMetaMembers()

@@ -354,6 +354,8 @@ func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := g.File.ReadAt(buffer, offset)
 	if size < len(buffer) && errors.Is(err, io.EOF) { // Pebble does not mark a block past the end of its file as corruption.
 		g.health.reportFailure(&tableError{g.path, err})
+	} else if err == nil {
+		err = verifyLargeBlock(buffer, offset)
 	}
 	return size, err
 }

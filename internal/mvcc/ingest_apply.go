@@ -226,7 +226,7 @@ func (t *tableReader) ReadAt(_ context.Context, buffer []byte, offset int64) err
 			ErrCorrupt, len(buffer), offset, t.Size())
 	}
 	copy(buffer, t.data[offset:])
-	return nil
+	return verifyLargeBlock(buffer, offset)
 }
 
 func (t *tableReader) Close() error { return nil }

@@ -22,8 +22,9 @@ const (
 	MaxCount = 1 << 22
 	// maxMinimumTS bounds the argument of Advance, so that the counter cannot overflow.
 	maxMinimumTS = 1 << 62
-	// A new bound is clockLead ahead of the wall clock. The lead is minClockLead plus twice the latency of the last
-	// write, up to maxClockLead. A new bound is requested when renewalStep of the lead is used.
+	// A new bound is clockLead ahead of the wall clock. The lead is minClockLead plus twice the lower latency of the
+	// last two writes, up to maxClockLead: one stall must not lengthen the wait of a new leader. A new bound is requested
+	// when renewalStep of the lead is used.
 	minClockLead = 600 << kv.LogicalBits
 	maxClockLead = 3000 << kv.LogicalBits
 	renewalStep  = 190 << kv.LogicalBits
@@ -60,6 +61,7 @@ type Oracle struct {
 	bound          kv.Timestamp
 	isRaisingBound bool
 	clockLead      kv.Timestamp
+	lastLatency    kv.Timestamp // Of the last write, or maxClockLead before the first.
 	isPaused       bool
 	stopError      error
 	waiters        []request // Not empty only while isRaisingBound or isPaused.
@@ -67,7 +69,10 @@ type Oracle struct {
 
 // New returns the oracle of a term that began with storedBound.
 func New(group Group, storedBound kv.Timestamp, getWallTime func() time.Time) *Oracle {
-	return &Oracle{group: group, getWallTime: getWallTime, lastTS: storedBound, bound: storedBound, clockLead: minClockLead}
+	return &Oracle{
+		group: group, getWallTime: getWallTime, lastTS: storedBound, bound: storedBound, clockLead: minClockLead,
+		lastLatency: maxClockLead,
+	}
 }
 
 // GetTimestamps passes the last of count consecutive timestamps to receive. It does not block.
@@ -167,7 +172,7 @@ func (o *Oracle) raiseBound(bound kv.Timestamp) {
 	o.group.RaiseBound(bound, func(err error) {
 		latency := kv.Timestamp(time.Since(startTime).Milliseconds()) << kv.LogicalBits
 		o.mutex.Lock()
-		o.clockLead = min(minClockLead+2*latency, maxClockLead)
+		o.clockLead, o.lastLatency = min(minClockLead+2*min(latency, o.lastLatency), maxClockLead), latency
 		if err == nil {
 			o.bound = max(o.bound, bound)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -107,6 +108,47 @@ func TestRepeatedFailoversDoNotAccumulateLead(t *testing.T) {
 	}
 	if lead := kv.GetTime(f.lastTS).Sub(f.wallTime); lead > 3*time.Second {
 		t.Errorf("timestamps are %s ahead of the wall clock, expected at most 3 s", lead)
+	}
+}
+
+// storeBound renews the bound with a write that takes latency.
+func (f *fixture) storeBound(latency time.Duration) {
+	for len(f.group.pending) == 0 {
+		f.wallTime = f.wallTime.Add(time.Millisecond)
+		f.oracle.Refresh()
+	}
+	time.Sleep(latency)
+	f.wallTime = f.wallTime.Add(latency)
+	f.group.commitBounds()
+}
+
+func TestOneStalledWriteDoesNotDelayTheNextFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, latency := range []time.Duration{0, 1500 * time.Millisecond, 0} {
+			f.storeBound(latency)
+		}
+		f.failOver()
+		if delay := f.oracle.PauseRequests(); delay > 600*time.Millisecond {
+			t.Errorf("delay=%v: expected at most 600ms", delay)
+		}
+	})
+}
+
+func TestBoundStaysAheadOfTheClockOnASlowLog(t *testing.T) {
+	for name, latencies := range map[string][]time.Duration{
+		"slow from the first write": {time.Second, time.Second},
+		"slow after a fast write":   {0, time.Second, time.Second, time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			for _, latency := range latencies {
+				f.storeBound(latency)
+			}
+			if lead := kv.GetTime(f.group.storedBound).Sub(f.wallTime); lead < time.Second {
+				t.Errorf("%s: lead=%v: expected at least the latency of 1s", name, lead)
+			}
+		})
 	}
 }
 

@@ -144,6 +144,23 @@ func TestLostLargeTransactionDelaysWritersAtMostFiveSeconds(t *testing.T) {
 	})
 }
 
+func TestHungLargeTransactionStopsRenewingItsLease(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		ctx, cancel := context.WithCancel(f.ctx)
+		attemptCount := 0
+		_ = f.runSlowLargeTransaction(ctx, 2000, func() {
+			if attemptCount++; attemptCount > 1 { // This attempt holds the lease until the other writer has finished.
+				defer cancel()
+			}
+			_, err := f.observer.ExecuteBatch(f.newDeadline(6*time.Second), client.AddInt64(getSpreadKey(0), 1))
+			f.requireSuccess(err)
+		})
+		if attemptCount != 2 {
+			f.Fatalf("attempt_count=%d: expected 2", attemptCount)
+		}
+	})
+}
+
 func TestBlindWritesToAnUnavailableRangeDoNotStopAHotKey(t *testing.T) {
 	runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{ReplicaCount: 1}}, func(f *fixture) {
 		increment, blindKey := client.AddInt64([]byte("hot"), 1), string(f.findForeignKey("hot", "blind"))

@@ -268,3 +268,14 @@ func TestReservationReleasedDuringALockWaitStaysReleased(t *testing.T) {
 		s.RequireDuration(shortWait, func() { s.SetValues("new", "a", "b") })
 	})
 }
+
+// A success would tell the caller's router that its route to the range works.
+func TestOnlyTheLeaderConfirmsALeaseRenewal(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader := s.FindLeader("a")
+		follower := scenario.ExcludeNodes(s.ListReplicaStores("a"), leader)[0]
+		request := &pb.ReserveKeysRequest{Keys: [][]byte{[]byte("a")}, Owner: s.GetTimestamp(), IsRenewal: true}
+		s.Require(s.CallNode(s.Context, leader, transport.MethodReserveKeys, request, nil))
+		s.RequireCode(s.CallNode(s.Context, follower, transport.MethodReserveKeys, request, nil), pb.Code_CODE_NOT_LEADER)
+	})
+}

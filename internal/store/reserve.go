@@ -46,7 +46,8 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 	}}
 	if request.IsRenewal {
 		s.reservations.GetLease(request.Owner).ExtendReservations()
-		return nil
+		_, err := s.findLeader(ctx, request.Keys[0]) // The caller's router takes a success for a working route.
+		return err
 	}
 	if request.HasLease {
 		call.ticket.Lease = s.reservations.GetLease(request.Owner)

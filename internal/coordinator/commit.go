@@ -57,7 +57,9 @@ func (c *Coordinator) Commit(ctx context.Context, transaction *Transaction) (kv.
 	lockedKeys := appendLockedKeys(make([][]byte, 0, len(state.mutations)), state.mutations)
 	commitTS, committedKeys, err := c.decideTransaction(ctx, transaction.StartTS, state.PrimaryKey, lockedKeys)
 	if err != nil {
-		if !kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+		if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+			c.resolveAbandonedCommit(transaction.StartTS, state.PrimaryKey, lockedKeys, err)
+		} else {
 			c.ResolveLocksInBackground(transaction.StartTS, 0, lockedKeys)
 		}
 		return 0, err

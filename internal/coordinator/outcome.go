@@ -24,6 +24,23 @@ func (c *Coordinator) resolveFailedCommit(
 	if !call.MayHaveApplied && !routing.IsTransient(cause) && ctx.Err() == nil && !errors.Is(cause, metaclient.ErrClosed) {
 		return 0, cause // The leader refused the commit, and no other attempt is outstanding.
 	}
+	return c.waitForOutcome(ctx, startTS, primaryKey, cause)
+}
+
+// resolveAbandonedCommit decides, in the background, a transaction whose outcome is unknown because of cause, and
+// resolves its lockedKeys. They would otherwise block writers for the TTL of the last keep-alive, up to maximumLockTTL.
+func (c *Coordinator) resolveAbandonedCommit(startTS kv.Timestamp, primaryKey []byte, lockedKeys [][]byte, cause error) {
+	c.startGoroutine(func(ctx context.Context) {
+		if commitTS, err := c.waitForOutcome(ctx, startTS, primaryKey, cause); !kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+			c.ResolveLocksInBackground(startTS, commitTS, lockedKeys)
+		}
+	})
+}
+
+// waitForOutcome repeats ResolveCommit until ctx ends. Its error has CODE_ROLLED_BACK or CODE_OUTCOME_UNKNOWN.
+func (c *Coordinator) waitForOutcome(
+	ctx context.Context, startTS kv.Timestamp, primaryKey []byte, cause error,
+) (kv.Timestamp, error) {
 	backoff := routing.NewBackoff()
 	for ctx.Err() == nil {
 		commitTS, err := c.ResolveCommit(ctx, primaryKey, startTS)

@@ -7,8 +7,8 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The cluster has no meta leader, so no transaction can start."
-          description: "Restart the meta members that are down. A majority must run."
+          summary: "The cluster has no meta leader that can commit, so no transaction can start."
+          description: "Restart the meta members that are down. A majority must run on working disks."
 
       - alert: PerkvRangesUnavailable
         expr: max by (job) (perkv_meta_unavailable_ranges) > 0
@@ -40,7 +40,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} stores are down, unreachable or in a crash loop."
+          summary: "{{ $value }} stores are down, unreachable, stalled or in a crash loop."
           description: "`perkv status` gives the remedy for each."
 
       - alert: PerkvRangesUnderReplicated

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	tickInterval = 200 * time.Millisecond
 	// maxUptimeStep bounds what a pause of the leader's process adds to the uptime.
 	maxUptimeStep = time.Second
+	// maxCommitGap without a committed tick is an outage, because the oracle cannot raise its bound either.
+	maxCommitGap = 5 * time.Second
 )
 
 // leader holds everything that belongs to one term in which this member leads.
@@ -30,18 +33,19 @@ type leader struct {
 	stop      context.CancelFunc
 	startTime time.Time
 
-	oracle       *oracle.Oracle
-	directive    atomic.Pointer[directive] // Never nil.
-	requestCount atomic.Uint64             // Timestamp requests since the last update of the throttle.
-	clock        uptimeClock
-	directory    directory.Directory
-	stores       storeTable
-	claims       claimTable
-	gcRound      gcRound
-	witnesses    witnessState
-	removalCheck removalCheck
-	executor     *placement.Executor
-	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
+	oracle         *oracle.Oracle
+	directive      atomic.Pointer[directive] // Never nil.
+	requestCount   atomic.Uint64             // Timestamp requests since the last update of the throttle.
+	clock          uptimeClock
+	directory      directory.Directory
+	stores         storeTable
+	claims         claimTable
+	gcRound        gcRound
+	witnesses      witnessState
+	removalCheck   removalCheck
+	executor       *placement.Executor
+	nextRangeID    atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
+	lastTickOffset atomic.Int64  // The time from startTime to the last committed tick.
 	// hasRangeReport is set once the leader of any range has reported.
 	hasRangeReport atomic.Bool
 	// reachabilityFaults holds the results of describeReachability for the heartbeat responses. The map is immutable.
@@ -140,6 +144,15 @@ func waitForCallback(ctx context.Context, start func(done func(error))) error {
 	}
 }
 
+// checkCommits returns an error if the group has committed no tick for maxCommitGap.
+func (l *leader) checkCommits() error {
+	if gap := time.Since(l.startTime) - time.Duration(l.lastTickOffset.Load()); gap >= maxCommitGap {
+		return fmt.Errorf("the meta group has committed nothing for %s, so no transaction can start: check the disks of its "+
+			"members and the network between them", gap.Round(time.Second))
+	}
+	return nil
+}
+
 // runTicks keeps the oracle's bound ahead, and replicates the uptime, the log positions and the GC progress.
 func (l *leader) runTicks(ctx context.Context) {
 	l.server.logger.Info("leading the meta group", "term", l.term)
@@ -158,7 +171,9 @@ func (l *leader) runTicks(ctx context.Context) {
 		// An unavailable range resolves no commit token, so tokens must not age meanwhile.
 		tick.PausesRetention = current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
 		// The next tick repeats whatever a failed one held.
-		_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}})
+		if l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}}) == nil {
+			l.lastTickOffset.Store(int64(time.Since(l.startTime)))
+		}
 		if retry.Sleep(ctx, tickInterval) != nil {
 			return
 		}

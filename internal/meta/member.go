@@ -279,6 +279,8 @@ func (m *member) getDiskFault() string {
 		return "full"
 	case m.host.IsDiskSlow():
 		return "slow"
+	case m.host.IsStalled():
+		return "stalled"
 	}
 	return ""
 }

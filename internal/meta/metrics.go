@@ -26,17 +26,22 @@ func newMetrics(s *Server) *metrics {
 			return 0
 		})
 	}
-	addLeaderGauge("is_leader", "1 on the meta leader. The other perkv_meta gauges are 0 on the other members.",
-		func(*leader) float64 { return 1 })
+	addLeaderGauge("is_leader", "1 on a meta leader that can commit. The other perkv_meta gauges are 0 on followers.",
+		func(l *leader) float64 {
+			if l.checkCommits() != nil {
+				return 0
+			}
+			return 1
+		})
 	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
 	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up.",
 		func(l *leader) float64 { return float64(l.getSummary().UnderReplicatedCount) })
 	addLeaderGauge("unavailable_ranges", "Ranges without a leader that can commit. An unreported span counts as one.",
 		func(l *leader) float64 { return float64(l.getSummary().UnavailableCount) })
-	addLeaderGauge("down_stores", "Stores that send no heartbeats, are unreachable or are in a crash loop.",
+	addLeaderGauge("down_stores", "Stores that send no heartbeats, are unreachable, are in a crash loop or take no entries.",
 		func(l *leader) (storeCount float64) {
 			for _, store := range l.listStores(l.getState()) {
-				if !store.IsUp || store.isFailingProbes() || store.isInCrashLoop() {
+				if !store.isReplicating() || store.isFailingProbes() {
 					storeCount++
 				}
 			}

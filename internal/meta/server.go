@@ -114,6 +114,11 @@ func (s *Server) CheckHealth() error {
 			m.explainMissingLeader())
 	case m.isDiskFull.Load():
 		return errors.New("the disk of the meta member is full: free space")
+	case m.host.IsStalled():
+		return errors.New("a log sync or the event loop of the meta member has been blocked for seconds: check the disk")
+	}
+	if l := m.leader.Load(); l != nil {
+		return l.checkCommits()
 	}
 	return nil
 }

@@ -78,6 +78,9 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.OracleLeaderAddress = l.server.config.AdvertiseAddress
 	stores := l.listStores(b.current)
 	b.availability, b.health = l.getAvailability(stores), l.getRangeHealth(b.current, stores)
+	if err := l.checkCommits(); err != nil {
+		b.addProblem("%v", err)
+	}
 	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)
 	b.addMembers(liveMembers)
@@ -208,8 +211,14 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
 	case store.statistics.GetIsDiskSlow():
 		b.addProblem("the disk of store %d at %s is slow, so the store leads no ranges: check or replace the disk",
 			nodeID, address)
+	case store.statistics.GetIsStalled():
+		b.addProblem("store %d at %s is stalled, so it takes no entries: check its disk, and keep the other stores running; "+
+			"its replicas are rebuilt after %s if enough other stores are up", nodeID, address, repairDelay)
 	case store.isStarting() || store.statistics.GetIsCatchingUp():
 		b.addProblem("store %d at %s has restarted and is catching up: keep the other stores running", nodeID, address)
+	case store.hasStuckVoter:
+		b.addProblem("store %d at %s acknowledges no entries of some ranges, although its peers reach it: check its log and "+
+			"the MTU of the network, and keep the other stores running", nodeID, address)
 	}
 	switch {
 	case isDraining && b.UnavailableRangeCount > 0:

@@ -31,11 +31,13 @@ const crashLoopRunCount = 3
 // storeActivity is what a leader has heard of one store.
 type storeActivity struct {
 	reachability
-	contactUptimeMs uint64              // Of the last heartbeat, or of the first registration.
-	leaderUptimeMs  uint64              // From when the store may receive leaders.
-	statistics      *pb.StoreStatistics // Nil before the first heartbeat of the term and after a restart.
-	position        *pb.LogPosition
-	directoryTerm   uint64
+	contactUptimeMs    uint64              // Of the last heartbeat, or of the first registration.
+	leaderUptimeMs     uint64              // From when the store may receive leaders.
+	statistics         *pb.StoreStatistics // Nil before the first heartbeat of the term and after a restart.
+	position           *pb.LogPosition
+	directoryTerm      uint64
+	stallUptimeMs      uint64 // Of the first heartbeat of the current stall, or 0.
+	stuckUntilUptimeMs uint64 // When the last report of a stuck voter on the store expires.
 
 	restartUptimeMs  uint64 // Of the last registration of an existing id in this term, or 0.
 	runUptimeMs      uint64 // Of the first heartbeat after it.
@@ -120,8 +122,16 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 		activity.probeFailureCount, activity.brokenLinks = 0, nil // The silence explains them.
 	}
 	activity.contactUptimeMs, activity.statistics, activity.directoryTerm = uptimeMs, statistics, request.DirectoryTerm
+	if activity.stallUptimeMs = cmp.Or(activity.stallUptimeMs, uptimeMs); !statistics.IsStalled {
+		activity.stallUptimeMs = 0
+	}
 	t.updateLinksLocked(&activity, uptimeMs)
 	t.activities[request.NodeId] = activity
+	for _, peerID := range request.StuckPeerIds {
+		peer := t.getActivityLocked(peerID)
+		peer.stuckUntilUptimeMs = max(peer.stuckUntilUptimeMs, uptimeMs+3*uint64(request.ServingIntervalMs))
+		t.activities[peerID] = peer
+	}
 	t.recordPositionLocked(request.NodeId, request.Position)
 	for _, position := range request.PeerPositions {
 		t.recordPositionLocked(position.NodeId, position)
@@ -160,9 +170,10 @@ func (t *storeTable) listChanges(
 type storeView struct {
 	placement.Store
 	storeActivity
-	record      *pb.NodeRecord
-	isolationMs uint64 // For how long no peer has been able to reach the store. See addReachability.
-	isCutOff    bool   // See isCutOffFromMeta.
+	record        *pb.NodeRecord
+	isolationMs   uint64 // For how long no peer has been able to reach the store. See addReachability.
+	isCutOff      bool   // See isCutOffFromMeta.
+	hasStuckVoter bool
 }
 
 // listStores returns the stores that are not removed, by id.
@@ -186,6 +197,11 @@ func (l *leader) listStores(current state.State) []storeView {
 	return views
 }
 
+// isReplicating reports whether the store's replicas count toward the replica count.
+func (v storeView) isReplicating() bool {
+	return v.IsUp && !v.isInCrashLoop() && !v.statistics.GetIsStalled() && !v.hasStuckVoter
+}
+
 // setPlacement derives what the planner may do with the store.
 func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	silenceMs, statistics := v.getSilenceMs(uptimeMs), v.statistics
@@ -197,6 +213,9 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	v.isCutOff = v.isCutOffFromMeta(uptimeMs) && !v.IsReplaced
 	if v.isInCrashLoop() {
 		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.shortRunUptimeMs))
+	}
+	if v.hasStuckVoter = uptimeMs < v.stuckUntilUptimeMs; v.stallUptimeMs != 0 {
+		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.stallUptimeMs))
 	}
 	v.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
 	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs)

@@ -48,6 +48,7 @@ type follower struct {
 	isUninitialized    bool
 	unansweredTicks    int // Ticks that sent a heartbeat to the reachable node, since the replica's last response.
 	round              catchUpRound
+	watch              progressWatch
 
 	snapshotIndex uint64       // The index of the snapshot in flight, or 0.
 	copiedSize    atomic.Int64 // Bytes sent by the transfer that got furthest.

@@ -45,19 +45,51 @@ func (h *Host) SetWatchedPeers(nodeIDs []kv.NodeID) {
 // IsStalled reports whether a log sync or an event loop has been blocked for seconds, whatever the state of the peers.
 func (h *Host) IsStalled() bool { return h.isStalled.Load() }
 
-// ListServingGroups returns the groups that this node leads with a quorum that can commit now.
-func (h *Host) ListServingGroups() (groupIDs []uint64, err error) {
+// maxStuckSampleCount samples without progress make a follower stuck.
+const maxStuckSampleCount = 5
+
+// progressWatch detects a follower that answers heartbeats but takes no entries, as on a link that loses large packets.
+type progressWatch struct {
+	match            uint64
+	copiedSize       int64
+	stuckSampleCount int
+}
+
+// sampleProgress counts only samples in which nothing else explains the lag.
+func (f *follower) sampleProgress() {
+	g, copiedSize := f.group, f.copiedSize.Load()
+	if f.match >= g.lastIndex || f.match != f.watch.match || copiedSize != f.watch.copiedSize {
+		f.watch = progressWatch{match: f.match, copiedSize: copiedSize}
+	} else if f.peer.isReachable() && !f.peer.isReceivingSlowly.Load() && f.snapshotIndex == 0 && !g.isQueuedForSlot() {
+		f.watch.stuckSampleCount++
+	}
+}
+
+func (f *follower) isStuck() bool { return f.watch.stuckSampleCount >= maxStuckSampleCount }
+
+// ListServingGroups returns the groups that this node leads with a quorum that can commit now, and the reachable nodes
+// with a stuck voter. Each call takes one sample of the followers' progress, so calls must be about a second apart.
+func (h *Host) ListServingGroups() (groupIDs []uint64, stuckNodeIDs []kv.NodeID, err error) {
 	if h.IsStalled() {
-		return nil, nil
+		return nil, nil, nil
 	}
 	err = h.visitGroups(func(g *Group) {
-		canAppend := func(f *follower) bool { return f.isProvenLive() && f.match >= g.appliedIndex }
+		if !g.isLeader() {
+			return
+		}
+		for _, f := range g.leader.followers {
+			if f.sampleProgress(); f.isStuck() && f.peer.isReachable() && slices.Contains(g.membership.Voters, f.replicaID) &&
+				!slices.Contains(stuckNodeIDs, f.peer.nodeID) {
+				stuckNodeIDs = append(stuckNodeIDs, f.peer.nodeID)
+			}
+		}
+		canAppend := func(f *follower) bool { return f.isProvenLive() && f.match >= g.appliedIndex && !f.isStuck() }
 		if g.isServing() && g.hasFollowerQuorum(g.voters, canAppend) {
 			groupIDs = append(groupIDs, g.id)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return groupIDs, nil
+	return groupIDs, stuckNodeIDs, nil
 }

@@ -42,6 +42,7 @@ type reporter struct {
 	removalCheck atomic.Pointer[pb.RemovalCheck]
 
 	servingRangeIDs   atomic.Pointer[[]kv.RangeID] // Nil once a heartbeat has taken them.
+	stuckPeerIDs      atomic.Pointer[[]kv.NodeID]  // Likewise.
 	reachabilityFault atomic.Pointer[string]       // From the last response, or nil before the first.
 
 	// Owned by sendHeartbeats.
@@ -167,11 +168,15 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
+	statistics.IsStalled = s.host.IsStalled()
 	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil
 	statistics.UnreachablePeerIds, statistics.ReachablePeerCount = s.host.ListUnreachablePeers()
 	request.ServingIntervalMs = uint32(max(servingInterval, s.getScanInterval()).Milliseconds())
 	if rangeIDs := s.reporter.servingRangeIDs.Swap(nil); rangeIDs != nil {
 		request.ServingRangeIds = *rangeIDs
+	}
+	if nodeIDs := s.reporter.stuckPeerIDs.Swap(nil); nodeIDs != nil {
+		request.StuckPeerIds = *nodeIDs
 	}
 	if time.Since(s.reporter.scanTime) >= s.getScanInterval() {
 		request.LeaderlessRanges = s.scanReplicas()
@@ -204,7 +209,8 @@ func (r *reporter) checkConnections() error {
 
 // collectServingRanges runs apart from the heartbeats, which a blocked event loop must not stop.
 func (s *store) collectServingRanges() {
-	if rangeIDs, err := s.host.ListServingGroups(); err == nil {
+	if rangeIDs, stuckPeerIDs, err := s.host.ListServingGroups(); err == nil {
+		s.reporter.stuckPeerIDs.Store(&stuckPeerIDs)
 		s.reporter.servingRangeIDs.Store(&rangeIDs)
 	}
 }

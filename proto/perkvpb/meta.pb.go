@@ -1065,6 +1065,7 @@ type StoreStatistics struct {
 	IsCatchingUp         bool                   `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                          // The store has restarted, and one of its voters has not caught up with a leader since.
 	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Monitored stores that exchange no frames with this one.
 	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
+	IsStalled            bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync or an event loop has been blocked for seconds.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1225,6 +1226,13 @@ func (x *StoreStatistics) GetReachablePeerCount() uint32 {
 	return 0
 }
 
+func (x *StoreStatistics) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
 // StoreHeartbeatRequest is sent several times a second, and at once after an election, split or membership change.
 type StoreHeartbeatRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1245,6 +1253,7 @@ type StoreHeartbeatRequest struct {
 	ServingRangeIds   []uint64               `protobuf:"varint,60,rep,packed,name=serving_range_ids,json=servingRangeIds,proto3" json:"serving_range_ids,omitempty"` // Led ranges that can commit. Sent once in each serving_interval_ms.
 	ServingIntervalMs uint32                 `protobuf:"varint,61,opt,name=serving_interval_ms,json=servingIntervalMs,proto3" json:"serving_interval_ms,omitempty"`
 	HeardPeerIds      []uint32               `protobuf:"varint,62,rep,packed,name=heard_peer_ids,json=heardPeerIds,proto3" json:"heard_peer_ids,omitempty"` // Stores that are exchanging frames with this one.
+	StuckPeerIds      []uint32               `protobuf:"varint,63,rep,packed,name=stuck_peer_ids,json=stuckPeerIds,proto3" json:"stuck_peer_ids,omitempty"` // Reachable stores with a voter that acknowledges no entries. Sent with serving_range_ids.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1394,6 +1403,13 @@ func (x *StoreHeartbeatRequest) GetServingIntervalMs() uint32 {
 func (x *StoreHeartbeatRequest) GetHeardPeerIds() []uint32 {
 	if x != nil {
 		return x.HeardPeerIds
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatRequest) GetStuckPeerIds() []uint32 {
+	if x != nil {
+		return x.StuckPeerIds
 	}
 	return nil
 }
@@ -2448,7 +2464,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xd0\x05\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xef\x05\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -2473,7 +2489,9 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x120\n" +
 	"\x14unreachable_peer_ids\x18\x16 \x03(\rR\x12unreachablePeerIds\x120\n" +
-	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\"\xdd\x06\n" +
+	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x1e \x01(\bR\tisStalled\"\x83\a\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -2495,7 +2513,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\x12*\n" +
 	"\x11serving_range_ids\x18< \x03(\x04R\x0fservingRangeIds\x12.\n" +
 	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\x12$\n" +
-	"\x0eheard_peer_ids\x18> \x03(\rR\fheardPeerIds\"\xfa\x04\n" +
+	"\x0eheard_peer_ids\x18> \x03(\rR\fheardPeerIds\x12$\n" +
+	"\x0estuck_peer_ids\x18? \x03(\rR\fstuckPeerIds\"\xfa\x04\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +

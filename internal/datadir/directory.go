@@ -31,6 +31,7 @@ const (
 	lockName            = "LOCK"
 	identityName        = "identity.json"
 	ballastName         = "ballast"
+	ballastInodesName   = "ballast-inodes"
 	nodeDirectoryPrefix = "node-"
 	temporarySuffix     = ".tmp"
 )
@@ -60,7 +61,9 @@ func Open(fs vfs.FS, path, role string) (*Directory, error) {
 	if path == "" {
 		return nil, errors.New("data directory path is empty: pass --data-directory")
 	}
-	d := &Directory{fs: fs, path: path, role: role}
+	d := &Directory{path: path, role: role}
+	d.fs = &ballastFS{fs, &d.space}
+	d.space.ballast = ballast{fs: fs, path: d.getPath(ballastName), inodePath: d.getPath(ballastInodesName)}
 	if err := d.lockAndLoad(); err != nil {
 		return nil, fmt.Errorf("data directory %q: %w", path, errors.Join(err, d.Close()))
 	}
@@ -85,7 +88,7 @@ func (d *Directory) lockAndLoad() error {
 		return fmt.Errorf("in use by another node (%w): stop that node or choose another directory", err)
 	}
 	d.lock = lock
-	d.CheckSpace() // On a full disk it releases the ballast, which an upgrade of the identity file needs.
+	d.CheckSpace() // It opens the ballast, which an upgrade of the identity file needs on a full disk.
 	if err := d.loadIdentity(); err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func (d *Directory) checkFileNames() error {
 	}
 	slices.Sort(names)
 	hasIdentity := slices.Contains(names, identityName)
-	knownNames := []string{lockName, identityName, identityName + temporarySuffix, ballastName, "lost+found"}
+	knownNames := []string{lockName, identityName, identityName + temporarySuffix, ballastName, ballastInodesName, "lost+found"}
 	for _, name := range names {
 		switch {
 		case slices.Contains(knownNames, name), strings.HasSuffix(name, ".log"):
@@ -146,5 +149,7 @@ func (d *Directory) Close() error {
 		return nil
 	}
 	d.lock = nil
-	return lock.Close()
+	d.space.mutex.Lock()
+	defer d.space.mutex.Unlock()
+	return errors.Join(d.space.ballast.closeFile(), lock.Close())
 }

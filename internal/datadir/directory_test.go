@@ -12,7 +12,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -178,47 +177,6 @@ func TestReadFileDetectsEveryFlippedByte(t *testing.T) {
 	}
 	if content, err := d.ReadFile("peers"); err != nil || string(content) != "content" {
 		t.Fatalf("content=%q error=%v, expected the written content", content, err)
-	}
-}
-
-func TestST5ReserveHasHysteresisAndBallastIsReleased(t *testing.T) {
-	fs := vfs.NewMem()
-	d := openStore(t, fs, testPath)
-	if availableBytes, isFull := d.CheckSpace(); isFull || availableBytes != ampleSize {
-		t.Fatalf("available=%d is_full=%t without disk usage, expected ample space", availableBytes, isFull)
-	}
-	for _, step := range []struct {
-		availableMiB       uint64
-		isFull, hasBallast bool
-	}{
-		{5000, false, true}, {1100, false, true}, {1000, true, true}, {1100, true, true}, {100, true, false},
-		{228, true, false}, {1300, false, false}, {1500, false, true},
-	} {
-		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: step.availableMiB << 20, TotalBytes: 100 << 30})
-		availableBytes, isFull := d.CheckSpace()
-		hasBallast := hasFile(fs, d.getPath(ballastName))
-		if availableBytes != step.availableMiB<<20 || isFull != step.isFull || hasBallast != step.hasBallast {
-			t.Fatalf("available=%d is_full=%t has_ballast=%t, expected %+v", availableBytes, isFull, hasBallast, step)
-		}
-	}
-}
-
-func TestST5OpenOnFullDiskReleasesBallastAndWritesNothing(t *testing.T) {
-	fs := vfs.NewMem()
-	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30})
-	d := openStore(t, fs, testPath)
-	requireNoError(t, errors.Join(d.SetNodeID(9, 4), d.Close()))
-	hadBallast := hasFile(fs, d.getPath(ballastName))
-	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
-	d = openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite {
-			return syscall.ENOSPC
-		}
-		return nil
-	})), testPath)
-	requireNoError(t, d.SetNodeID(9, 4))
-	if hasBallast := hasFile(fs, d.getPath(ballastName)); !hadBallast || hasBallast {
-		t.Fatalf("ballast existed before=%t after=%t, expected true and false", hadBallast, hasBallast)
 	}
 }
 

@@ -3,6 +3,9 @@ package datadir
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,51 +17,153 @@ const (
 	maxBallastSize = 128 << 20
 	// ampleSize is reported for a file system that does not know its usage.
 	ampleSize = 1 << 40
+
+	// failureDuration is how long a write that found no space counts. It exceeds the intervals of their retries.
+	failureDuration = 2 * time.Second
+	// releaseMargin covers the metadata of a write. Another program may take what was released, hence several attempts.
+	releaseMargin, maxReleaseCount = 64 << 10, 8
+	// unspendablePercent of the ballast is for work that the node cannot refuse.
+	unspendablePercent = 12
 )
 
+// getKeptPercent returns the part of the ballast that the files of category leave to more important ones. The log and
+// the manifest come first, and a flush lets the log be truncated.
+func getKeptPercent(category vfs.DiskWriteCategory) int {
+	switch category {
+	case fsutil.OptionalCategory:
+		return 100
+	case fsutil.CompactionCategory:
+		return 25
+	case fsutil.FlushCategory:
+		return 6
+	}
+	return 0
+}
+
 type spaceState struct {
+	reserveSize atomic.Int64
+	needsRefill atomic.Bool
+
 	mutex          sync.Mutex
+	ballast        ballast
 	availableBytes uint64
-	isFull         bool
-	// isBallastAllocated starts as false even if the file exists, because a copy of the file holds no blocks.
-	isBallastAllocated bool
+	pendingSize    uint64 // See SetPendingSize.
+	isBelowReserve bool
+	// The last failures for lack of space: of any write, and of one that is neither optional nor a compaction.
+	failureTime, essentialFailureTime time.Time
 }
 
 // CheckSpace returns the available bytes, and whether they are so few that new writes must be refused, which leaves a
-// reserve for commits, rollbacks, flushes and garbage collection. Call it about once a second.
+// reserve for commits, rollbacks, flushes and garbage collection. Call it at least once a second.
 //
 // The reserve is 5% of the disk, and at most 1 GiB. The disk is full from when less than the reserve is available until
-// a quarter more is. Other programs can consume the reserve, so a ballast file holds up to 128 MiB more. It is deleted
-// when less than its own size is available, and allocated again once that leaves the disk not full.
+// a quarter more is, and while inodes or a quota are exhausted. Other programs can consume the reserve, so a ballast holds
+// half as much again, at most 128 MiB, for the writes through GetFS.
 func (d *Directory) CheckSpace() (availableBytes uint64, isFull bool) {
 	s := &d.space
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	usage, err := d.fs.GetDiskUsage(d.path)
-	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
-		return ampleSize, false
-	} else if err != nil {
-		return s.availableBytes, s.isFull // A failing disk is reported by the writes to it.
+	switch usage, err := d.fs.GetDiskUsage(d.path); {
+	case errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0:
+		s.availableBytes = ampleSize
+		s.reserveSize.Store(maxReserveSize)
+	case err == nil: // A failing disk is reported by the writes to it.
+		s.availableBytes = usage.AvailBytes
+		s.reserveSize.Store(int64(min(maxReserveSize, usage.TotalBytes/20)))
+		s.ballast.targetSize = min(maxBallastSize, s.reserveSize.Load()/2) &^ (allocationUnit - 1)
+		previousSize := s.ballast.size
+		s.refillBallast()
+		if usage, err := d.fs.GetDiskUsage(d.path); err == nil && s.ballast.size != previousSize {
+			s.availableBytes = usage.AvailBytes
+		}
 	}
-	reserveSize := min(maxReserveSize, usage.TotalBytes/20)
-	resumeSize, ballastSize := reserveSize+reserveSize/4, min(maxBallastSize, reserveSize/2)
-	s.availableBytes = usage.AvailBytes
-	s.isFull = usage.AvailBytes < reserveSize || s.isFull && usage.AvailBytes < resumeSize
-	switch {
-	case usage.AvailBytes < ballastSize:
-		_ = d.fs.Remove(d.getPath(ballastName)) // The next call repeats it.
-		s.isBallastAllocated = false
-	case usage.AvailBytes >= resumeSize+ballastSize && !s.isBallastAllocated:
-		// Any other error means that the file system cannot preallocate, so the node runs without ballast.
-		s.isBallastAllocated = !fsutil.IsOutOfSpace(d.allocateBallast(int64(ballastSize)))
-	}
-	return s.availableBytes, s.isFull
+	reserveSize := uint64(s.reserveSize.Load())
+	neededSize := s.pendingSize + reserveSize
+	s.isBelowReserve = s.availableBytes < neededSize || s.isBelowReserve && s.availableBytes < neededSize+reserveSize/4
+	return s.availableBytes, s.isBelowReserve || s.ballast.isIncomplete() || time.Since(s.failureTime) < failureDuration
 }
 
-func (d *Directory) allocateBallast(size int64) error {
-	file, err := d.fs.OpenReadWrite(d.getPath(ballastName), vfs.WriteCategoryUnspecified)
-	if err != nil {
+// SetPendingSize makes CheckSpace and GetSpendableSize count size bytes as used, which the node has accepted but not
+// written yet.
+func (d *Directory) SetPendingSize(size int64) {
+	d.space.mutex.Lock()
+	defer d.space.mutex.Unlock()
+	d.space.pendingSize = uint64(size)
+}
+
+// GetReserveSize returns the reserve of the last CheckSpace.
+func (d *Directory) GetReserveSize() int64 { return d.space.reserveSize.Load() }
+
+// GetSpendableSize returns how many bytes the node can still write, as of the last CheckSpace, without the last part of
+// its ballast.
+func (d *Directory) GetSpendableSize() int64 {
+	s := &d.space
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.essentialFailureTime) < failureDuration {
+		return 0
+	}
+	return int64(s.availableBytes) - int64(s.pendingSize) + max(s.ballast.size-s.ballast.targetSize*unspendablePercent/100, 0)
+}
+
+// refillBallast needs the mutex.
+func (s *spaceState) refillBallast() {
+	s.ballast.refill()
+	s.needsRefill.Store(s.ballast.isIncomplete())
+}
+
+// reclaimSpace follows the deletion of a file, before another program can take its space.
+func (s *spaceState) reclaimSpace() {
+	if s.needsRefill.Load() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.refillBallast()
+	}
+}
+
+// checkAvailableSpace keeps optional writes and compactions from taking the space that the pending writes need. An optional
+// write also leaves half of the reserve, and a compaction its part of the ballast, even of one that holds nothing.
+func (s *spaceState) checkAvailableSpace(category vfs.DiskWriteCategory, size int64) error {
+	if size == 0 || category != fsutil.OptionalCategory && category != fsutil.CompactionCategory {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keptSize := s.reserveSize.Load() / 2
+	if category == fsutil.CompactionCategory {
+		keptSize = s.ballast.targetSize*int64(getKeptPercent(category))/100 - s.ballast.size
+	}
+	usage, err := s.ballast.fs.GetDiskUsage(s.ballast.fs.PathDir(s.ballast.path))
+	if err != nil || usage.TotalBytes == 0 || int64(usage.AvailBytes) >= size+keptSize+int64(s.pendingSize) {
+		return nil //nolint:nilerr // The write reports a failing disk.
+	}
+	s.failureTime = time.Now()
+	return syscall.ENOSPC
+}
+
+// runWithBallast runs operation, which writes size bytes or, if size is 0, creates a name. While that finds no space, it
+// releases ballast and runs it again.
+func (s *spaceState) runWithBallast(category vfs.DiskWriteCategory, size int64, operation func() error) error {
+	if err := s.checkAvailableSpace(category, size); err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, size), file.Close())
+	err := operation()
+	if !fsutil.IsOutOfSpace(err) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.refillBallast()
+	for range maxReleaseCount {
+		if !s.ballast.release(size+releaseMargin, size == 0, getKeptPercent(category)) {
+			break
+		}
+		if err = operation(); !fsutil.IsOutOfSpace(err) {
+			return err
+		}
+	}
+	if s.failureTime = time.Now(); category != fsutil.OptionalCategory && category != fsutil.CompactionCategory {
+		s.essentialFailureTime = s.failureTime
+	}
+	return err
 }

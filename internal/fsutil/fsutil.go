@@ -10,6 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// Categories of files whose writes matter less than others when the disk is full.
+const (
+	// OptionalCategory is for a file without which the node continues unchanged.
+	OptionalCategory vfs.DiskWriteCategory = "optional"
+	// CompactionCategory and FlushCategory are Pebble's names.
+	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	FlushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
+)
+
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(path)

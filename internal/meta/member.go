@@ -125,7 +125,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 	segmentSize := min(max(s.config.MemoryLimit/512, minLogSegmentSize), maxLogSegmentSize) &^ (minLogSegmentSize - 1)
 	m.host, err = multiraft.OpenHost(multiraft.Config{
 		NodeID: m.nodeID, ClusterID: stored.Genesis.ClusterId, Address: s.config.AdvertiseAddress,
-		FS: s.config.FS, Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
+		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,

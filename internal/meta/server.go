@@ -82,11 +82,12 @@ func NewServer(config node.Config) (*Server, error) {
 // Run serves until ctx ends, then hands over leadership, releases everything and returns nil.
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
-	err := s.runMember(ctx)
+	runMember := func() error { return s.runMember(ctx) }
+	err := node.RetryWithoutSpace(ctx, s.logger, runMember)
 	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
 		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
-		if err = s.directory.RetireNodeID(); err == nil {
-			err = s.runMember(ctx)
+		if err = node.RetryWithoutSpace(ctx, s.logger, s.directory.RetireNodeID); err == nil {
+			err = node.RetryWithoutSpace(ctx, s.logger, runMember)
 		}
 	}
 	s.setIdleReason("the meta member has stopped")

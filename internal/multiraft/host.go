@@ -40,6 +40,12 @@ type Config struct {
 	// GetReadDelay, if not nil, returns the age of the application's oldest pending disk read. The host calls it from
 	// one goroutine, once a tick, and treats the result like the delay of a log sync.
 	GetReadDelay func() time.Duration
+	// GetDiskState, if not nil, must not block. It requires LogSegmentSize.
+	GetDiskState func() DiskState
+	// SpendSpace is called with the size of entries before the log gets them. It is nil if GetDiskState is.
+	SpendSpace func(size int64)
+	// HasSpace reports whether entries of size bytes fit on the disk at all. It is nil if GetDiskState is.
+	HasSpace func(size int64) bool
 	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.
 	DecodeSplit func(command []byte) Split
 	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without
@@ -91,6 +97,7 @@ type Host struct {
 	peerCheck       peerCheck
 	fencer          *fencer      // Nil without Config.UpdateFences.
 	syncDelayTicks  atomic.Int32 // The longest recent sync.
+	exhaustedTicks  atomic.Int64 // For which the disk has been exhausted.
 	addedGroupCount atomic.Uint64
 	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
 

@@ -190,7 +190,9 @@ func (g *Group) handleLeaderTick() bool {
 	isStable, needsHeartbeat := true, false
 	for _, f := range state.followers {
 		if f.peer.isReachable() && (f.confirmedCommit < g.lastIndex || f.isUninitialized) {
-			isStable = false
+			if isStable = false; g.loop.tickCount%sparedHeartbeatTicks != 0 && f.isSpared() {
+				continue
+			}
 			isStuck := f.match < state.lastIndexAtTick && f.match == f.matchAtTick
 			needsHeartbeat = needsHeartbeat || isStuck || f.confirmedCommit == 0 || f.isUninitialized ||
 				state.idleTicks >= idleTicks

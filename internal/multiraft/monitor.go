@@ -121,7 +121,10 @@ func (m *monitor) checkLocalHealth() bool {
 			m.loopProgress[i], m.loopStalledTicks[i] = progress, 0
 		}
 	}
-	isDiskSlow := m.holdTicks > 0
+	if h.exhaustedTicks.Add(1); h.getDiskState() != DiskExhausted {
+		h.exhaustedTicks.Store(0)
+	}
+	isDiskSlow := m.holdTicks > 0 || h.exhaustedTicks.Load() > 0
 	h.isStalled.Store(isDiskSlow && syncDelay >= stalledSyncDelay || slices.Max(m.loopStalledTicks) >= stalledLoopTicks)
 	if h.isDiskSlow.Swap(isDiskSlow) == isDiskSlow {
 		return false

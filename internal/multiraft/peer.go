@@ -33,10 +33,11 @@ type peer struct {
 	silentTicks       atomic.Int32  // Ticks since the last frame. Ticks, unlike a clock, stop while this process does.
 	reportedStatus    atomic.Uint32 // The peerStatus of the last heartbeat.
 	incarnation       atomic.Uint64
-	isDisconnected    atomic.Bool // From the last heartbeat. It is no peerStatus, because it must not affect elections.
-	isCatchingUp      atomic.Bool // Likewise.
-	isHeard           atomic.Bool // A frame has arrived since the monitoring began.
-	isWatched         atomic.Bool // See SetWatchedPeers.
+	isDisconnected    atomic.Bool   // From the last heartbeat. It is no peerStatus, because it must not affect elections.
+	isCatchingUp      atomic.Bool   // Likewise.
+	isHeard           atomic.Bool   // A frame has arrived since the monitoring began.
+	isWatched         atomic.Bool   // See SetWatchedPeers.
+	diskState         atomic.Uint32 // From the last heartbeat.
 
 	progress          frameProgress
 	isReceivingSlowly atomic.Bool // From the last heartbeat.
@@ -195,6 +196,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 	p.reportedStatus.Store(uint32(status))
 	p.isDisconnected.Store(heartbeat.IsDisconnected)
 	p.isCatchingUp.Store(heartbeat.IsCatchingUp)
+	p.diskState.Store(heartbeat.DiskState)
 	return nil
 }
 
@@ -204,7 +206,7 @@ func (p *peer) sendHeartbeat() {
 		IsReceivingSlowly: p.progress.toleratedTicks.Load() > 0,
 		IsStalled:         p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
-		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(),
+		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(), DiskState: uint32(p.host.getDiskState()),
 	}).MarshalVT()
 	p.sendFrame(methodHeartbeat, body)
 }

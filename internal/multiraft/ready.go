@@ -22,6 +22,9 @@ func (g *Group) handleReady() {
 		g.log.SetHardState(g.term, g.vote, g.commit)
 	}
 	if count := len(ready.Entries); count > 0 {
+		if spendSpace := g.host.config.SpendSpace; spendSpace != nil && g.isLeader() {
+			spendSpace(sumEntrySizes(ready.Entries))
+		}
 		g.log.Append(ready.Entries)
 		g.lastIndex, g.appendSyncNumber = ready.Entries[count-1].GetIndex(), g.loop.requestedSyncCount+1
 	}
@@ -90,6 +93,9 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 		}
 		m.commit = min(m.commit, g.appliedIndex) // Invariant 3.
 		if f := g.findFollower(m.to); f != nil {
+			if len(m.entries) > 0 && f.isSpared() {
+				return
+			}
 			f.sentCommit = m.commit
 		}
 		if m.kind == raftpb.MsgHeartbeat && slices.Contains(g.voters.replicaIDs, m.to) {

@@ -66,6 +66,9 @@ func (g *Group) handleMessage(m *message) {
 		}
 		m.kind, needsReply = raftpb.MsgApp, false
 	case raftpb.MsgApp:
+		if !g.admitEntries(m) {
+			return
+		}
 		g.receivedIndex = m.index + uint64(len(m.entries))
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only as far as this replica has acknowledged.

@@ -26,7 +26,7 @@ const (
 // runTruncation checkpoints the state machines, and truncates the log as far as its size requires. The rest stays, so
 // that a follower can catch up without a snapshot.
 func (h *Host) runTruncation() {
-	lastTime, maxSize := time.Now(), h.config.MaxLogSize
+	lastTime, maxSize := time.Now(), h.getMaxLogSize()
 	var lastSize int64
 	// Replicas apply the same bytes, so a fixed size would make them flush and compact together. See journal/overload.md.
 	drawDueSize := func(minPercent, maxPercent int64) int64 {
@@ -34,6 +34,10 @@ func (h *Host) runTruncation() {
 	}
 	dueSize := drawDueSize(30, 100)
 	_ = h.pollUntil(h.ctx, truncationInterval, func() (bool, error) {
+		if current := h.getMaxLogSize(); current != maxSize {
+			maxSize, lastSize = current, 0
+			dueSize = drawDueSize(75, 110)
+		}
 		size, appliedSize := h.log.GetSize(), h.appliedSize.Load()
 		isDue := time.Since(lastTime) >= checkpointInterval
 		retainedSize, isRequested := int64(math.MaxInt64), h.isCheckpointRequested.Load()
@@ -141,7 +145,8 @@ func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) 
 	if g.isLeader() {
 		for _, f := range g.leader.followers {
 			neededIndex := max(f.match, f.snapshotIndex)
-			if excessSize < f.copiedSize.Load() && f.peer.isReachable() && neededIndex+1 >= firstIndex {
+			if excessSize < f.copiedSize.Load() && neededIndex+1 >= firstIndex && f.peer.isReachable() &&
+				(f.snapshotIndex != 0 || f.peer.getDiskState() < DiskCritical) {
 				index = min(index, neededIndex)
 			}
 		}

@@ -69,6 +69,10 @@ type Config struct {
 	IsBusy func() bool
 	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
 	WasOverloaded func() bool
+	// IsDiskFull, if not nil, reports that garbage must be collected and compacted whatever that costs.
+	IsDiskFull func() bool
+	// ReserveSize is the space that a full disk still has for compactions. 0 selects defaultReserveSize.
+	ReserveSize int64
 	// MaxOpenTableCount bounds the file descriptors of the tables that no read or compaction uses. 0 selects a default.
 	MaxOpenTableCount int
 }
@@ -76,6 +80,10 @@ type Config struct {
 func (c *Config) setDefaults() {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	c.ReserveSize = cmp.Or(c.ReserveSize, defaultReserveSize)
+	if c.IsDiskFull == nil {
+		c.IsDiskFull = func() bool { return false }
 	}
 }
 
@@ -143,6 +151,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.tableFS = newBufferedFS(config.FS)
 	e.options = newPebbleOptions(config.MemoryLimit, e.tableFS, e.health)
 	e.options.MaxOpenFiles = cmp.Or(config.MaxOpenTableCount, e.options.MaxOpenFiles)
+	config.limitCompactions(e.options)
 	e.memTableFilter.initialize(int64(e.options.MemTableSize))
 	e.options.AddEventListener(pebble.EventListener{FlushEnd: e.memTableFilter.handleFlushEnd})
 	blocks := newBlockCache(e.options.CacheSize, int64(e.options.MemTableSize))
@@ -158,6 +167,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 			err = classifyError(failure) // Pebble's error is a consequence.
 		} else {
 			err = classifyOpenError(err)
+		}
+		if errors.Is(err, ErrDiskFull) {
+			_ = config.deleteLeftovers() // The caller's next attempt reports any other fault.
 		}
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
@@ -243,6 +255,10 @@ func (e *Engine) compareIdentity(version, clusterID uint64) error {
 	}
 	return nil
 }
+
+// BeginClose makes the engine fail at the next flush or compaction that finds no space. That ends the writes and
+// ingestions that wait for one, which would otherwise keep the caller from calling Close.
+func (e *Engine) BeginClose() { e.health.isClosing.Store(true) }
 
 // Close closes the engine without flushing. No other call may be running. It does not repeat a reported failure.
 func (e *Engine) Close() error {
@@ -376,6 +392,12 @@ func (e *Engine) GetLockSize() int64 { return e.lockFilter.memorySize.Load() }
 
 // GetDiskSize returns the size of the engine's files, as of the last flush, compaction or second.
 func (e *Engine) GetDiskSize() uint64 { return e.health.metrics.Load().DiskSpaceUsage() }
+
+// GetUnflushedSize estimates the uncompressed bytes of the writes that are not in tables yet.
+func (e *Engine) GetUnflushedSize() int64 {
+	flushedSize := e.health.flushedSize.Load()
+	return e.health.stall.admittedSize.Load() - flushedSize + e.deferredSize.Load()
+}
 
 // IsBacklogged reports whether flushes or compactions lag so much that new transactions should be refused.
 // It is cheap.

@@ -295,8 +295,8 @@ func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
 			return nil
 		})
 		for round := range uint64(20) {
-			if err := f.engine.Flush(); !errors.Is(err, ErrDiskFull) || !fsutil.IsOutOfSpace(err) || !f.engine.IsBacklogged() {
-				t.Fatalf("flush_error=%v is_backlogged=%v", err, f.engine.IsBacklogged())
+			if err := f.engine.Flush(); !errors.Is(err, ErrDiskFull) || !fsutil.IsOutOfSpace(err) {
+				t.Fatalf("flush_error=%v: expected ErrDiskFull", err)
 			}
 			f.write(20+2*round, newPut("b", "2"))
 		}
@@ -309,6 +309,60 @@ func TestST5FullDiskDelaysFlushWithoutFailure(t *testing.T) {
 		f.flushCheckpoint()
 		f.crashAndReplay().expectValue("b", 100, "2")
 	})
+}
+
+func TestBeginCloseEndsAWriteThatWaitsForDiskSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHookedFixture(t)
+		f.setHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		result := make(chan error, 1)
+		go func() {
+			var err error
+			for err == nil {
+				err = f.engine.writeRecord(safePointKey, make([]byte, 64<<10))
+			}
+			result <- err
+		}()
+		time.Sleep(10 * time.Second)
+		if len(result) > 0 || !f.engine.IsBacklogged() {
+			t.Fatal("the writes did not stall")
+		}
+		f.engine.BeginClose()
+		if time.Sleep(2 * time.Second); len(result) == 0 {
+			t.Fatal("the write still waits")
+		}
+	})
+}
+
+func TestOpenOnFullDiskDeletesLeftoversAndAddsNoFile(t *testing.T) {
+	f := newFixture(t)
+	f.write(10, newPut("a", "1"))
+	f.flushCheckpoint()
+	image := f.memory.CrashClone(vfs.CrashCloneCfg{})
+	listNames := func() []string {
+		names, err := image.List("engine")
+		requireNoError(t, err)
+		return names
+	}
+	expectedNames := listNames()
+	requireNoError(t, writeTableFile(image, "engine/999999.sst", []byte("output of a failed compaction")))
+	full := errorfs.Wrap(image, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, _, err := OpenEngine(newConfig(full))
+	names := slices.DeleteFunc(listNames(), func(name string) bool { return slices.Contains(expectedNames, name) || name == "LOCK" })
+	if !errors.Is(err, ErrDiskFull) || len(names) > 0 {
+		t.Fatalf("error=%v added_names=%q: expected ErrDiskFull and none", err, names)
+	}
+	openFixture(t, image).expectValue("a", 10, "1")
 }
 
 func TestST5OpenOnFullDiskFailsCleanly(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	garbageBatchSize = 16 << 10
 	// minCompactionSize is the size of deleted records from which a manual compaction may follow.
 	minCompactionSize = 128 << 10
+	// A compaction follows the deletion of 1/compactionRatio of a range, or of 1/fullDiskCompactionRatio on a full disk.
+	compactionRatio, fullDiskCompactionRatio = 2, 256
 )
 
 // errPassInterrupted ends a pass whose captured state is obsolete. The next call starts a new one.
@@ -34,6 +36,7 @@ var errPassInterrupted = errors.New("garbage collection was interrupted")
 type garbageSchedule struct {
 	intervals    []writeInterval // The writes that no pass has covered, oldest first.
 	writtenCount int64           // Records written since the last interval.
+	deletedSize  int64           // Of the records that passes or a snapshot have deleted since the last manual compaction.
 
 	isRunning bool
 	// As in applier, for the writes since the running pass captured the range.
@@ -62,7 +65,7 @@ func (g *garbageSchedule) recordWrites(a *applier, versionCount int64) {
 
 // divideWrites scales the counts to one of the partCount parts of a split.
 func (g *garbageSchedule) divideWrites(partCount int64) {
-	g.writtenCount /= partCount
+	g.writtenCount, g.deletedSize = g.writtenCount/partCount, g.deletedSize/partCount
 	for index := range g.intervals {
 		g.intervals[index].recordCount /= partCount
 	}
@@ -70,7 +73,7 @@ func (g *garbageSchedule) divideWrites(partCount int64) {
 
 // isDue compares the writes below safePoint with the range's present size, which is what a pass reads. A range that
 // grows quickly is much larger by then than it was at the time of those writes.
-func (g *garbageSchedule) isDue(s *rangeStatistics, safePoint kv.Timestamp) bool {
+func (g *garbageSchedule) isDue(s *rangeStatistics, safePoint kv.Timestamp, isDiskFull bool) bool {
 	if g.isRunning || s.oldestGarbageTS > safePoint {
 		return false
 	}
@@ -80,7 +83,7 @@ func (g *garbageSchedule) isDue(s *rangeStatistics, safePoint kv.Timestamp) bool
 			writtenCount += interval.recordCount
 		}
 	}
-	return s.versions.count <= smallVersionCount || s.maxCommitTS <= safePoint ||
+	return isDiskFull || s.versions.count <= smallVersionCount || s.maxCommitTS <= safePoint ||
 		safePoint-s.oldestGarbageTS >= maxGarbageAge || writtenCount >= s.versions.count/garbageRatio
 }
 
@@ -93,20 +96,34 @@ func isRecordObsolete(column byte, timestamp, safePoint kv.Timestamp) bool {
 // beside every other method, and returns at once if the range cannot have garbage, or too little to pay for a pass.
 func (r *Range) CollectGarbage(ctx context.Context, safePoint kv.Timestamp) error {
 	pass, err := r.beginPass(safePoint)
-	if pass == nil {
+	if pass != nil {
+		err = pass.deleteGarbage(ctx)
+		r.endPass(pass, err == nil)
+	}
+	if err != nil && !errors.Is(err, errPassInterrupted) {
 		return err
 	}
-	err = pass.deleteGarbage(ctx)
-	r.endPass(pass, err == nil)
-	if errors.Is(err, errPassInterrupted) {
+	return r.compactGarbage(ctx, pass)
+}
+
+// compactGarbage compacts the range if pass, which may be nil, has deleted much of it. On a full disk, the deletions of
+// earlier passes count too, and less suffices: without writes, Pebble would keep their space.
+func (r *Range) compactGarbage(ctx context.Context, pass *garbagePass) error {
+	r.mutex.Lock()
+	span, deletedSize, size := r.span, r.garbage.deletedSize, r.statistics.versions.size
+	r.mutex.Unlock()
+	isDue := pass != nil && pass.deletedSize >= max(minCompactionSize, pass.statistics.versions.size/compactionRatio) ||
+		r.engine.config.IsDiskFull() && deletedSize >= max(minCompactionSize, size/fullDiskCompactionRatio)
+	if !isDue || span == nil {
 		return nil
-	} else if err != nil {
+	}
+	if err := r.engine.compactSpan(ctx, span); err != nil {
 		return err
 	}
-	if pass.deletedSize < max(minCompactionSize, pass.statistics.versions.size/2) {
-		return nil
-	}
-	return r.engine.compactSpan(ctx, pass.span)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.garbage.deletedSize = 0
+	return nil
 }
 
 // garbagePass deletes the garbage in one captured state of a range.
@@ -130,7 +147,7 @@ type garbagePass struct {
 func (r *Range) beginPass(safePoint kv.Timestamp) (*garbagePass, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.garbage.isDue(&r.statistics, safePoint) {
+	if !r.garbage.isDue(&r.statistics, safePoint, r.engine.config.IsDiskFull()) {
 		return nil, nil
 	}
 	captured, err := r.captureLocked()
@@ -149,6 +166,7 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.garbage.isRunning = false
+	r.garbage.deletedSize += pass.deletedSize
 	if isComplete {
 		r.statistics.oldestGarbageTS = min(pass.oldestGarbageTS, r.garbage.oldestGarbageTS)
 		r.garbage.intervals = slices.DeleteFunc(r.garbage.intervals,
@@ -261,11 +279,20 @@ func (e *Engine) compactSpan(ctx context.Context, span *pb.KeySpan) error {
 	if err := e.Flush(); err != nil {
 		return err
 	}
+	var spaceError error
 	for _, column := range []byte(recordColumns) {
-		lower, upper := getColumnBounds(column, span.StartKey, span.EndKey)
-		if err := e.db.Compact(ctx, lower, upper, false); err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
-			return classifyError(err)
+		bounds, err := e.listCompactionBounds(getColumnBounds(column, span.StartKey, span.EndKey))
+		if err != nil {
+			return err
+		}
+		for index, upper := range bounds[1:] {
+			switch err := classifyError(e.db.Compact(ctx, bounds[index], upper, false)); {
+			case errors.Is(err, ErrDiskFull): // A later part may free the space for the next attempt.
+				spaceError = err
+			case err != nil && !errors.Is(err, pebble.ErrCancelledCompaction):
+				return err
+			}
 		}
 	}
-	return nil
+	return spaceError
 }

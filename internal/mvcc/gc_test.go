@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -166,6 +167,31 @@ func TestRestartedOrCopiedRangeCollectsItsEarlierGarbage(t *testing.T) {
 		if count := replica.engine.collectedCount.Load(); count != uint64(len(mutations)) {
 			t.Fatalf("collected_count=%d: expected %d", count, len(mutations))
 		}
+	}
+}
+
+func TestFullDiskCollectsAndCompactsASmallPartOfARange(t *testing.T) {
+	const rowCount, valueSize = 2 * smallVersionCount, 1000
+	config, random := newConfig(vfs.NewMem()), rand.NewChaCha8([32]byte{})
+	config.IsDiskFull = func() bool { return true }
+	f := newFixtureWithConfig(t, config)
+	var puts, deletes []*pb.Mutation
+	for index := range rowCount {
+		value := make([]byte, valueSize)
+		_, _ = random.Read(value)
+		if puts = append(puts, newPut(fmt.Sprint(index), string(value))); index%10 == 0 {
+			deletes = append(deletes, newDelete(fmt.Sprint(index)))
+		}
+	}
+	f.write(10, puts...)
+	requireNoError(t, errors.Join(f.CollectGarbage(t.Context(), 10), f.engine.compactSpan(t.Context(), f.span)))
+	getTableSize := func() int64 { return f.engine.db.Metrics().Total().TablesSize }
+	expectedSize := getTableSize() - int64(len(deletes))*valueSize*9/10
+	f.write(20, deletes...)
+	f.write(40, newPut("recent", "1"))
+	requireNoError(t, f.CollectGarbage(t.Context(), 30))
+	if size := getTableSize(); size > expectedSize {
+		t.Fatalf("table_size=%d: expected at most %d", size, expectedSize)
 	}
 }
 

@@ -39,14 +39,17 @@ type healthMonitor struct {
 	isBusy        func() bool
 	wasOverloaded func() bool
 
-	failure atomic.Pointer[error]
-	failed  chan struct{} // Closed once failure is set.
+	failure   atomic.Pointer[error]
+	failed    chan struct{} // Closed once failure is set.
+	isClosing atomic.Bool   // See Engine.BeginClose.
 
 	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
 	flushMutex     sync.Mutex
 	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
 	flushEnded     chan struct{} // Nil unless a flush is running. Guarded by flushMutex.
 	spareTime      time.Time     // When the last full memtable is likely to be reusable. Guarded by flushMutex.
+	flushingSize   int64         // stall.admittedSize when the last flush began. Guarded by flushMutex.
+	flushedSize    atomic.Int64  // flushingSize of the last flush that succeeded.
 	ingestionCount atomic.Int32  // In progress.
 	applyCount     atomic.Uint64 // Batches of applied writes.
 	stall          writeStall
@@ -111,7 +114,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 func (h *healthMonitor) handleBackgroundError(err error) {
 	switch {
 	case errors.Is(err, pebble.ErrCancelledCompaction), h.lifetime.Err() != nil:
-	case fsutil.IsOutOfSpace(err):
+	case fsutil.IsOutOfSpace(err) && !h.isClosing.Load():
 		if h.lastDiskFull.Swap(new(time.Now())) == nil {
 			h.logger.Warn("flush or compaction found no disk space and will be retried", "error", err)
 		}
@@ -123,7 +126,7 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 func (h *healthMonitor) handleFlushBegin(pebble.FlushInfo) {
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
-	if h.flushEnded == nil {
+	if h.flushingSize = h.stall.admittedSize.Load(); h.flushEnded == nil {
 		h.flushEnded = make(chan struct{})
 	}
 }
@@ -136,6 +139,9 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 		h.handleBackgroundError(info.Err)
 		close(h.flushDiskFull)
 		h.flushDiskFull = make(chan struct{})
+	}
+	if info.Err == nil {
+		h.flushedSize.Store(h.flushingSize)
 	}
 	if info.Err == nil && info.InputBytes >= fullMemTableSize {
 		h.spareTime = time.Now().Add(iteratorLifetime)
@@ -175,8 +181,7 @@ func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
 }
 
 func (h *healthMonitor) isBacklogged() bool {
-	return h.stall.isStalled.Load() || h.lastDiskFull.Load() != nil ||
-		h.metrics.Load().Levels[0].Sublevels >= backlogSublevelCount
+	return h.stall.isStalled.Load() || h.metrics.Load().Levels[0].Sublevels >= backlogSublevelCount
 }
 
 func (h *healthMonitor) sampleMetrics(db *pebble.DB) {
@@ -242,9 +247,6 @@ func (h *healthMonitor) runUnlessFailed(operation func() error) {
 	}
 }
 
-// flushCategory is the name that Pebble gives to the writes of a flush.
-const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
-
 func isTableFile(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
@@ -252,10 +254,10 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 		switch err := g.health.delayRetry(); {
 		case err == nil:
 			if file, err = g.FS.Create(name, category); err == nil && g.health.isBusy != nil {
-				file = &pacedFile{file, g.health.newPacer(), category == flushCategory}
+				file = &pacedFile{file, g.health.newPacer(), category == fsutil.FlushCategory}
 			}
 			return file, err
-		case category == flushCategory:
+		case category == fsutil.FlushCategory:
 			// An ingestion waits for a flush and cannot be interrupted, so the flush ends without writing.
 			return &guardedFile{vfs.NewMemFile(nil), g.health}, nil
 		default:

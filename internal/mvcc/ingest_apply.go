@@ -187,7 +187,7 @@ func (e *Engine) hasVersionsInSpan(decoded *ingestion) (_ bool, err error) {
 }
 
 func writeTableFile(fs vfs.FS, path string, table []byte) error {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path, fsutil.CompactionCategory)
 	if err != nil {
 		return err
 	}

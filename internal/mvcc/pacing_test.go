@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
 )
 
 func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
@@ -49,7 +51,7 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 				health.ingestionCount.Add(1)
 			}
 			for category, expectedUS := range map[vfs.DiskWriteCategory]int{
-				flushCategory: test.flushPauseUS, vfs.WriteCategoryUnspecified: test.compactionPauseUS,
+				fsutil.FlushCategory: test.flushPauseUS, vfs.WriteCategoryUnspecified: test.compactionPauseUS,
 			} {
 				file, err := (&guardedFS{config.FS, health}).Create("test.sst", category)
 				requireNoError(t, err)

@@ -127,7 +127,7 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 		part.generation.Store(r.generation.Load())
 		part.commitFloor.Store(r.commitFloor.Load())
 		part.rollbackFloor = r.rollbackFloor
-		part.garbage.intervals = slices.Clone(r.garbage.intervals)
+		part.garbage.intervals, part.garbage.deletedSize = slices.Clone(r.garbage.intervals), r.garbage.deletedSize
 		for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
 			// A commit that began under r's latches can no longer apply, and must not change the mark of a later attempt.
 			moved := lock.clone()
@@ -188,14 +188,19 @@ func (r *Range) Destroy() error {
 		return err
 	}
 	// Pebble drops the tables that lie inside the span by itself. The others matter only on a store with little data.
-	if r.getStatistics().versions.size >= max(minCompactionSize, int64(e.GetDiskSize()/4)) {
-		e.background.Go(func() {
-			if err := e.compactSpan(e.lifetime, span); err != nil && e.lifetime.Err() == nil {
-				e.config.Logger.Warn("cannot compact a destroyed range", "range_id", r.getRangeID(), "error", err)
-			}
-		})
+	if e.config.IsDiskFull() || r.getStatistics().versions.size >= max(minCompactionSize, int64(e.GetDiskSize()/4)) {
+		e.startCompaction(span)
 	}
 	return nil
+}
+
+// startCompaction returns the space of a deleted span in the background.
+func (e *Engine) startCompaction(span *pb.KeySpan) {
+	e.background.Go(func() {
+		if err := e.compactSpan(e.lifetime, span); err != nil && e.lifetime.Err() == nil {
+			e.config.Logger.Warn("cannot compact a deleted range", "error", err)
+		}
+	})
 }
 
 // setKey adds a write to batch. Only an indexed batch can refuse one.

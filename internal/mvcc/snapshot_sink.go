@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -20,14 +21,17 @@ import (
 // stagedTableSize is the size at which a staged table ends, at the next user key.
 const stagedTableSize = 32 << 20
 
+const stagingName = "staging"
+
 // SnapshotSink stages a received range in table files. Each table deletes the previous contents of its bounds.
 // An error of WriteChunk or Finish concerns the snapshot, not the engine: the caller closes the sink.
 type SnapshotSink struct {
-	engine *Engine
-	header checkpointHeader
-	span   *pb.KeySpan
-	digest *xxhash.Digest
-	number uint64
+	engine   *Engine
+	header   checkpointHeader
+	span     *pb.KeySpan
+	digest   *xxhash.Digest
+	number   uint64
+	category vfs.DiskWriteCategory // Of the staged tables.
 
 	locks     []*Lock
 	lockPages [][]byte
@@ -41,7 +45,7 @@ type SnapshotSink struct {
 }
 
 func (e *Engine) getStagingDirectory() string {
-	return e.config.FS.PathJoin(e.config.Directory, "staging")
+	return e.config.FS.PathJoin(e.config.Directory, stagingName)
 }
 
 // ReceiveSnapshot starts to stage the snapshot that has header.
@@ -52,7 +56,7 @@ func (e *Engine) ReceiveSnapshot(header []byte) (*SnapshotSink, error) {
 	}
 	sink := &SnapshotSink{
 		engine: e, header: d.readCheckpointHeader(), digest: xxhash.New(), number: e.lastSnapshotNumber.Add(1),
-		columns: recordColumns,
+		columns: recordColumns, category: fsutil.OptionalCategory,
 	}
 	if sink.span = getSpan(sink.header.state); d.isMalformed || !kv.IsBeforeEnd(sink.span.StartKey, sink.span.EndKey) {
 		return nil, errors.New("snapshot header is malformed")
@@ -63,6 +67,12 @@ func (e *Engine) ReceiveSnapshot(header []byte) (*SnapshotSink, error) {
 
 // GetState returns the sender's state.
 func (s *SnapshotSink) GetState() *pb.RangeState { return s.header.state }
+
+// GetSize returns the sender's result of Range.EstimateSize.
+func (s *SnapshotSink) GetSize() int64 { return s.header.statistics.versions.size }
+
+// AllowReserve lets the staged tables take the disk space that a compaction may, because the snapshot frees more.
+func (s *SnapshotSink) AllowReserve() { s.category = fsutil.CompactionCategory }
 
 func (s *SnapshotSink) newDamageError(cause string) error {
 	return fmt.Errorf("snapshot of range %d is damaged: %s", s.header.state.Range.RangeId, cause)
@@ -118,7 +128,7 @@ func (s *SnapshotSink) addRecord(recordKey, value []byte) error {
 		return s.newDamageError("a record is outside the range")
 	}
 	if prefix, _ := splitRecordKey(recordKey); !bytes.Equal(prefix, s.lastPrefix) {
-		if s.writer.Raw().EstimatedSize() >= stagedTableSize {
+		if s.writer.Raw().EstimatedSize() >= uint64(min(stagedTableSize, s.engine.config.ReserveSize/reserveTableCount)) {
 			if err := s.endTable(prefix); err != nil {
 				return err
 			}
@@ -144,7 +154,7 @@ func (s *SnapshotSink) beginNextColumn() error {
 func (s *SnapshotSink) beginTable(lower []byte) error {
 	e := s.engine
 	path := e.config.FS.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%d-%d.sst", s.number, len(s.paths)))
-	file, err := e.tableFS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := e.tableFS.Create(path, s.category)
 	if err != nil {
 		return err
 	}
@@ -215,7 +225,7 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 	if !s.isFinished {
 		return nil, errors.New("snapshot is not finished, or is already installed")
 	}
-	s.isFinished = false
+	s.isFinished, s.category = false, vfs.WriteCategoryUnspecified // A failure from here on stops the node.
 	var replacedSpan *pb.KeySpan
 	if replaced != nil {
 		if err := replaced.FinishDeferredEffects(); err != nil {
@@ -229,10 +239,14 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 		}
 		return nil, classifyError(err)
 	}
+	r := s.engine.newRange(s.header.state, s.header.statistics)
 	if replaced != nil {
 		replaced.locks.removeLocksFrom(nil)
+		r.garbage.deletedSize = replaced.getStatistics().versions.size
 	}
-	r := s.engine.newRange(s.header.state, s.header.statistics)
+	if replacedSpan != nil && s.engine.config.IsDiskFull() {
+		s.engine.startCompaction(replacedSpan) // It may be wider than r.
+	}
 	r.restoreLocks(s.locks, len(s.lockPages))
 	return r, nil
 }

@@ -40,6 +40,8 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 	if err != nil {
 		return err
 	}
+	s.budget.requestSize.Add(int64(len(request.Rows)))
+	defer s.budget.requestSize.Add(-int64(len(request.Rows)))
 	load := rowLoad{request: request, rows: request.Rows, lastKey: summary.LastKey}
 	for len(load.rows) > 0 {
 		if _, err := s.fetchTimestamp(); err != nil { // Without the oracle, a suspension would only block reads.
@@ -50,7 +52,7 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 		if err != nil {
 			return err
 		}
-		if err := s.admitWrite(true); err != nil {
+		if err := s.admitWrite(view, len(load.rows)); err != nil {
 			return err
 		}
 		if delay := minServingTime + s.GetExpectedLockTime() - time.Since(view.resumeTime); delay > 0 {

@@ -26,6 +26,8 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 	if size > maxPrewriteSize {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "prewrite request has %d bytes: the limit is %d bytes", size, maxPrewriteSize)
 	}
+	s.budget.requestSize.Add(int64(size))
+	defer s.budget.requestSize.Add(-int64(size))
 	defer s.releaseReservations(keys, request.ReservationOwner)
 	var deadline time.Time
 	for {
@@ -34,7 +36,7 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 		var reserved foreignReservation
 		err := s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 			reserved = foreignReservation{}
-			if err := s.admitPrewrite(request); err != nil {
+			if err := s.admitPrewrite(view, request, size); err != nil {
 				return err
 			}
 			view.recordWrite(keys)
@@ -86,17 +88,20 @@ func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {
 
 // admitPrewrite refuses new locks while the store is short of disk space, compaction capacity or lock memory.
 // Requests that remove locks are never refused.
-func (s *store) admitPrewrite(request *pb.PrewriteRequest) error {
+func (s *store) admitPrewrite(view *rangeView, request *pb.PrewriteRequest, size int) error {
 	isGrowing := func(mutation *pb.Mutation) bool { return mutation.Kind != pb.MutationKind_MUTATION_KIND_DELETE }
-	return cmp.Or(s.admitWrite(slices.ContainsFunc(request.Mutations, isGrowing)), s.checkLockMemory(request))
+	if !slices.ContainsFunc(request.Mutations, isGrowing) {
+		size = 0
+	}
+	return cmp.Or(s.admitWrite(view, size), s.checkLockMemory(request))
 }
 
-// admitWrite is the check of admitPrewrite, for a write that needs disk space if isGrowing is set.
-func (s *store) admitWrite(isGrowing bool) error {
-	switch {
-	case isGrowing && s.isDiskFull.Load():
-		return s.newDiskFullError()
-	case s.engine.IsBacklogged():
+// admitWrite is the check of admitPrewrite, for a write of growingSize bytes. That is 0 if it only deletes.
+func (s *store) admitWrite(view *rangeView, growingSize int) error {
+	if err := view.checkWriteSpace(growingSize); err != nil {
+		return err
+	}
+	if s.engine.IsBacklogged() {
 		return kv.NewError(pb.Code_CODE_OVERLOADED, "store %s is behind on flushes and compactions: retry later",
 			s.config.AdvertiseAddress)
 	}

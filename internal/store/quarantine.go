@@ -24,7 +24,7 @@ const recoveryInterval = time.Second
 // repairEngine precedes startComponents after a run that ended with cause, an mvcc.ErrCorrupt. If the whole engine is
 // unusable, it changes none of its files and returns multiraft.ErrStaleDisk, but only once no range needs this node id.
 func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Timestamp) error {
-	config := mvcc.Config{FS: s.config.FS, Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
+	config := mvcc.Config{FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
 	damage := mvcc.RepairTables(config, cause, safePoint)
 	if !errors.Is(damage, mvcc.ErrCorrupt) {
 		return damage

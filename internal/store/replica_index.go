@@ -5,10 +5,10 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -17,7 +17,7 @@ import (
 type replicaIndex struct {
 	published atomic.Pointer[[]*replica]
 
-	mutex  sync.Mutex
+	mutex  syncutil.IOMutex      // A split holds it while the engine stalls its write.
 	sorted []*replica            // The next value of published.
 	claims []*pb.RangeDescriptor // Spans that a snapshot or the bootstrap is about to fill.
 }

@@ -11,6 +11,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/multiraft"
@@ -77,8 +79,15 @@ func (s *Server) openListener() (err error) {
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.directory.Close()
+	defer func() { s.listener.Close() }()
 	for {
-		err := s.runNode(ctx)
+		err := node.RetryWithoutSpace(ctx, s.config.Logger, func() error {
+			err := s.runNode(ctx)
+			if fsutil.IsOutOfSpace(err) {
+				return cmp.Or(s.openListener(), err)
+			}
+			return err
+		})
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -96,7 +105,9 @@ func (s *Server) Run(ctx context.Context) error {
 			return err
 		}
 		s.config.Logger.Error("rejoining under a new node id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
-		if err := s.directory.RetireNodeID(); err != nil {
+		if err := node.RetryWithoutSpace(ctx, s.config.Logger, s.directory.RetireNodeID); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if err := s.openListener(); err != nil {
@@ -109,7 +120,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) CheckHealth() error {
 	current := s.current.Load()
 	if current == nil {
-		return fmt.Errorf("store is not serving: it is stopping, recovering, or waiting for meta at %v",
+		return fmt.Errorf("store is not serving: it is stopping, recovering, or waiting for disk space or for meta at %v",
 			s.config.JoinAddresses)
 	}
 	return current.checkHealth()
@@ -151,6 +162,7 @@ func (s *Server) runNode(ctx context.Context) error {
 		if err := current.repairEngine(ctx, s.corruption, registration.ReadSafePoint); err != nil {
 			return err
 		}
+		s.corruption = nil
 	}
 	if err := current.startComponents(ctx, registration.RecordedPosition); err != nil {
 		return err

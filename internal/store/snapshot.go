@@ -22,9 +22,6 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 	if err := s.checkSnapshotIndex(groupID, checkpoint.Index); err != nil {
 		return nil, err
 	}
-	if s.isDiskFull.Load() {
-		return nil, s.newDiskFullError()
-	}
 	sink, err := s.engine.ReceiveSnapshot(header)
 	if err != nil {
 		return nil, err
@@ -42,6 +39,11 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 		}
 		return nil, fmt.Errorf("snapshot of range_id=%d overlaps range_id=%d on node_id=%d",
 			groupID, conflicting.RangeId, s.nodeID)
+	}
+	if err := s.admitSnapshot(sink); err != nil {
+		sink.Close()
+		s.replicas.releaseSpan(descriptor)
+		return nil, err
 	}
 	return &incomingSnapshot{SnapshotSink: sink, store: s, descriptor: descriptor}, nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -77,6 +78,7 @@ type store struct {
 	readSafePoint, gcSafePoint atomic.Uint64
 	availableBytes             atomic.Uint64
 	isOracleUnavailable        atomic.Bool // The last request to the oracle failed.
+	budget                     spaceBudget
 	isDiskFull, isStopping     atomic.Bool
 }
 
@@ -90,6 +92,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	}
 	s.logger = config.Logger.With("node_id", s.nodeID)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.replicas.mutex = syncutil.NewIOMutex()
 	s.waiters.New = newWaiter
 	s.reporter.wake = make(chan struct{}, 1)
 	s.statistics = newStatistics(s.metrics)
@@ -118,11 +121,11 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 		return err
 	}
 	var ranges []*mvcc.Range
-	engineFS := &fsutil.ReadMonitor{FS: s.config.FS}
+	engineFS := &fsutil.ReadMonitor{FS: s.directory.GetFS()}
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		FS: engineFS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
 		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
-		WasOverloaded: s.listener.WasOverloaded, MaxOpenTableCount: s.config.MaxOpenTableCount,
+		WasOverloaded: s.listener.WasOverloaded, IsDiskFull: s.isDiskFull.Load, ReserveSize: s.directory.GetReserveSize(), MaxOpenTableCount: s.config.MaxOpenTableCount,
 	})
 	if err != nil {
 		return err
@@ -145,7 +148,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.registerHandlers()
 	s.startBatches()
 	s.tasks.Go(s.sendHeartbeats)
-	s.runPeriodically(time.Second, s.checkDiskSpace)
+	s.runPeriodically(spaceCheckInterval, s.checkDiskSpace)
 	s.runPeriodically(5*recoveryInterval, s.releaseFormerNodes)
 	members := metaMembers{directory: s.directory}
 	s.runPeriodically(metaPositionsSaveInterval, func() {
@@ -167,11 +170,13 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 
 func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 	clusterID, memoryLimit := s.directory.GetIdentity().ClusterID, s.config.MemoryLimit
+	segmentSize, maxLogSize := s.getLogSizes()
 	s.host, err = multiraft.OpenHost(multiraft.Config{
 		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
-		FS: s.config.FS, Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
+		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
 		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
-		LogSegmentSize: min(memoryLimit/128, 32<<20), MaxLogSize: min(memoryLimit/8, 1<<30),
+		LogSegmentSize: segmentSize, MaxLogSize: maxLogSize,
+		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace,
 		MinVoterCount: int(s.settings.ReplicaCount),
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,
@@ -222,6 +227,9 @@ func (s *store) resignLeadership() {
 // closeComponents releases whatever startComponents has opened.
 func (s *store) closeComponents() {
 	s.stop(errors.New("store is stopping"))
+	if s.engine != nil {
+		s.engine.BeginClose()
+	}
 	var err error
 	if s.host != nil {
 		err = s.host.Close() // Ends the waits of the handlers.
@@ -312,14 +320,6 @@ func (s *store) checkEngineError(err error) error {
 	}
 	s.stop(fmt.Errorf("storage engine failed: %w", err))
 	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "storage engine of node_id=%d failed: %v", s.nodeID, err)
-}
-
-func (s *store) checkDiskSpace() {
-	availableBytes, isFull := s.directory.CheckSpace()
-	s.availableBytes.Store(availableBytes)
-	if s.isDiskFull.Swap(isFull) != isFull {
-		s.logger.Warn("disk space state changed", "is_full", isFull, "available_bytes", availableBytes)
-	}
 }
 
 func (s *store) newDiskFullError() error {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -91,16 +92,22 @@ func mergeSpans(spans []*pb.KeySpan) (merged []*pb.KeySpan) {
 func (s *store) collectGarbage() {
 	safePoint := s.gcSafePoint.Load()
 	for _, r := range s.replicas.listReplicas() {
-		if r.collectedSafePoint >= safePoint || !r.group.HasReplayedLog() {
+		// A full disk may make a pass or a compaction due that was not due before.
+		if r.collectedSafePoint >= safePoint && !s.isDiskFull.Load() || !r.group.HasReplayedLog() {
 			continue
 		}
-		if err := r.columns.CollectGarbage(s.ctx, safePoint); err != nil {
+		if err := r.columns.CollectGarbage(s.ctx, safePoint); errors.Is(err, mvcc.ErrDiskFull) {
+			continue // Another range may free the space.
+		} else if err != nil {
 			if s.ctx.Err() == nil {
 				_ = s.checkEngineError(err)
 			}
 			return
 		}
-		r.collectedSafePoint = safePoint
-		r.requestSizeEstimate()
+		if r.collectedSafePoint < safePoint {
+			r.collectedSafePoint = safePoint
+			r.requestSizeEstimate()
+		}
 	}
+	s.budget.collectedTS.Store(safePoint)
 }

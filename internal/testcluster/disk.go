@@ -26,6 +26,8 @@ type mount struct {
 	detached   chan struct{} // Closed when the process has crashed: faults no longer apply.
 	detachOnce sync.Once
 
+	tableSizes sync.Map // By file name, as of the last sync. It spares sumFileSizes most calls of Stat.
+
 	syncFailure   atomic.Pointer[trigger]
 	hasSyncFailed atomic.Bool
 	crash         atomic.Pointer[trigger]
@@ -54,6 +56,7 @@ type diskFaults struct {
 	syncDelay    atomic.Int64
 	isFull       atomic.Bool
 	isExhausted  atomic.Bool
+	capacity     atomic.Uint64                 // 0 is unlimited.
 	syncsResumed atomic.Pointer[chan struct{}] // Not nil while syncs hang.
 }
 
@@ -82,7 +85,8 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 		return nil
 	}
 	isGrowing := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite
-	if isGrowing && m.faults.isExhausted.Load() {
+	capacity := m.faults.capacity.Load()
+	if isGrowing && (m.faults.isExhausted.Load() || capacity != 0 && m.sumFileSizes(dataDirectory) >= capacity) {
 		return syscall.ENOSPC
 	}
 	// Only log segments and tables are slow. Other syncs may run under a mutex, which would stop virtual time.
@@ -91,6 +95,11 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 		m.delaySync()
 	}
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+	if isSync && capacity != 0 && strings.HasSuffix(operation.Path, ".sst") {
+		if info, err := m.memory.Stat(operation.Path); err == nil {
+			m.tableSizes.Store(info.Name(), uint64(info.Size()))
+		}
+	}
 	if isSync && m.syncFailure.Load().countOperation(operation.Path) {
 		m.hasSyncFailed.Store(true)
 		return syscall.EIO
@@ -118,6 +127,9 @@ func (m *mount) Link(oldName, newName string) error {
 	if err := m.injectFault(errorfs.Op{Kind: errorfs.OpLink, Path: oldName}); err != nil {
 		return err
 	}
+	if strings.Contains(oldName, "/staging/") {
+		m.tableSizes.Store(m.PathBase(oldName), uint64(0)) // The new name has the size from now on.
+	}
 	m.cloneMutex.Lock()
 	defer m.cloneMutex.Unlock()
 	return m.memory.Link(oldName, newName)
@@ -133,11 +145,30 @@ func (m *mount) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCat
 
 // GetDiskUsage implements vfs.FS.
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if capacity := m.faults.capacity.Load(); capacity != 0 {
+		usedBytes := min(m.sumFileSizes(dataDirectory), capacity)
+		return vfs.DiskUsage{AvailBytes: capacity - usedBytes, TotalBytes: capacity, UsedBytes: usedBytes}, nil
+	}
 	usedBytes := uint64(1 << 30)
 	if m.faults.isFull.Load() {
 		usedBytes = diskCapacity - 1<<20
 	}
 	return vfs.DiskUsage{AvailBytes: diskCapacity - usedBytes, TotalBytes: diskCapacity, UsedBytes: usedBytes}, nil
+}
+
+// sumFileSizes returns the size of the files below directory. It skips those that are deleted meanwhile.
+func (m *mount) sumFileSizes(directory string) (size uint64) {
+	names, _ := m.memory.List(directory)
+	for _, name := range names {
+		if tableSize, isSynced := m.tableSizes.Load(name); isSynced {
+			size += tableSize.(uint64)
+		} else if info, err := m.memory.Stat(directory + "/" + name); err == nil && info.IsDir() {
+			size += m.sumFileSizes(directory + "/" + name)
+		} else if err == nil {
+			size += uint64(info.Size())
+		}
+	}
+	return size
 }
 
 // cloneDisk returns the synced content of the disk, and each unsynced block or file with keptPercent probability.

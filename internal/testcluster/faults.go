@@ -46,6 +46,13 @@ func (n *Node) SetDiskExhausted(isExhausted bool) {
 	n.faults.isExhausted.Store(isExhausted)
 }
 
+// SetDiskCapacity makes the disk report its real usage, and fail appends with ENOSPC once its files have capacity bytes.
+// 0 reverts that.
+func (n *Node) SetDiskCapacity(capacity uint64) {
+	n.logFault("set the disk capacity", "capacity", capacity)
+	n.faults.capacity.Store(capacity)
+}
+
 // FailSync makes the live process's syncCount-th next sync of a path that contains pathPart fail with EIO. Later syncs
 // succeed. When that process exits, its unsynced writes are dropped.
 func (n *Node) FailSync(syncCount int, pathPart string) {

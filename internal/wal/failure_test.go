@@ -172,3 +172,30 @@ func TestST5LogContinuesInRecycledSegmentsOnFullDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteThatFindsNoSpaceWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		fs := vfs.NewCrashableMem()
+		config := newTestConfig(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		config.OnFailure = func(err error) { t.Errorf("unexpected failure: %v", err) }
+		l := openLog(t, config)
+		synctest.Wait()
+		isFull.Store(true)
+		entry := appendEntry(l.GetGroup(1), 1, 2*int(config.SegmentSize))
+		if trySync(l) {
+			t.Fatal("the log synced without space")
+		}
+		isFull.Store(false)
+		time.Sleep(outOfSpaceRetryInterval)
+		if !trySync(l) {
+			t.Fatal("the log did not resume")
+		}
+		requireEntries(t, openLog(t, newTestConfig(cloneSynced(fs))).GetGroup(1), []*raftpb.Entry{entry})
+	})
+}

@@ -14,7 +14,7 @@
 //  4. A segment is recycled only after a release record that names it is synced. That record follows the records that
 //     drop the segment's entries and the copies of its group states.
 //  5. An entry stays in memory until it is synced.
-//  6. After a failed write or sync, nothing is written or acknowledged.
+//  6. After a failed write or sync, nothing is written or acknowledged. A write that finds no space waits instead.
 package wal
 
 import (
@@ -114,6 +114,7 @@ func Open(config Config) (*Log, error) {
 	if err := l.recoverSegments(); err != nil {
 		return nil, fmt.Errorf("open log in %q: %w", config.Directory, errors.Join(err, l.closeFiles()))
 	}
+	l.writer.stop = l.stop
 	l.goroutines.Go(l.runWriter)
 	l.goroutines.Go(func() { _ = l.stopWithError(l.recycler.runLoop()) })
 	return l, nil

@@ -141,14 +141,26 @@ func (r *recycler) recycleOldest() error {
 }
 
 func (r *recycler) createSpare() error {
-	file, err := r.config.FS.Create(r.config.getTemporaryPath(), vfs.WriteCategoryUnspecified)
+	category := vfs.WriteCategoryUnspecified
+	if len(r.spares) > 0 {
+		category = fsutil.OptionalCategory
+	}
+	file, err := r.config.FS.Create(r.config.getTemporaryPath(), category)
 	if err != nil {
 		return r.discardTemporaryFile(nil, err)
 	}
 	if err := r.fillWithZeros(file); err != nil {
 		return r.discardTemporaryFile(file, err)
 	}
-	return r.publishSpare(file)
+	// The writes of frames are not optional.
+	segment, err := r.config.FS.OpenReadWrite(r.config.getTemporaryPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return r.discardTemporaryFile(file, err)
+	}
+	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+		return r.discardTemporaryFile(segment, err)
+	}
+	return r.publishSpare(segment)
 }
 
 func (r *recycler) fillWithZeros(file vfs.File) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/syncutil"
 )
 
@@ -27,10 +28,27 @@ type writer struct {
 	offset    int64
 	position  Position
 	hasFailed bool
+	stop      <-chan struct{} // Nil during recovery.
+}
+
+// writeWhenPossible waits while data finds no space, as when a record extends its segment. Unlike a failed sync, a failed
+// write may be repeated.
+func (w *writer) writeWhenPossible(data []byte, offset int64) error {
+	for {
+		_, err := w.segment.file.WriteAt(data, offset)
+		if w.stop == nil || !fsutil.IsOutOfSpace(err) {
+			return err
+		}
+		select {
+		case <-time.After(outOfSpaceRetryInterval):
+		case <-w.stop:
+			return err
+		}
+	}
 }
 
 func (w *writer) writeAndSync(data []byte, offset int64) error {
-	_, err := w.segment.file.WriteAt(data, offset)
+	err := w.writeWhenPossible(data, offset)
 	if err == nil {
 		err = w.segment.file.SyncData()
 	}

@@ -35,6 +35,7 @@ type RaftHeartbeat struct {
 	IsDisconnected    bool                   `protobuf:"varint,7,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`            // The sender has recently been without the service that its leaders need.
 	IsCatchingUp      bool                   `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                // The sender has just restarted, or one of its voters is far behind its leader.
 	IsReceivingSlowly bool                   `protobuf:"varint,9,opt,name=is_receiving_slowly,json=isReceivingSlowly,proto3" json:"is_receiving_slowly,omitempty"` // The sender's answers wait for a large frame from the receiver, which is arriving.
+	DiskState         uint32                 `protobuf:"varint,10,opt,name=disk_state,json=diskState,proto3" json:"disk_state,omitempty"`                          // A multiraft.DiskState.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -130,6 +131,13 @@ func (x *RaftHeartbeat) GetIsReceivingSlowly() bool {
 		return x.IsReceivingSlowly
 	}
 	return false
+}
+
+func (x *RaftHeartbeat) GetDiskState() uint32 {
+	if x != nil {
+		return x.DiskState
+	}
+	return 0
 }
 
 // RaftPositionRequest asks which position of from_node_id the receiver remembers.
@@ -579,7 +587,7 @@ var File_perkvpb_raft_proto protoreflect.FileDescriptor
 
 const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\x94\x03\n" +
+	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xb3\x03\n" +
 	"\rRaftHeartbeat\x12)\n" +
 	"\x10needs_heartbeats\x18\x01 \x01(\bR\x0fneedsHeartbeats\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12\x1d\n" +
@@ -591,7 +599,10 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x11receiver_position\x18\x06 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12'\n" +
 	"\x0fis_disconnected\x18\a \x01(\bR\x0eisDisconnected\x12$\n" +
 	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12.\n" +
-	"\x13is_receiving_slowly\x18\t \x01(\bR\x11isReceivingSlowly\"x\n" +
+	"\x13is_receiving_slowly\x18\t \x01(\bR\x11isReceivingSlowly\x12\x1d\n" +
+	"\n" +
+	"disk_state\x18\n" +
+	" \x01(\rR\tdiskState\"x\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +

@@ -35,6 +35,7 @@ func (m *RaftHeartbeat) CloneVT() *RaftHeartbeat {
 	r.IsDisconnected = m.IsDisconnected
 	r.IsCatchingUp = m.IsCatchingUp
 	r.IsReceivingSlowly = m.IsReceivingSlowly
+	r.DiskState = m.DiskState
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -211,6 +212,9 @@ func (this *RaftHeartbeat) EqualVT(that *RaftHeartbeat) bool {
 		return false
 	}
 	if this.IsReceivingSlowly != that.IsReceivingSlowly {
+		return false
+	}
+	if this.DiskState != that.DiskState {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -446,6 +450,11 @@ func (m *RaftHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskState))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsReceivingSlowly {
 		i--
@@ -970,6 +979,9 @@ func (m *RaftHeartbeat) SizeVT() (n int) {
 	if m.IsReceivingSlowly {
 		n += 2
 	}
+	if m.DiskState != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskState))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1352,6 +1364,25 @@ func (m *RaftHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReceivingSlowly = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskState", wireType)
+			}
+			m.DiskState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskState |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2535,6 +2566,25 @@ func (m *RaftHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReceivingSlowly = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskState", wireType)
+			}
+			m.DiskState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskState |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

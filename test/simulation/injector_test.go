@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,7 +136,8 @@ func (s *simulation) startNode(n *testcluster.Node) {
 	s.updateNode(n, func(state *nodeFaults) {
 		switch exitErr := n.TakeExitError(); {
 		case state.isRemoved, exitErr == nil:
-		case fsutil.IsOutOfSpace(exitErr): // Only an injected fault returns this error.
+		case fsutil.IsOutOfSpace(exitErr) && strings.Contains(exitErr.Error(), "data directory") &&
+			strings.Contains(exitErr.Error(), "identity.json"): // A new directory cannot be created on a full disk.
 		case state.isDraining && kv.HasCode(exitErr, pb.Code_CODE_NODE_REMOVED):
 			state.isRemoved = true
 		case state.failedSyncCount > 0:

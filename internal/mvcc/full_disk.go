@@ -1,0 +1,59 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A compaction frees its inputs only after it has written all outputs. Deletes therefore free a full disk only if each
+// compaction fits into its reserve.
+const (
+	defaultReserveSize = 1 << 30
+	// The compaction of one table rewrites about ten of the next level, and that of level 0 up to the whole base level.
+	reserveTableCount, reserveBaseLevelCount = 32, 4
+	minTableSize                             = 32 << 10
+	// reservePartCount parts of a manual compaction fill the reserve.
+	reservePartCount = 8
+)
+
+// limitCompactions runs one compaction at a time on a full disk, and scales the tables to a reserve below the default.
+func (c *Config) limitCompactions(options *pebble.Options) {
+	getConcurrencyRange := options.CompactionConcurrencyRange
+	options.CompactionConcurrencyRange = func() (int, int) {
+		if c.IsDiskFull() {
+			return 1, 1
+		}
+		return getConcurrencyRange()
+	}
+	if c.ReserveSize >= defaultReserveSize {
+		return
+	}
+	for level, size := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(size, max(c.ReserveSize/reserveTableCount, minTableSize))
+	}
+	options.MaxManifestFileSize = max(c.ReserveSize/reserveTableCount, minTableSize)
+	options.FlushSplitBytes = 2 * options.TargetFileSizes[0]
+	options.LBaseMaxBytes = min(options.LBaseMaxBytes, max(c.ReserveSize/reserveBaseLevelCount, minTableSize))
+}
+
+// listCompactionBounds returns the ascending bounds of the parts in which to compact [lower, upper]. There is one part
+// unless the disk is full.
+func (e *Engine) listCompactionBounds(lower, upper []byte) ([][]byte, error) {
+	bounds := [][]byte{lower}
+	if !e.config.IsDiskFull() {
+		return append(bounds, upper), nil
+	}
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var size int64
+	for _, table := range tables {
+		if key := table.Smallest.UserKey; size >= e.config.ReserveSize/reservePartCount && bytes.Compare(key, bounds[len(bounds)-1]) > 0 {
+			bounds, size = append(bounds, key), 0
+		}
+		size += int64(table.Size)
+	}
+	return append(bounds, upper), classifyError(err)
+}

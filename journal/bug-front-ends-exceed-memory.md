@@ -13,6 +13,7 @@
   part without end (`TestSilentClientLosesItsConnection`); a paused caller of the gateway keeps it until the write times out.
 - **Rejected:** waiting for memory. A call does not know its size in advance, so calls that each hold a part would deadlock.
 - **Cost:** large reads can get `OVERLOADED`. The gateway's HTTP server copies each request once more.
-- **Remaining:** grpc-go does not report when it has written a unary reply, so one that its caller does not read is outside the budget. The
-  TiKV front end bounds each unary request, but not their sum.
+- **Unread replies:** grpc-go queues a unary reply and returns, so slow readers took the TiKV front end to 2.7 GiB. `grpcreply.Codec` keeps
+  them charged until grpc-go frees them (`TestUnreadRepliesCountAgainstTheReadBudget`).
+- **Remaining:** the TiKV front end bounds each unary request, but not their sum.
 - **Tests:** `TestGatewayStaysWithinMemoryLimit`, `TestTiKVFrontEndStaysWithinMemoryLimit`, `TestReadsReturnTheirMemory`.

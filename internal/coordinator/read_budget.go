@@ -10,8 +10,8 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// unchargedReplySize keeps large reads from starving small ones, whose memory a front end counts with their requests.
-const unchargedReplySize = 16 << 10
+// UnchargedReplySize keeps large reads from starving small ones, whose memory a front end counts with their requests.
+const UnchargedReplySize = 16 << 10
 
 // ReadBudget bounds the bytes that the calls of a front end have read from the stores and not yet passed on. A reply that
 // exceeds it is dropped as it arrives. Its call fails and frees its other replies, so some call always finishes.
@@ -50,7 +50,7 @@ func GetReadCharge(ctx context.Context) *ReadCharge {
 
 // AddBytes charges size bytes, also if that exceeds the budget. The error is CODE_TOO_LARGE if the call does so alone.
 func (c *ReadCharge) AddBytes(size int) error {
-	if size <= unchargedReplySize {
+	if size <= UnchargedReplySize {
 		return nil
 	}
 	c.mutex.Lock()
@@ -72,7 +72,7 @@ func (c *ReadCharge) AddBytes(size int) error {
 func (c *ReadCharge) releaseBytes(size int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if size > unchargedReplySize && !c.isReleased {
+	if size > UnchargedReplySize && !c.isReleased {
 		c.size -= int64(size)
 		c.budget.usedSize.Add(-int64(size))
 	}

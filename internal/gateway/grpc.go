@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -39,6 +41,7 @@ func (s *service) newGRPCServer() *grpc.Server {
 		maxAge = security.VerificationInterval
 	}
 	server := grpc.NewServer(
+		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: encoding.GetCodecV2("proto"), Budget: &s.readBudget}),
 		grpc.StreamInterceptor(s.admitStream),
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 			ctx, cancel := context.WithCancel(ctx)

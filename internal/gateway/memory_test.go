@@ -1,9 +1,15 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/kv"
@@ -38,5 +44,29 @@ func TestReadsReturnTheirMemory(t *testing.T) {
 		if page, err := h.ScanPage(t.Context(), &pb.ScanRequest{Source: source}); err != nil || len(page.Rows) > 0 {
 			t.Fatalf("a scan over the transaction's deletes gave %d rows and error %v: expected neither", len(page.GetRows()), err)
 		}
+	})
+}
+
+func TestUnreadRepliesCountAgainstTheReadBudget(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		value := strings.Repeat("v", kv.MaxValueSize)
+		_, err := h.executeOperations(newSetOperation("a", value))
+		requireSuccess(t, err)
+		connection := h.dialGRPCGo()
+		defer connection.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		request := &pb.GetValuesRequest{Keys: slices.Repeat([][]byte{[]byte("a")}, 4)}
+		for range 17 { // The replies exceed the budget.
+			stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.GatewayGetValuesProcedure)
+			requireSuccess(t, err)
+			requireSuccess(t, stream.SendMsg(request))
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err = h.GetValues(t.Context(), request)
+		requireReason(t, err, pb.Reason_REASON_OVERLOADED)
+		cancel()
+		synctest.Wait()
+		h.requireValue(&pb.GetValuesRequest{}, "a", value)
 	})
 }

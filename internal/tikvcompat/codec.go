@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"sync"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/protoadapt"
 
@@ -16,7 +17,12 @@ type messageCodec struct{}
 
 func (messageCodec) Name() string { return "proto" }
 
-func (messageCodec) Marshal(value any) ([]byte, error) {
+func (messageCodec) Marshal(value any) (mem.BufferSlice, error) {
+	data, err := encodeMessage(value)
+	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+}
+
+func encodeMessage(value any) ([]byte, error) {
 	switch message := value.(type) {
 	case interface{ Marshal() ([]byte, error) }:
 		return message.Marshal()
@@ -45,7 +51,8 @@ func checkDecodedSize(data []byte, value any) error {
 	return nil
 }
 
-func (messageCodec) Unmarshal(data []byte, value any) error {
+func (messageCodec) Unmarshal(buffers mem.BufferSlice, value any) error {
+	data := buffers.Materialize()
 	if err := checkDecodedSize(data, value); err != nil {
 		return err
 	}

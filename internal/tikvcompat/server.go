@@ -34,6 +34,7 @@ import (
 
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/security"
 )
 
@@ -58,8 +59,13 @@ type Config struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
+	store := &storeService{
+		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
+		readBudget: coordinator.ReadBudget{Limit: maxReadSize},
+	}
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodec(messageCodec{}), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(config.interceptUnaryCall),
+		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: messageCodec{}, Budget: &store.readBudget}),
+		grpc.WaitForHandlers(true), grpc.UnaryInterceptor(config.interceptUnaryCall),
 		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement also affects the gateway.
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.InitialWindowSize(windowSize), grpc.InitialConnWindowSize(windowSize),
@@ -76,10 +82,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
 	pdpb.RegisterPDServer(server, driver)
-	tikvpb.RegisterTikvServer(server, &storeService{
-		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
-		readBudget: coordinator.ReadBudget{Limit: maxReadSize},
-	})
+	tikvpb.RegisterTikvServer(server, store)
 	etcd := &etcdService{driver: driver}
 	etcdserverpb.RegisterKVServer(server, etcd)
 	etcdserverpb.RegisterClusterServer(server, etcd)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -190,6 +191,38 @@ func TestHotPayerIsNeverOverdrawnOrWronglyRefused(t *testing.T) {
 	})
 }
 
+// runTenWalletLoad runs transfers between ten wallets, and checks their balances. batchCount of the workers send batches.
+func (f *fixture) runTenWalletLoad(workerCount, batchCount int, duration time.Duration) *loadResult {
+	var balances [10]atomic.Int64
+	load := f.runLoad(workerCount, duration, func(index int) error {
+		payer, transfer := rand.N(10), f.transferInteractively
+		payee := (payer + 1 + rand.N(9)) % 10
+		if index < batchCount {
+			transfer = f.transferByBatch
+		}
+		balances[payer].Add(-1)
+		balances[payee].Add(1)
+		sender := []*client.Client{f.client, f.observer}[index%2]
+		return transfer(sender, getSpreadKey(payer), getSpreadKey(payee))
+	})
+	for index := range balances {
+		f.requireInt64(string(getSpreadKey(index)), balances[index].Load())
+	}
+	return load
+}
+
+// The violation is rare, so most runs pass.
+func TestTenWalletsMeetTheLatencyBoundFromAColdStart(t *testing.T) {
+	const maxLatency = 500 * time.Millisecond
+	var violation error
+	runWithDefaults(t, func(f *fixture) {
+		if load := f.runTenWalletLoad(1000, 1000, time.Second); load.maxLatency > maxLatency {
+			violation = fmt.Errorf("max_latency=%v: expected at most %v", load.maxLatency, maxLatency)
+		}
+	})
+	knownbug.ExpectFailure(t, "batches wait in cycles while the ranks of their keys change", violation)
+}
+
 // A starved transfer completes as soon as the load ends, so only the cases with maxLatency below duration detect it.
 func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
 	for _, test := range []struct {
@@ -206,21 +239,7 @@ func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runWithDefaults(t, func(f *fixture) {
-				var balances [10]atomic.Int64
-				load := f.runLoad(test.workerCount, test.duration, func(index int) error {
-					payer, transfer := rand.N(10), f.transferInteractively
-					payee := (payer + 1 + rand.N(9)) % 10
-					if index < test.batchCount {
-						transfer = f.transferByBatch
-					}
-					balances[payer].Add(-1)
-					balances[payee].Add(1)
-					sender := []*client.Client{f.client, f.observer}[index%2]
-					return transfer(sender, getSpreadKey(payer), getSpreadKey(payee))
-				})
-				for index := range balances {
-					f.requireInt64(string(getSpreadKey(index)), balances[index].Load())
-				}
+				load := f.runTenWalletLoad(test.workerCount, test.batchCount, test.duration)
 				if load.getRate() < test.minRate || load.maxLatency > test.maxLatency {
 					f.Fatalf("rate=%.0f/s max_latency=%v: expected at least %.0f/s and at most %v",
 						load.getRate(), load.maxLatency, test.minRate, test.maxLatency)

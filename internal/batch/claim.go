@@ -93,6 +93,8 @@ type reserveExchange struct {
 func (h *home) getReservationTTL() time.Duration {
 	lockTime := h.Host.GetExpectedLockTime()
 	latency := min(time.Duration(h.recentLatency.Load()), maxLatencyFactor*lockTime)
+	// lockTime covers only this store's ranges, but a group waits for its slowest range.
+	latency = max(latency, time.Duration(h.recentCommitDuration.Load()))
 	return min(minReservationTTL+4*(lockTime+latency), maxReservationTTL)
 }
 
@@ -212,11 +214,15 @@ func (m *member) hasFailedClaim() bool {
 }
 
 // refetchClaim renews c, which a group has consumed, for the members that remain. Each claim has a request of its own,
-// so that a busy key delays only the members that use it.
+// so that a busy key delays only the members that use it. Members that joined c without a request of their own have had
+// no chance of a redirect. At the wrong home they would hold one hot key while they wait for another.
 func (h *home) refetchClaim(c *claim) {
 	priority := h.getOldestPriority(c)
+	mayRedirect := !slices.ContainsFunc(h.members, func(m *member) bool {
+		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
+	})
 	c.state = claimFetching
-	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, false) })
+	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, mayRedirect) })
 }
 
 // renewal is a local claim that a group has consumed and that further members need.

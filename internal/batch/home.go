@@ -38,6 +38,8 @@ type home struct {
 	owner uint64
 
 	recentLatency atomic.Int64 // A decaying maximum of the nanoseconds that the groups' leaders took.
+	// recentCommitDuration is a decaying maximum of the nanoseconds that groups took, without the wait for reservations.
+	recentCommitDuration atomic.Int64
 
 	members       []*member // In the order of arrival. The members of the running group are included.
 	inlineMembers [1]*member

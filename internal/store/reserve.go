@@ -178,6 +178,12 @@ func (c *reserveCall) waitForKey(ctx context.Context, view *rangeView, key []byt
 	if lock == nil {
 		return true, nil
 	}
+	if ticket := c.ticket; ticket.IsHome {
+		// If the TTL expired during the wait, the lock's writer would reserve the key again and the group would lose its
+		// turn. reserveKey restores the TTL.
+		ticket.TTL += time.Until(c.deadline)
+		c.reservations.TryAcquire(reservation.HashKey(key), ticket)
+	}
 	// The caller holds no lock, so it may wait for a transaction of any age.
 	err := view.settleLockForWrite(ctx, lock, c.request.Keys, math.MaxUint64, c.deadline)
 	if kv.HasCode(err, pb.Code_CODE_KEY_LOCKED) || kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) {

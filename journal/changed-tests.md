@@ -1,0 +1,24 @@
+# Tests of 68fe341 that have changed
+
+Verdicts of a model-run review that wrote none of the changes. No test was removed. Changes that only add assertions or follow a new
+signature, field or format version are omitted.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestTimestampsTrackWallClockWithoutWaiting` | 53 bound writes in 10 s instead of 11 | The limit follows the [shorter lead](bug-timestamps-ahead-of-clock.md), a recorded cost, and has no slack: the count is 53. The checks of time and waits are unchanged. |
+| `TestTS1CallersDiscardTimestampsOfADeposedLeader` | The leader's clock is set back 1 min | Same assertions, and it still fails unless the deposed leader sends a stale reply. With a correct clock it sends none. |
+| `TestOP4cLeaderWithoutTheClientFailsRequestsByTheirDeadline` | Now `TestOP4cClientWithoutAnyReplica…`: all three stores are cut off | It demanded an outage that was a bug. The deadline and recovery bounds are unchanged; `TestClientReachesALeaderThroughAFollower` demands success in the old scenario. |
+| `TestReplacedRestoreKeepsTheLaterHistory` | The replaced restore must fail | It accepted a false success. The check of the later history stays. |
+| `TestTransactionBeyondTheLockMemoryFailsAndReleasesIt` | `ErrTooLarge` instead of `ErrOverloaded` | A retry could never succeed. It still demands one exact error and the release. |
+| `TestBatchesAndSnapshotReads`, `TestDataCommandsReadWhatTheyWrote` | `TOO_LARGE` instead of a bare `resource_exhausted`; a JSON timestamp is a string | Both demanded a bug, and still compare exactly. |
+| `TestEachRoleMayCallExactlyItsMethods` | Five more methods; holds need their owner's secret | The five are new. No role gained an old method, and three more kinds of hold must be refused. |
+| Limiter tests, `limitClient` | `RecordRefusal` and `RequeueCall` | The same refusals, load and limits. |
+| `TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite` | A recorded write precedes the foreign one | The checker cannot know a value that unordered batches left. It still demands exactly one violation. |
+| `TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults` | No 80 s for each lost frame, no larger memtables | Stricter: all eight rounds share the fixture's 5 min. |
+| History driver | `RunTransaction` takes its token after the attempt; loads on keys of their own | An early token now prevents the retry under test. The same share of outcomes is resolved, and other keys keep their mix. |
+| test/tikv: outcome recipe | The primary comes from the prewrite | It runs the documented code, and resolves the same outcomes. |
+| `TestTransfersKeepEveryPromiseUnderFaults` | Timestamp requests are not cancelled | The PD client's source confirms [its race](bug-tikv-read-at-timestamp-zero.md), which no server can prevent. Prewrites and commits are still cancelled. docs/tikv.md now states the limit. |
+| `TestFailedRestartQuotesTheNodeAndKeepsTheData` | Waits until its own listener is closed | The wait ends before the unchanged check, and a node left on that port still fails it. |
+| `TestStoreWithALostDiskNeitherVotesNorLosesACommit/corrupt` | Flips a bit in a log frame, not in a random log file | The old bit was in a spare segment, which `TestDamagedSpareSegmentIsReplaced` covers. |
+| Simulation: faults | Old and corrupt disks return beside other faults; loads; node ids are compared | Stricter. A seed now selects other faults, and no seed was pinned to a bug. |
+| `TestStoreWithALostDisk…/empty`, `TestUnflushedSplitKeepsTheLogOfTheNewGroup`, the simulation, `TestRandomFaultsLoseNoCommit`, `TestAuditFindsNoViolation` | The absent or wiped node is declared lost | As strict on data, **weaker on availability**: they demanded recovery without an operator, and the first two fail without the declaration. That recovery [lost commits](bug-old-store-disk-votes.md) in a state that looks the same, so this is the fix's cost. On a cluster, the command runs only when `status` names it. `TestEveryNodeCanLoseItsDiskInTurn` still needs none. |

@@ -15,5 +15,7 @@
   | Before | 120 | 831, 832, 881, 1,276 |
   | After | 130 | 714, 727, 772, 779 |
 
+  With 40 merchants, 16 runs after the fix had at most 714.
+
 - **Cost:** a home with slow groups reaches the maximum TTL of 1.25 s sooner, and its crash delays its other keys that long.
 - **Test:** `TestReservationTTLCoversGroupsOnASlowRemoteRange`, `TestGroupKeepsItsTurnWhileItWaitsForALock`.

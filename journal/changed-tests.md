@@ -1,6 +1,6 @@
 # Tests of 68fe341 that have changed
 
-Verdicts of a model-run review that wrote none of the changes. No test was removed. Changes that only add assertions or follow a new
+Verdicts of a model-run review that wrote none of the changes. Every removed test has a successor. Changes that only add assertions or follow a new
 signature, field or format version are omitted.
 
 | Test | Change | Why it is as strict |
@@ -20,5 +20,7 @@ signature, field or format version are omitted.
 | `TestTransfersKeepEveryPromiseUnderFaults` | Timestamp requests are not cancelled | The PD client's source confirms [its race](bug-tikv-read-at-timestamp-zero.md), which no server can prevent. Prewrites and commits are still cancelled. docs/tikv.md now states the limit. |
 | `TestFailedRestartQuotesTheNodeAndKeepsTheData` | Waits until its own listener is closed | The wait ends before the unchanged check, and a node left on that port still fails it. |
 | `TestStoreWithALostDiskNeitherVotesNorLosesACommit/corrupt` | Flips a bit in a log frame, not in a random log file | The old bit was in a spare segment, which `TestDamagedSpareSegmentIsReplaced` covers. |
-| Simulation: faults | Old and corrupt disks return beside other faults; loads; node ids are compared | Stricter. A seed now selects other faults, and no seed was pinned to a bug. |
+| `TestST5ReserveHasHysteresisAndBallastIsReleased`, `TestST5OpenOnFullDiskReleasesBallastAndWritesNothing` | Now `TestST5ReserveHasHysteresis` and `TestST5OpenOnFullDiskWithoutBallastWritesNothing` | They demanded the deletion of the whole ballast, a bug. The thresholds are unchanged. `TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace` needs 100 releases and refills. |
+| `TestST5FullDiskDelaysFlushWithoutFailure` | A failed flush need not set `IsBacklogged` | That refused the deletes that free space. `TestBeginCloseEndsAWriteThatWaitsForDiskSpace` demands it once writes stall. |
+| Simulation | Old and corrupt disks return beside other faults; loads; node ids are compared; only a new directory may exit on `ENOSPC` | Stricter. A seed now selects other faults, and no seed was pinned to a bug. |
 | `TestStoreWithALostDisk…/empty`, `TestUnflushedSplitKeepsTheLogOfTheNewGroup`, the simulation, `TestRandomFaultsLoseNoCommit`, `TestAuditFindsNoViolation` | The absent or wiped node is declared lost | As strict on data, **weaker on availability**: they demanded recovery without an operator, and the first two fail without the declaration. That recovery [lost commits](bug-old-store-disk-votes.md) in a state that looks the same, so this is the fix's cost. On a cluster, the command runs only when `status` names it. `TestEveryNodeCanLoseItsDiskInTurn` still needs none. |

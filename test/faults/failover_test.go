@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -45,7 +47,11 @@ func (c *cluster) listProbes(database *client.Client) (probes []func(context.Con
 	hottestKeys := c.waitUntilHealthy().HottestKeys
 	for _, hotKey := range hottestKeys[:min(len(hottestKeys), maxHotKeyCount)] {
 		probes = append(probes, func(ctx context.Context) error {
-			_, err := database.ExecuteBatch(ctx, client.AddInt64([]byte(hotKey.Key), 0))
+			// A hot key may be the start of a scan, which the probe must not create.
+			_, err := database.ExecuteBatch(ctx, client.RequireKey([]byte(hotKey.Key)), client.AddInt64([]byte(hotKey.Key), 0))
+			if errors.Is(err, client.ErrConditionFailed) {
+				return nil
+			}
 			return err
 		})
 	}
@@ -82,9 +88,39 @@ func (c *cluster) findBusiestLeader(role string) *node {
 
 func requireFailover(t *testing.T, longestGap time.Duration, result *workload.Result) {
 	t.Helper()
-	if longestGap > failoverTarget || result.ErrorCount > 0 {
-		t.Errorf("longest_gap=%v errors=%q: expected at most %v and no error",
-			longestGap, result.Errors[:min(len(result.Errors), 3)], failoverTarget)
+	if err := checkFailover(longestGap, result); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkFailover also checks that no call failed or took longer than failoverTarget, from its scheduled arrival.
+func checkFailover(longestGap time.Duration, result *workload.Result) error {
+	slowestCall := time.Duration(max(result.TransferMaxMS, result.ReadMaxMS) * float64(time.Millisecond))
+	if max(longestGap, slowestCall) > failoverTarget || result.ErrorCount > 0 {
+		return fmt.Errorf("longest_gap=%v slowest_call=%v errors=%q: expected at most %v and no error",
+			longestGap, slowestCall, result.Errors[:min(len(result.Errors), 3)], failoverTarget)
+	}
+	return nil
+}
+
+// TestFaultsAtThePeakDelayNoCall offers the rate of a closed loop, which leaves no capacity for a backlog.
+func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
+	for name, signal := range map[string]syscall.Signal{"failure": syscall.SIGKILL, "restart": syscall.SIGTERM} {
+		t.Run(name, func(t *testing.T) {
+			const leadDuration = 3 * time.Second
+			c := startMeasuredCluster(t, clusterConfig{})
+			database, config := c.newClient(), newMeasuredMix(5*leadDuration)
+			config.Rate = c.measurePeak(database)
+			leader := c.findBusiestLeader(roleStore)
+			mix := c.startWalletMix(database, config)
+			time.Sleep(leadDuration)
+			if leader.stopProcess(signal); signal == syscall.SIGTERM {
+				leader.startProcess()
+			}
+			result := mix.awaitResult()
+			t.Logf("rate=%.0f %s", config.Rate, formatResult(result))
+			knownbug.ExpectFailure(t, "a fault at the peak delays or fails calls", checkFailover(0, result))
+		})
 	}
 }
 
@@ -175,8 +211,8 @@ func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
 	beforeMS, afterMS := getMedianP99MS(result.Timeline[:leadSeconds]), getMedianP99MS(result.Timeline[leadSeconds+recoverySeconds:])
 	t.Logf("rate=%.0f rebuild_time=%v median_p99_ms_before=%.0f median_p99_ms_after=%.0f %s",
 		config.Rate, rebuildTime.Round(time.Millisecond), beforeMS, afterMS, formatResult(result))
-	if result.ErrorCount > 0 || afterMS > 1.5*beforeMS {
-		t.Error("expected no error, and the median of each second's transfer p99 within 1.5 times its earlier level")
+	if requireFailover(t, 0, result); afterMS > 1.5*beforeMS {
+		t.Error("expected the median of each second's transfer p99 within 1.5 times its earlier level")
 	}
 }
 

@@ -28,6 +28,9 @@ Waiting for every voter would be simpler, but power loss with one lost member wo
   and half of the stores: a graceful restart of a second member stopped meta for good, with no command to recover. Full store disks stopped
   the oracle, and stores at new addresses were never asked; they now report to every member. A sole member could not restart
   without most stores either; it now needs one.
+- Skipping an absent member first needed only one store. A model-run test took an image during that absence, and let one store miss the
+  member's return: a hold was lost, and a reused range id crashed the stores. It now needs most stores that were up
+  (`TestMetaImageFromAMembersAbsenceNeedsMostStores`), and new range ids exceed every reported one (`TestRangeIDsExceedEveryReportedID`).
 - A member whose disk listed no store started after 1.5 s. It now needs the other voters.
 
 **What remains.** An old disk lacks the flag if its image is from just before it was set, and the stores that crashed then know no later
@@ -36,7 +39,7 @@ a stop of the oracle in the first case, or an operator in the second, could sepa
 `TestMetaDiskFromJustBeforeAStoreOutageIsDetected` is the expected failure.
 
 **By reading, not reproduced.** A store that is rolled back together with a member, as in one machine's snapshot, is no witness against it.
-An image from before an absent member's return needs the answer of only one store. If a leader crashes between its election and the first saved positions, and its only voter loses that vote
+An image from before an absent member's return passes if most stores have been down since. If a leader crashes between its election and the first saved positions, and its only voter loses that vote
 with an old disk, the term can get a second leader. The first would not detect that its last entries differ.
 
 **Cost.** While a member is down, each of those requests waits 10 ms and for a file sync on half of the stores, and every store

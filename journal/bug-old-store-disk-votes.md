@@ -25,6 +25,9 @@ commit index without comparing terms.
   commit with one flipped bit on B and a failed mount on A: repair replaced A's id, and A deleted its intact directory on its return.
   No record tells an empty disk from a failed mount.
 
+After a power loss, two stores without a link between them waited for each other. A third store now relays the query
+(`TestRestartedStoresCompareTheirLogsAcrossABrokenLink`). A store that accepts no connection at all must be stopped and declared lost.
+
 The first version let a suspended replica campaign, and the new tests and the real processes both lost the commit.
 
 **Cost.** If two voters of a range crash within about 1 s of each other, or during a meta outage, and one never returns

@@ -13,14 +13,22 @@ import (
 // leader had found absent. An operator can declare any other voter lost.
 
 // canSkipVoter reports whether the member may vote without an answer from nodeID. An old disk may predate the return of an
-// absent member, so that case also needs the answer of one store, which has probably saved a later position.
+// absent member, so that case also needs most of the stores that were up, which have saved later positions.
 func (m *member) canSkipVoter(nodeID kv.NodeID) bool {
 	if _, isLost := m.diskCheck.lostNodeIDs.Load(nodeID); isLost {
 		return true
 	}
 	newest := m.getNewestState()
 	return (slices.Contains(newest.AbsentMemberIds, nodeID) || slices.Contains(newest.AbsentMemberIds, m.nodeID)) &&
-		m.hasStoreAnswer()
+		m.hasStoreAnswer() && m.hasMajorityOfUpStores()
+}
+
+// hasMajorityOfUpStores reports whether most witnesses have found the log current, or most of those that were up, if any.
+func (m *member) hasMajorityOfUpStores() bool {
+	newest := m.getNewestState()
+	all := listWitnesses(newest)
+	up := slices.DeleteFunc(slices.Clone(all), func(store *pb.NodeRecord) bool { return newest.FindDownStore(store.NodeId) != nil })
+	return len(up) == 0 || m.countStoreAnswers(up) > len(up)/2 || m.countStoreAnswers(all) > len(all)/2
 }
 
 // declareMemberLost needs no leader. The declaration lasts for this process: a new leader finds the member absent.

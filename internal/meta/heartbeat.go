@@ -27,9 +27,11 @@ func (l *leader) receiveHeartbeat(
 	for _, report := range request.Ranges {
 		l.directory.AddReport(report, request.NodeId, now)
 		l.hasRangeReport.Store(true)
+		l.reserveRangeID(report.Range.RangeId)
 	}
 	for _, descriptor := range request.LeaderlessRanges {
 		l.directory.AddReport(&pb.RangeReport{Range: descriptor}, 0, now)
+		l.reserveRangeID(descriptor.RangeId)
 		if entry := l.directory.FindRange(descriptor.StartKey); entry != nil && !entry.IsRemainder &&
 			entry.Descriptor.RangeId == descriptor.RangeId {
 			response.NewerRanges = append(response.NewerRanges, entry.Descriptor)

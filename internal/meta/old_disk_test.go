@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func TestMetaRecoversFromOldDisksOfAMajority(t *testing.T) {
@@ -46,6 +48,27 @@ func TestOldDiskThatListsNoStoreDoesNotVote(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if followers[1].server.CheckHealth() == nil {
 			t.Error("the followers elected a leader: expected none without the holder of the lost entries")
+		}
+	})
+}
+
+func TestRangeIDsExceedEveryReportedID(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		const reportedID = 5000
+		c.startServing(nil, "a", "b", "c")
+		time.Sleep(time.Second) // Meta records the stores' positions.
+		leader, _ := c.findMembers()
+		l := leader.server.getLeader()
+		store := listWitnesses(l.getState())[0]
+		descriptor := l.getState().FirstRange.CloneVT()
+		descriptor.RangeId, descriptor.StartKey, descriptor.Version = reportedID, []byte("m"), descriptor.Version+1
+		c.requireSuccess(c.callLeader(transport.MethodStoreHeartbeat, &pb.StoreHeartbeatRequest{
+			NodeId: store.NodeId, Address: store.Address, LeaderlessRanges: []*pb.RangeDescriptor{descriptor},
+		}, &pb.StoreHeartbeatResponse{}))
+		response := &pb.AllocateRangeIdsResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodAllocateRangeIDs, &pb.AllocateRangeIdsRequest{Count: 1}, response))
+		if response.FirstRangeId <= reportedID {
+			t.Errorf("first_range_id=%d: expected more than %d", response.FirstRangeId, reportedID)
 		}
 	})
 }

@@ -111,28 +111,28 @@ func (m *member) checkVoterAnswers(answers []probe) (awaitedNodeIDs []kv.NodeID,
 	return awaitedNodeIDs, isEnough
 }
 
-// countStoreAnswers returns the number of witnesses that have found the log current, and that of all witnesses.
-func (m *member) countStoreAnswers() (answerCount, witnessCount int) {
-	witnesses := listWitnesses(m.getNewestState())
-	for _, store := range witnesses {
+// countStoreAnswers returns the number of stores that have found the log current.
+func (m *member) countStoreAnswers(stores []*pb.NodeRecord) (answerCount int) {
+	for _, store := range stores {
 		if hasAnswered, _ := m.diskCheck.storeAnswers.Load(store.NodeId); hasAnswered == true {
 			answerCount++
 		}
 	}
-	return answerCount, len(witnesses)
+	return answerCount
 }
 
 // hasStoreAnswer reports whether a witness has found the log current, or there is none to ask.
 func (m *member) hasStoreAnswer() bool {
-	answerCount, witnessCount := m.countStoreAnswers()
-	return answerCount > 0 || witnessCount == 0
+	witnesses := listWitnesses(m.getNewestState())
+	return len(witnesses) == 0 || m.countStoreAnswers(witnesses) > 0
 }
 
 // hasStoreMajority reports whether a majority of the witnesses has found the log current, and would know otherwise. It is
 // false without witnesses, because an old disk may lack the registration of every store.
 func (m *member) hasStoreMajority() bool {
-	answerCount, witnessCount := m.countStoreAnswers()
-	return answerCount > witnessCount/2 && !m.getNewestState().LacksWitnesses
+	newest := m.getNewestState()
+	witnesses := listWitnesses(newest)
+	return m.countStoreAnswers(witnesses) > len(witnesses)/2 && !newest.LacksWitnesses
 }
 
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.

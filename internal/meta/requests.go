@@ -73,6 +73,13 @@ func (l *leader) getNodes(_ context.Context, request *pb.GetNodesRequest, respon
 	return nil
 }
 
+// reserveRangeID keeps rangeID, which a store has reported, from being allocated again after meta has lost entries.
+func (l *leader) reserveRangeID(rangeID uint64) {
+	for nextID := l.nextRangeID.Load(); nextID <= rangeID && !l.nextRangeID.CompareAndSwap(nextID, rangeID+1); {
+		nextID = l.nextRangeID.Load()
+	}
+}
+
 func (l *leader) allocateRangeIDs(
 	ctx context.Context, request *pb.AllocateRangeIdsRequest, response *pb.AllocateRangeIdsResponse,
 ) error {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -121,12 +122,37 @@ func (p *peer) compareLogs() {
 func (p *peer) queryPosition() *pb.RaftPositionResponse {
 	h, response := p.host, &pb.RaftPositionResponse{}
 	request := &pb.RaftPositionRequest{FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address}
-	route := p.getRoute()
-	if route == nil || route.connection.Call(h.ctx, methodGetPosition, request, response, positionQueryTimeout) != nil {
-		p.resolveAddress()
+	if p.callPosition(request, response) == nil {
+		return response
+	}
+	p.resolveAddress()
+	// One broken link must not stop the groups that both nodes share with a third.
+	relays := slices.DeleteFunc(h.listPeers(), func(other *peer) bool { return other == p || !other.isAnswering() })
+	if request.IsForRelay = true; len(relays) == 0 || relays[rand.IntN(len(relays))].callPosition(request, response) != nil {
 		return nil
 	}
 	return response
+}
+
+// isAnswering reports whether the peer sends heartbeats, even if it is fenced.
+func (p *peer) isAnswering() bool { return p.isMonitored() && p.silentTicks.Load() < suspectTicks }
+
+func (p *peer) callPosition(request *pb.RaftPositionRequest, response *pb.RaftPositionResponse) error {
+	route := p.getRoute()
+	if route == nil {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has no known address", p.nodeID)
+	}
+	return route.connection.Call(p.host.ctx, methodGetPosition, request, response, positionQueryTimeout)
+}
+
+// relayPosition passes request on to its node, if that answers this one.
+func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPositionResponse) error {
+	target := h.getPeer(request.ToNodeId)
+	if !target.isAnswering() {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d does not hear node_id=%d", h.config.NodeID, request.ToNodeId)
+	}
+	request.IsForRelay = false
+	return target.callPosition(request, reply)
 }
 
 // applyAnswer never raises a floor: later entries were not acknowledged before the restart. It lowers one if a leader

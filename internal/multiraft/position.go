@@ -88,6 +88,9 @@ func (p *peer) recordPosition(f *frame) bool {
 }
 
 func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest, reply *pb.RaftPositionResponse) error {
+	if request.IsForRelay && request.ToNodeId != h.config.NodeID {
+		return h.relayPosition(request, reply)
+	}
 	if request.ToNodeId != h.config.NodeID {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "address serves node_id=%d: expected node_id=%d",
 			h.config.NodeID, request.ToNodeId)

@@ -146,6 +146,7 @@ type RaftPositionRequest struct {
 	FromNodeId    uint32                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId      uint32                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	FromAddress   string                 `protobuf:"bytes,3,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
+	IsForRelay    bool                   `protobuf:"varint,30,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"` // The receiver is not to_node_id, and passes the request on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *RaftPositionRequest) GetFromAddress() string {
 		return x.FromAddress
 	}
 	return ""
+}
+
+func (x *RaftPositionRequest) GetIsForRelay() bool {
+	if x != nil {
+		return x.IsForRelay
+	}
+	return false
 }
 
 type RaftPositionResponse struct {
@@ -602,13 +610,15 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x13is_receiving_slowly\x18\t \x01(\bR\x11isReceivingSlowly\x12\x1d\n" +
 	"\n" +
 	"disk_state\x18\n" +
-	" \x01(\rR\tdiskState\"x\n" +
+	" \x01(\rR\tdiskState\"\x9a\x01\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\rR\btoNodeId\x12!\n" +
-	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\"\xf2\x01\n" +
+	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\x12 \n" +
+	"\fis_for_relay\x18\x1e \x01(\bR\n" +
+	"isForRelay\"\xf2\x01\n" +
 	"\x14RaftPositionResponse\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +

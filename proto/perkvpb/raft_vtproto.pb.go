@@ -55,6 +55,7 @@ func (m *RaftPositionRequest) CloneVT() *RaftPositionRequest {
 	r.FromNodeId = m.FromNodeId
 	r.ToNodeId = m.ToNodeId
 	r.FromAddress = m.FromAddress
+	r.IsForRelay = m.IsForRelay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -240,6 +241,9 @@ func (this *RaftPositionRequest) EqualVT(that *RaftPositionRequest) bool {
 		return false
 	}
 	if this.FromAddress != that.FromAddress {
+		return false
+	}
+	if this.IsForRelay != that.IsForRelay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -578,6 +582,18 @@ func (m *RaftPositionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForRelay {
+		i--
+		if m.IsForRelay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.FromAddress) > 0 {
 		i -= len(m.FromAddress)
@@ -1001,6 +1017,9 @@ func (m *RaftPositionRequest) SizeVT() (n int) {
 	l = len(m.FromAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsForRelay {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1504,6 +1523,26 @@ func (m *RaftPositionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FromAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForRelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForRelay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2710,6 +2749,26 @@ func (m *RaftPositionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FromAddress = stringValue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForRelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForRelay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -413,3 +413,16 @@ func TestRestartedMemberFindsPeersThatOnlyItsLogLists(t *testing.T) {
 		s.RestartNodes(s.ListStores()...)
 	})
 }
+
+func TestRestartedStoresCompareTheirLogsAcrossABrokenLink(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		stores := s.ListStores()
+		for _, n := range s.ListNodes() {
+			n.CutPower(0)
+		}
+		s.Network.PartitionHosts([]string{stores[0].Name}, []string{stores[1].Name})
+		s.RestartNodes(s.ListNodes()...)
+		s.RequireDuration(10*time.Second, func() { s.SetValues("new", "a") })
+	})
+}

@@ -37,7 +37,7 @@ func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
 					n.CutPower(0)
 				}
 				s.RequireDuration(3*time.Second, func() { s.SetValues("without the zone", "a") })
-				time.Sleep(2 * time.Second)
+				time.Sleep(4 * time.Second) // The zone's stores count as down.
 				member := s.ListMetaMembers()[1]
 				s.Require(errors.Join(member.Stop(), member.Start()))
 				s.RequireDuration(5*time.Second, func() { s.SetValues("after a restart", "a") })
@@ -135,4 +135,30 @@ func TestMetaDiskFromJustBeforeAStoreOutageIsDetected(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "stores that were down cannot reveal a meta disk from the moment of their crash", violation)
+}
+
+// TestMetaImageFromAMembersAbsenceNeedsMostStores takes the image while one member is absent and the other has crashed
+// together with one store. The absent member then returns, and acknowledges a hold with the imaged one.
+func TestMetaImageFromAMembersAbsenceNeedsMostStores(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		members, stores := s.ListMetaMembers(), s.ListStores()
+		holder, lagging, damaged := members[0], members[1], members[2]
+		holder.Kill()
+		time.Sleep(3 * time.Second)
+		lagging.Kill()
+		stores[0].Kill()
+		oldDisk := damaged.CopyDisk()
+		s.Require(holder.Start())
+		s.Require(s.Client.CreateHold(s.Context, "report", client.Timestamp(s.GetTimestamp()), time.Hour))
+		for _, n := range s.ListNodes() {
+			n.CutPower(0)
+		}
+		damaged.RestoreDisk(oldDisk)
+		s.RestartNodes(lagging, damaged, stores[0])
+		if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil {
+			t.Errorf("meta has a leader with holds=%v: expected none without the holder", status.Holds)
+		}
+		s.RestartNodes(holder, stores[1], stores[2])
+	})
 }

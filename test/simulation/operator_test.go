@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
@@ -37,6 +38,27 @@ func (s *simulation) declareWipedMembersLost() {
 			err := (&admin.Session{Connection: s.cluster.Admin}).DeclareMemberLost(ctx, kv.NodeID(nodeID))
 			cancel()
 			s.cluster.Logger.Warn("simulation: declare a member lost", "node_id", nodeID, "error", err)
+		}
+	}
+}
+
+// declareCorruptStoresLost runs the command that the status names for a store whose corrupt disk keeps it from serving.
+func (s *simulation) declareCorruptStoresLost() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	status, err := s.cluster.GetStatus(ctx)
+	if err != nil {
+		return
+	}
+	problems := strings.Join(status.Problems, "\n")
+	for _, n := range s.cluster.ListStores() {
+		var hasBadDisk bool
+		s.updateNode(n, func(state *nodeFaults) { hasBadDisk = state.hasBadDisk })
+		for _, store := range status.Stores {
+			if hasBadDisk && store.Address == n.Address && strings.Contains(problems, fmt.Sprintf("declare-lost %d`", store.NodeId)) {
+				err := (&admin.Session{Connection: s.cluster.Admin}).DeclareNodeLost(ctx, store.NodeId)
+				s.cluster.Logger.Warn("simulation: declare a store lost", "node_id", store.NodeId, "error", err)
+			}
 		}
 	}
 }

@@ -214,6 +214,7 @@ func (s *simulation) waitUntilRecovered() {
 	operator.Go(func() {
 		for retry.Sleep(ctx, operatorInterval) == nil {
 			s.declareWipedMembersLost()
+			s.declareCorruptStoresLost()
 		}
 	})
 	err := s.runSupervised(func() error { return s.cluster.WaitUntilHealthy(ctx) })

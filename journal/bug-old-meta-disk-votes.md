@@ -31,6 +31,7 @@ Waiting for every voter would be simpler, but power loss with one lost member wo
 - Skipping an absent member first needed only one store. A model-run test took an image during that absence, and let one store miss the
   member's return: a hold was lost, and a reused range id crashed the stores. It now needs most stores that were up
   (`TestMetaImageFromAMembersAbsenceNeedsMostStores`), and new range ids exceed every reported one (`TestRangeIDsExceedEveryReportedID`).
+  A node id can be issued twice only in the remaining case below; meta then refuses the first directory (`TestStoreIsRefusedIfItsIDWasIssuedToAnother`).
 - A member whose disk listed no store started after 1.5 s. It now needs the other voters.
 
 **What remains.** An old disk lacks the flag if its image is from just before it was set, and the stores that crashed then know no later

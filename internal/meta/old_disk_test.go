@@ -72,3 +72,15 @@ func TestRangeIDsExceedEveryReportedID(t *testing.T) {
 		}
 	})
 }
+
+func TestStoreIsRefusedIfItsIDWasIssuedToAnother(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.initializeCluster(nil)
+		request, response := &pb.RegisterStoreRequest{Address: "store:1", RegistrationToken: 1}, &pb.RegisterStoreResponse{}
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore, request, response))
+		request.NodeId = response.NodeId
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore, request, response))
+		request.RegistrationToken++
+		c.requireCode(c.callLeader(transport.MethodRegisterStore, request, response), pb.Code_CODE_INVALID_ARGUMENT)
+	})
+}

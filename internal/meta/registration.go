@@ -43,6 +43,11 @@ func (l *leader) registerStore(
 ) (err error) {
 	// A draining store serves until it is removed, but has no successor.
 	record := l.getState().GetNode(request.NodeId)
+	// Only a meta group that has lost entries issues an id twice. Two disks under one id would vote with each other's state.
+	if record != nil && request.RegistrationToken != 0 && request.RegistrationToken != record.RegistrationToken {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d belongs to another data directory, at %s: keep this one, "+
+			"and start the store with an empty directory", request.NodeId, record.Address)
+	}
 	if record.GetWasDrained() && record.Phase == pb.NodePhase_NODE_PHASE_REMOVED ||
 		l.getState().IsSuccessorRefused(request.ReplacedNodeId, request.RegistrationToken) {
 		response.WasDrained = true

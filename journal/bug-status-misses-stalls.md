@@ -9,6 +9,6 @@
   0. A stalled member answers 503. Heartbeats report a stall, and the voters that lag without progress in five samples. Such a
   voter does not count toward the quorum of an available range, and the ranges of both kinds of store count as under-replicated. A
   stall that outlasts the repair delay drains the store.
-- **Cost:** one sample for each follower a second. A leader whose entries reach no follower is reported, but keeps its ranges.
+- **Cost:** one sample for each follower a second.
 - **Tests:** `TestMetaThatCannotCommitIsReported`, `TestStalledStoreIsReportedAndRepaired`, `TestStatusNamesEveryStalledStore`,
   `TestFollowersThatReceiveNoEntriesAreReported`.

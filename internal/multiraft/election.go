@@ -26,6 +26,7 @@ type election struct {
 	leaderIncarnation uint64 // Of the leader's node, when the leader last sent a message.
 	remainingTicks    int
 	campaignTick      int
+	abstentionTicks   int  // See stepDownAndAbstain.
 	attemptCount      int  // Campaigns since a leader was last known.
 	isInProgress      bool // The term has had no leader yet, so votes may be waiting for a disk.
 	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
@@ -54,7 +55,7 @@ func (g *Group) resetElectionTimer() {
 	e := &g.election
 	switch {
 	case g.leaderID != 0:
-		e.attemptCount, e.isInProgress = 0, false
+		e.attemptCount, e.abstentionTicks, e.isInProgress = 0, 0, false
 	case g.isRemoved, e.isLeaderLost && g.role == raft.StateFollower && g.term == g.GetTerm():
 	default:
 		e.isInProgress = e.isInProgress || g.term != g.GetTerm()
@@ -94,6 +95,11 @@ func (g *Group) forgetLeader() {
 func (g *Group) handleFollowerTick() bool {
 	if g.isLeaderHealthy(unreachableTicks) {
 		return false
+	}
+	if g.election.abstentionTicks > 0 {
+		g.election.abstentionTicks--
+		g.announceStepDown() // The link may have lost the previous announcement.
+		return true
 	}
 	if g.leaderID != 0 {
 		g.forgetLeader()

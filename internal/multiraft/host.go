@@ -94,12 +94,13 @@ type Host struct {
 	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
 	hasCaughtUp, isCheckpointRequested                         atomic.Bool
 
-	peerCheck       peerCheck
-	fencer          *fencer      // Nil without Config.UpdateFences.
-	syncDelayTicks  atomic.Int32 // The longest recent sync.
-	exhaustedTicks  atomic.Int64 // For which the disk has been exhausted.
-	addedGroupCount atomic.Uint64
-	appliedSize     atomic.Int64 // Bytes applied since the last checkpoint.
+	peerCheck        peerCheck
+	fencer           *fencer      // Nil without Config.UpdateFences.
+	syncDelayTicks   atomic.Int32 // The longest recent sync.
+	exhaustedTicks   atomic.Int64 // For which the disk has been exhausted.
+	stuckLeaderTicks atomic.Int32 // See stuckLeaderHoldTicks.
+	addedGroupCount  atomic.Uint64
+	appliedSize      atomic.Int64 // Bytes applied since the last checkpoint.
 
 	groupMutex         sync.RWMutex
 	groups             map[uint64]*Group

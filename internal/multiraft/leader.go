@@ -78,13 +78,17 @@ func (f *follower) isProvenLive() bool {
 
 // hasFollowerQuorum reports whether the leader and the followers that satisfy isCounted are a quorum of voters.
 func (g *Group) hasFollowerQuorum(voters *voterSet, isCounted func(*follower) bool) bool {
-	mask := voters.selfMask
+	return voters.hasQuorum(voters.selfMask | g.selectFollowers(voters, isCounted))
+}
+
+// selectFollowers returns the mask of the voters that are followers and satisfy isCounted.
+func (g *Group) selectFollowers(voters *voterSet, isCounted func(*follower) bool) (mask uint64) {
 	for i, replicaID := range voters.replicaIDs {
 		if f := g.findFollower(replicaID); f != nil && isCounted(f) {
 			mask |= 1 << i
 		}
 	}
-	return voters.hasQuorum(mask)
+	return mask
 }
 
 func (g *Group) findFollower(replicaID kv.ReplicaID) *follower {
@@ -173,6 +177,10 @@ func (g *Group) handleLeaderTick() bool {
 		state.noQuorumTicks = 0
 	} else if state.noQuorumTicks++; state.noQuorumTicks >= stepDownTicks {
 		g.stepDown()
+		return true
+	}
+	if g.isStuckLeader() {
+		g.stepDownAndAbstain()
 		return true
 	}
 	if state.transferTarget != nil && g.loop.tickCount >= state.transferEndTick {

@@ -102,6 +102,9 @@ func (m *monitor) checkLocalHealth() bool {
 	m.recentSyncDelay = max(min(syncDelay, stalledSyncDelay), m.recentSyncDelay-m.recentSyncDelay/16)
 	h.syncDelayTicks.Store(int32(m.recentSyncDelay / tickInterval))
 	m.holdTicks = max(m.holdTicks-1, 0)
+	if h.stuckLeaderTicks.Load() > 0 {
+		h.stuckLeaderTicks.Add(-1)
+	}
 	var readDelay time.Duration
 	if h.config.GetReadDelay != nil {
 		readDelay = h.config.GetReadDelay()
@@ -186,4 +189,7 @@ func (h *Host) IsDiskSlow() bool {
 }
 
 // isAvoidingLeadership reports whether healthy voters should lead in preference to this node.
-func (h *Host) isAvoidingLeadership() bool { return h.isResigning.Load() || h.isDiskSlow.Load() }
+func (h *Host) isAvoidingLeadership() bool { return h.isResigning.Load() || h.isUnfitToLead() }
+
+// isUnfitToLead is what peers see as peerDiskSlow.
+func (h *Host) isUnfitToLead() bool { return h.isDiskSlow.Load() || h.stuckLeaderTicks.Load() > 0 }

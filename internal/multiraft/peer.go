@@ -204,7 +204,7 @@ func (p *peer) sendHeartbeat() {
 	body, _ := (&pb.RaftHeartbeat{
 		NeedsHeartbeats: p.isNeeded(), IsReceiverSilent: p.isSilent(),
 		IsReceivingSlowly: p.progress.toleratedTicks.Load() > 0,
-		IsStalled:         p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(),
+		IsStalled:         p.host.isStalled.Load(), IsDiskSlow: p.host.isUnfitToLead(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
 		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(), DiskState: uint32(p.host.getDiskState()),
 	}).MarshalVT()

@@ -93,7 +93,7 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 		}
 		m.commit = min(m.commit, g.appliedIndex) // Invariant 3.
 		if f := g.findFollower(m.to); f != nil {
-			if len(m.entries) > 0 && f.isSpared() {
+			if len(m.entries) > 0 && (f.isSpared() || f.isRetransmissionPaused()) {
 				return
 			}
 			f.sentCommit = m.commit

@@ -54,3 +54,28 @@ func TestLargeValueCommitsWhenEveryLinkBetweenStoresIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeValueCommitsOverASlowLinkWhileAVoterIsDown(t *testing.T) {
+	const valueSize, bytesPerSecond = 1 << 20, 256 << 10
+	for _, storeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("store_count=", storeCount), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: storeCount}, func(s *scenario.Scenario) {
+				downStore := s.FindLeader("a")
+				downStore.Kill()
+				s.SetValues("value", "a")
+				leader := s.FindLeader("a")
+				for _, store := range s.ListStores() {
+					limitLinksTo(s, store, bytesPerSecond)
+				}
+				value := make([]byte, valueSize)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+				electionCount := s.SumMetric("perkv_raft_election_timeouts_total", leader)
+				s.Require(s.WriteValues(s.WithTimeout(3*valueSize/bytesPerSecond*time.Second), string(value), "a"))
+				if count := s.SumMetric("perkv_raft_election_timeouts_total", leader); count != electionCount {
+					t.Errorf("the leader has %v election timeouts: expected %v", count, electionCount)
+				}
+				s.Require(downStore.Start())
+			})
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package scenarios
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+)
+
+func TestLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
+	for name, isOutbound := range map[string]bool{"from_the_leader": true, "to_the_followers": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				leader, isStore := s.FindLeader("a"), map[string]bool{}
+				for _, store := range s.ListStores() {
+					isStore[store.Name] = true
+				}
+				s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+					isAffected := isStore[from] && isStore[to] && to != leader.Name && (from == leader.Name || !isOutbound)
+					return simnet.Action{Drop: isAffected && len(frame.Payload) > 1400}
+				})
+				value := strings.Repeat("v", 3000)
+				s.Require(s.WriteValues(s.WithTimeout(20*time.Second), value, "a"))
+				if s.TransferLeader(s.WithTimeout(3*time.Second), []byte("a"), s.FindNodeID(leader)) == nil {
+					t.Errorf("the transfer to %s succeeded: expected a refusal", leader.Name)
+				}
+				s.Require(s.WriteValues(s.WithTimeout(2*time.Second), value, "b"))
+				s.Network.SetFilter(nil)
+				waitForNoProblems(s)
+			})
+		})
+	}
+}
+
+// On TCP, each such frame blocks the connection for the frames of every group.
+func TestRetransmissionsToAStuckFollowerPause(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		follower := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
+		var lastDropTime atomic.Pointer[time.Time]
+		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+			isDropped := to == follower.Name && len(frame.Payload) > 1400
+			if isDropped {
+				lastDropTime.Store(new(time.Now()))
+			}
+			return simnet.Action{Drop: isDropped}
+		})
+		s.SetValues(strings.Repeat("v", 3000), "a")
+		s.WaitForProblem(follower.Address + " acknowledges no entries")
+		for deadline := time.Now().Add(10 * time.Second); time.Since(*lastDropTime.Load()) < 3*time.Second; {
+			if time.Sleep(100 * time.Millisecond); time.Now().After(deadline) {
+				t.Fatal("retransmissions continued for 10 s: expected a pause of 3 s")
+			}
+		}
+		s.Network.SetFilter(nil)
+		waitForNoProblems(s)
+	})
+}

@@ -18,6 +18,7 @@ import (
 type clientConnection struct {
 	queue        *sendQueue
 	abort        context.CancelCauseFunc // Nil until the handshake is complete.
+	getRoundTrip func() time.Duration    // Set with abort. It returns 0 without an estimate.
 	hasReceived  atomic.Bool             // Whether a byte arrived since the last sweep.
 	isAnswerDue  bool                    // Whether a frame was queued since a sweep last saw hasReceived.
 	silentSweeps int
@@ -141,6 +142,12 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}
 	p.mutex.Lock()
 	p.connection, p.downError, connection.abort = connection, nil, abort
+	connection.getRoundTrip = func() time.Duration {
+		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+			return readRoundTrip(tcp)
+		}
+		return 0
+	}
 	p.clearFailureLocked()
 	if current := pool.clusterID.Load(); current != clusterID {
 		connection.queue.pushControlFrame(FrameClusterID, current)

@@ -1,5 +1,7 @@
 package transport
 
+import "time"
+
 const (
 	MaxSendQueueBytes  = maxSendQueueBytes
 	MaxReplyQueueBytes = maxReplyQueueBytes
@@ -33,4 +35,11 @@ func (r Responder) GetQueueSize() int {
 func EncodeFrame(header FrameHeader) []byte {
 	frame, _ := appendFrame(nil, header, nil)
 	return frame
+}
+
+// SetRoundTrip replaces the kernel's estimate for the established connection.
+func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connection.getRoundTrip = func() time.Duration { return roundTrip }
 }

@@ -55,6 +55,10 @@ const (
 	sweepInterval   = 25 * time.Millisecond
 	sweepsPerPing   = 4
 	maxSilentSweeps = 24
+	// After a packet loss, TCP delivers nothing for several round trips, and a new connection would send a large frame
+	// again from its start. So silence may also last silentRoundTripCount round trips, up to maxCongestedSilence.
+	silentRoundTripCount = 12
+	maxCongestedSilence  = 2400 * time.Millisecond
 	// A server that receives bytes sends a pong this often, because a ping may be queued behind a large message.
 	pongInterval = 100 * time.Millisecond
 	// The first bytes after idleDuration get no pong. In a large cluster most requests follow such a pause, and their

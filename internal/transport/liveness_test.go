@@ -42,6 +42,23 @@ func TestSilentServerFailsCallsAndRecovers(t *testing.T) {
 	}
 }
 
+func TestSilenceTimeoutGrowsWithTheRoundTrip(t *testing.T) {
+	const tolerance = 100 * time.Millisecond
+	for roundTrip, expectedTimeout := range map[time.Duration]time.Duration{
+		10 * time.Millisecond: 600 * time.Millisecond, 100 * time.Millisecond: 1200 * time.Millisecond,
+		time.Second: 2400 * time.Millisecond,
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			requireNoError(t, callEcho(t, f.peer, "a", 0))
+			f.peer.SetRoundTrip(roundTrip)
+			f.network.BlockLink("client", "server")
+			start := time.Now()
+			requireCode(t, callEcho(t, f.peer, "b", 0), pb.Code_CODE_OUTCOME_UNKNOWN, "does not answer")
+			requireElapsed(t, start, expectedTimeout-tolerance, expectedTimeout+tolerance)
+		})
+	}
+}
+
 func TestFirstDialFailsQueuedCallsAsNotSent(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.network.IsolateHost("server")
@@ -78,6 +95,14 @@ func TestSlowLinkIsNotMistakenForSilence(t *testing.T) {
 		start := time.Now()
 		requireNoError(t, callEcho(t, f.peer, strings.Repeat("a", 8<<20), 0))
 		requireElapsed(t, start, 128*time.Second, 130*time.Second)
+	})
+}
+
+func TestFrameThatArrivesInBurstsIsNotMistakenForSilence(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, callEcho(t, f.peer, "a", 0))
+		f.network.SetLink("client", "server", simnet.Link{BytesPerSecond: 15 << 10}) // One segment every 267 ms.
+		requireNoError(t, callEcho(t, f.peer, strings.Repeat("a", 64<<10), 0))
 	})
 }
 

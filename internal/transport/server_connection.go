@@ -29,9 +29,10 @@ type serverConnection struct {
 	replyMemory *semaphore.Weighted // Its part of Server.replyMemory.
 
 	// Only the reader goroutine uses these.
-	clusterID    uint64
-	lastPongTime time.Time
-	lastReadTime time.Time
+	clusterID       uint64
+	lastPongTime    time.Time
+	lastReadTime    time.Time
+	hasPartialFrame bool // A pause is then a slow link, and no reply will prove liveness.
 
 	mutex sync.Mutex
 	queue *sendQueue
@@ -80,7 +81,7 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 func (c *serverConnection) acknowledgeProgress() {
 	c.pacing.recordRead()
 	now := time.Now()
-	if now.Sub(c.lastReadTime) >= idleDuration {
+	if now.Sub(c.lastReadTime) >= idleDuration && !c.hasPartialFrame {
 		c.lastPongTime = now
 	}
 	c.lastReadTime = now
@@ -97,6 +98,7 @@ func (c *serverConnection) acknowledgeProgress() {
 }
 
 func (c *serverConnection) reportPartialFrame(header FrameHeader, prefix []byte) {
+	c.hasPartialFrame = true
 	observe := c.server.observers[header.Method].Load()
 	if observe != nil && header.Kind == FrameMessage && c.authorizeFrame(header) == nil {
 		(*observe)(prefix)
@@ -104,6 +106,7 @@ func (c *serverConnection) reportPartialFrame(header FrameHeader, prefix []byte)
 }
 
 func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error {
+	c.hasPartialFrame = false
 	switch header.Kind {
 	case FrameRequest:
 		responder := Responder{connection: c, id: header.ID, method: header.Method}

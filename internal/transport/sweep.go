@@ -94,7 +94,8 @@ func (c *clientConnection) checkLiveness(hasCalls bool) bool {
 		c.silentSweeps, c.isAnswerDue = 0, hasCalls
 	case c.isAnswerDue:
 		c.silentSweeps++
-		if c.silentSweeps >= maxSilentSweeps {
+		if c.silentSweeps >= maxSilentSweeps &&
+			time.Duration(c.silentSweeps)*sweepInterval >= min(silentRoundTripCount*c.getRoundTrip(), maxCongestedSilence) {
 			c.abort(errSilentServer)
 		} else if c.silentSweeps%sweepsPerPing == 0 {
 			c.queue.pushControlFrame(FramePing, 0)

@@ -1,6 +1,10 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // DiskState says how much of its space a node has left. Nodes exchange it in their heartbeats.
 type DiskState uint32
@@ -91,8 +95,9 @@ func (f *follower) isSpared() bool {
 	g := f.group
 	firstIndex, _ := g.log.FirstIndex()
 	return g.hasFollowerQuorum(g.voters, func(other *follower) bool {
-		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 &&
-			other.match != 0 && other.match+1 >= firstIndex
+		// A follower has no match index until its first answer in a term.
+		canAppend := other.match+1 >= firstIndex || other.match == 0 && !slices.Contains(g.listPausedFollowers(), other.replicaID)
+		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && canAppend
 	})
 }
 

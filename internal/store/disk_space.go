@@ -17,7 +17,9 @@ import (
 const (
 	spaceCheckInterval = 100 * time.Millisecond
 	// spendingFactor covers a recent entry, which takes space in the log and in a table.
-	spendingFactor    = 2
+	spendingFactor = 2
+	// burstFactor limits a burst of entries to a quarter of the space. With its tables, it takes half.
+	burstFactor       = 3
 	maxSmallEntrySize = 64 << 10
 	// A log of the reserve's size has reserveSegmentCount segments.
 	reserveSegmentCount = 16
@@ -44,7 +46,7 @@ func (s *store) getDiskState() multiraft.DiskState {
 	b, isFull, halfReserveSize := &s.budget, s.isDiskFull.Load(), s.directory.GetReserveSize()/2
 	spendableSize := b.spendableSize.Load()
 	// Between two checks, the backlog of a follower can take the whole reserve of a disk that was not full.
-	switch remainingSize := spendableSize - b.spentSize.Load() - b.uncheckedSize.Load(); {
+	switch remainingSize := spendableSize - b.spentSize.Load() - burstFactor*b.uncheckedSize.Load(); {
 	case remainingSize <= 0, !isFull && remainingSize <= halfReserveSize:
 		return multiraft.DiskExhausted
 	case isFull && spendableSize < halfReserveSize:
@@ -63,9 +65,14 @@ func (s *store) spendSpace(size int64) {
 	s.budget.uncheckedSize.Add(size)
 }
 
-// hasSpace implements multiraft.Config.HasSpace. Small entries, such as commits, may take the rest of the ballast.
+// hasSpace implements multiraft.Config.HasSpace. Small entries, such as commits, may take the rest of the ballast. A large
+// one leaves space for its flush. After other entries, it also leaves the reserve, and otherwise waits for the next checks.
 func (s *store) hasSpace(size int64) bool {
-	return size <= maxSmallEntrySize || spendingFactor*s.budget.uncheckedSize.Load()+size <= s.budget.spendableSize.Load()
+	spendableSize, uncheckedSize := s.budget.spendableSize.Load(), s.budget.uncheckedSize.Load()
+	if uncheckedSize > maxSmallEntrySize && !s.isDiskFull.Load() {
+		spendableSize -= s.directory.GetReserveSize()
+	}
+	return size <= maxSmallEntrySize || spendingFactor*(uncheckedSize+size) <= spendableSize
 }
 
 func (s *store) checkDiskSpace() {

@@ -171,5 +171,12 @@ func TestConcurrentLargeWritesLeaveRoomForDeletes(t *testing.T) {
 				index++
 			}
 		}
+		for errors.Is(s.WriteValues(s.Context, "resumed", "a"), client.ErrDiskFull) {
+			time.Sleep(time.Second)
+		}
+		s.Require(s.Context.Err())
+		for _, store := range s.ListStores() {
+			store.SetDiskCapacity(0) // One store may have been left behind.
+		}
 	})
 }

@@ -179,6 +179,10 @@ func (g *Group) handleLeaderTick() bool {
 		g.stepDown()
 		return true
 	}
+	if g.isStalledBeforeApply() {
+		g.stepDown()
+		return true
+	}
 	if g.isStuckLeader() {
 		g.stepDownAndAbstain()
 		return true

@@ -1,0 +1,22 @@
+# Cost of the fixes since 68fe341
+
+Each bug's file has its cost in requests, syncs, formats and availability. These are the totals under load: 68fe341 and a later commit in
+turn, three runs each, built without cgo, on an otherwise idle virtual machine of 32 vCPUs (AMD EPYC) whose host has other tenants.
+
+| Measurement | Later commit | 68fe341 | Later |
+| --- | --- | --- | --- |
+| Transfers/s in a closed loop | 3caca6c | 14,588, 20,325, 18,068 | 21,110, 20,079, 17,194 |
+| Server CPU for each, in us | 3caca6c | 970, 778, 787 | 766, 787, 794 |
+| Longest gap after SIGKILL of a store, in ms | 26a1955 | 833, 889, 793 | 813, 809, 1,027 |
+| The same for meta's leader | 26a1955 | 840, 745, 864 | 762, 829, 900 |
+| Slowest call of a rolling restart at 7,500 transfers/s, in ms | 563c975 | 733, 194, 715 | 226, 706, 124 |
+
+No difference exceeds the variation between runs. Large values, scans and the front ends were not measured.
+
+```sh
+perkv cluster start --directory data --no-gateway
+perkv bench wallet --duration 15s --skew merchant --wallet-count 200000
+measure() { go test ./test/faults -v -measure -skew merchant -wallet-count 50000 "$@"; }
+measure -run FailoverServes/SIGKILL -rate 4000 -max-procs 4
+measure -run RollingRestartCauses -rate 7500
+```

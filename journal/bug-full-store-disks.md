@@ -30,8 +30,9 @@
   log and about 640 tables. The heartbeat has a new field.
 - **Remaining:** a store that is much smaller than the others, and has fallen behind by more than fits, needs more space or a replacement.
   In a simulated cluster with one disk of 24 MiB, deleting every row freed that store unaided in 27 of 29 runs. With three such disks, filled
-  within 0.2 s, one store stayed full and behind in 3 of 240 runs, while deletes and writes resumed on the others. No test requires
-  that recovery.
+  within 0.2 s, one store stayed full and behind in 3 of 240 runs, while deletes and writes resumed on the others. That recovery is an
+  expected failure in `TestOneFullFollowerFreesItsSpaceAfterDeletes` and `TestConcurrentLargeWritesLeaveRoomForDeletes`.
+  They did not show the bug in 60 and 120 runs, nor did 20 runs with more rows or with the store stopped during the deletes.
 - **Test:** `TestFullFollowersStopWritesAndDeletesFreeTheirSpace`, `TestOneFullFollowerKeepsItsReserveAndCatchesUp`,
   `TestConcurrentLargeWritesLeaveRoomForDeletes`, `TestDiskThatRefusesFilesCountsAsFull`, `TestNodesWaitForDiskSpaceInsteadOfExiting`,
   `TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace`, `TestDiskWithoutInodesIsFullUntilSomeAreFreed`,

@@ -7,6 +7,6 @@
   A takes only if its own log contains that entry. A applies the rest and campaigns.
 - **Rejected:** a leader without a state machine does not know its voters.
 - **Remaining:** C must have reached the start of A's log, and every committed split in it. Otherwise the range has lost two of
-  three replicas, and stays unavailable.
+  three replicas, and stays unavailable. `TestQuarantinedReplicaIsElectedDespiteALaggingPeer` reports both as expected failures.
 - **Cost:** a new field in the first message of a snapshot.
 - **Test:** `TestQuarantinedReplicaWithTheLongestLogIsElected`.

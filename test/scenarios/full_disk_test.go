@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/testcluster"
 )
@@ -20,6 +21,8 @@ const (
 	minAvailableSize = smallDiskSize / 20 / 10
 	keySize, rowSize = 64, 1024
 	pageRowCount     = 64
+
+	fullStoreBugDescription = "a full store that has fallen behind does not always free its space after deletes"
 )
 
 // runOnSmallDisks runs script on three stores with the given capacities, and with ranges of 512 KiB.
@@ -81,6 +84,21 @@ func requireReserves(s *scenario.Scenario) {
 	}
 }
 
+// checkStoresRecover returns an error unless, within recoveryTimeout, no disk is full and all replicas are consistent.
+func checkStoresRecover(s *scenario.Scenario) error {
+	for ctx := s.WithTimeout(recoveryTimeout); ; time.Sleep(time.Second) {
+		var err error
+		if fullCount := s.SumMetric("perkv_store_is_disk_full", s.ListStores()...); fullCount > 0 {
+			err = fmt.Errorf("full_store_count=%.0f after timeout=%v: expected 0", fullCount, recoveryTimeout)
+		} else {
+			err = s.CheckAllRanges(ctx)
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 // The leaders move to the larger disk, so only the followers are full. The final checks require that no disk is full.
 func TestFullFollowersStopWritesAndDeletesFreeTheirSpace(t *testing.T) {
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, 2 * smallDiskSize}, func(s *scenario.Scenario) {
@@ -119,6 +137,22 @@ func TestOneFullFollowerKeepsItsReserveAndCatchesUp(t *testing.T) {
 	})
 }
 
+// The bug is intermittent, so most runs log an unexpected pass.
+func TestOneFullFollowerFreesItsSpaceAfterDeletes(t *testing.T) {
+	var violation error
+	runOnSmallDisks(t, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
+		pageCount := changePagesUntilDiskFull(s, smallDiskSize/(pageRowCount*rowSize), false)
+		for page := 0; page < pageCount && violation == nil; page++ {
+			violation = changePage(s, page, true)
+		}
+		if violation == nil {
+			violation = checkStoresRecover(s)
+		}
+		s.T.SkipNow() // Omits the final checks, which require a healthy cluster.
+	})
+	knownbug.ExpectFailure(t, fullStoreBugDescription, violation)
+}
+
 // File creation fails although bytes are available, as without inodes or above a quota.
 func TestDiskThatRefusesFilesCountsAsFull(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -151,6 +185,7 @@ func TestNodesWaitForDiskSpaceInsteadOfExiting(t *testing.T) {
 }
 
 func TestConcurrentLargeWritesLeaveRoomForDeletes(t *testing.T) {
+	var violation error
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		const keyCount = 128
 		getKey := func(index int) string { return fmt.Sprintf("%c%d", 'a'+index%6, index) }
@@ -175,8 +210,10 @@ func TestConcurrentLargeWritesLeaveRoomForDeletes(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		s.Require(s.Context.Err())
+		violation = checkStoresRecover(s)
 		for _, store := range s.ListStores() {
 			store.SetDiskCapacity(0) // One store may have been left behind.
 		}
 	})
+	knownbug.ExpectFailure(t, fullStoreBugDescription, violation) // The bug is intermittent.
 }

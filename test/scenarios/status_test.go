@@ -196,7 +196,10 @@ func TestDeadStoresLeadNothingAndGetNoRefusedAdvice(t *testing.T) {
 		}
 		leader := s.FindLeader("a")
 		leaderID, follower := s.FindNodeID(leader), scenario.ExcludeNodes(s.ListStores(), leader)[0]
-		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.HottestRanges) > 0 })
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+			s.SetValues("value", "a") // Load is sampled at random, so no fixed write count is sure to show.
+			return len(status.HottestRanges) > 0
+		})
 		leader.Kill()
 		follower.Kill()
 		status := s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return hasProblem(status, leader.Address+" is down") })

@@ -97,7 +97,7 @@ type rangeHealth struct {
 func (l *leader) getRangeHealth(current state.State, stores []storeView) rangeHealth {
 	isReliable := map[kv.NodeID]bool{}
 	for _, store := range stores {
-		isReliable[store.NodeID] = store.isReplicating()
+		isReliable[store.NodeID] = store.IsReplicating()
 	}
 	health := rangeHealth{Summary: l.directory.GetSummary(int(current.GetSettings().ReplicaCount), isReliable)}
 	health.unavailable = slices.DeleteFunc(l.directory.ListAllRanges(), l.getAvailability(stores).isAvailable)

@@ -21,6 +21,9 @@ const (
 	// was slow or full.
 	catchUpDelayMs   = 2000
 	diskFaultDelayMs = 10_000
+	// A store receives no replicas for stuckVoterDelayMs after the last report of a stuck voter. Each change of a leader
+	// interrupts the reports, as does the loss of a store, which is when repairs need them.
+	stuckVoterDelayMs = 30_000
 	// A process that sends heartbeats for less than stableRunMs has had a short run.
 	stableRunMs = 10_000
 )
@@ -197,11 +200,6 @@ func (l *leader) listStores(current state.State) []storeView {
 	return views
 }
 
-// isReplicating reports whether the store's replicas count toward the replica count.
-func (v storeView) isReplicating() bool {
-	return v.IsUp && !v.isInCrashLoop() && !v.statistics.GetIsStalled() && !v.hasStuckVoter
-}
-
 // setPlacement derives what the planner may do with the store.
 func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	silenceMs, statistics := v.getSilenceMs(uptimeMs), v.statistics
@@ -217,12 +215,16 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	if v.hasStuckVoter = uptimeMs < v.stuckUntilUptimeMs; v.stallUptimeMs != 0 {
 		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.stallUptimeMs))
 	}
+	v.IsFaulty = v.isInCrashLoop() || statistics.GetIsStalled() || v.hasStuckVoter
 	v.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
 	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs)
 	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping()
 	v.EvictsLeaders = v.IsLeaving || isImpaired
 	isReachable := v.hasAnsweredProbe || v.isFailingProbes() && statistics.GetReachablePeerCount() > 0
 	v.AcceptsRepairs = v.IsUp && statistics != nil && faultMs < suspectDelayMs && isReachable && !isImpaired
-	v.AcceptsReplicas = v.AcceptsRepairs && v.hasAnsweredProbe && !v.IsLeaving
+	v.AcceptsReplicas = v.AcceptsRepairs && v.hasAnsweredProbe && !v.IsLeaving && !v.IsFaulty
 	v.AcceptsLeaders = v.AcceptsReplicas && uptimeMs >= v.leaderUptimeMs
+	if v.stuckUntilUptimeMs != 0 && uptimeMs < v.stuckUntilUptimeMs+stuckVoterDelayMs {
+		v.AcceptsReplicas = false
+	}
 }

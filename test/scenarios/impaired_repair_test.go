@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
@@ -58,7 +57,9 @@ func TestLostVoterIsRepairedWhileAnotherIsStalled(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.ExpectFailure(t, "an impaired leaving voter blocks the repair of a lost voter", violation)
+	if violation != nil {
+		t.Fatal(violation)
+	}
 }
 
 func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
@@ -82,7 +83,9 @@ func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
 			return hasStuckReplica(key) || !slices.Contains(s.ListReplicaStores(key), lost)
 		})
 		lost.Kill()
-		for deadline := time.Now().Add(repairTimeout); isVoterOfAnyRange(s, lostID); sleepOneSecond() {
+		hasLostReplica := func(key string) bool { return slices.Contains(s.ListReplicaStores(key), lost) }
+		for deadline := time.Now().Add(repairTimeout); slices.ContainsFunc(keys, hasLostReplica); {
+			sleepOneSecond()
 			if index := slices.IndexFunc(keys, hasStuckReplica); index >= 0 {
 				return fmt.Errorf("range of key=%q has a new replica on %s: expected the healthy target", keys[index], stuck.Name)
 			}
@@ -90,7 +93,11 @@ func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
 				return fmt.Errorf("node_id=%d is still a voter after %s", lostID, repairTimeout)
 			}
 		}
+		s.Network.SetFilter(nil) // Until then, a range with a lost and a stuck voter has no quorum for a repair.
+		waitForRepair(s, lostID, sleepOneSecond)
 		return nil
 	})
-	knownbug.ExpectFailure(t, "repairs select a store that acknowledges no entries", violation)
+	if violation != nil {
+		t.Fatal(violation)
+	}
 }

@@ -31,9 +31,12 @@ type Store struct {
 	IsLeaving       bool // Draining, replaced, or down for longer than the repair delay.
 	IsReplaced      bool // Another store has taken its address.
 	AcceptsReplicas bool
-	AcceptsRepairs  bool // It takes a replica that no other store can take, even if it is draining or meta cannot dial it.
+	AcceptsRepairs  bool // It takes a replica that no other store can take, even if it is draining, faulty or undialable.
 	AcceptsLeaders  bool
 	EvictsLeaders   bool // The store must hand over the ranges that it leads.
+	// IsFaulty means that the store's replicas do not count although it is up: it is stalled, is in a crash loop, or
+	// acknowledges no entries.
+	IsFaulty bool
 	// IsProvisional means that the store may be running on an empty directory in place of its predecessor's, whose
 	// return would stop it.
 	IsProvisional bool
@@ -44,6 +47,12 @@ type Store struct {
 	// LeaderPenalty is added to the store's leader score, as a fraction of the mean score. Executor.RunRound sets it.
 	LeaderPenalty float64
 }
+
+// IsReplicating reports whether the store's replicas count toward the replica count.
+func (s Store) IsReplicating() bool { return s.IsUp && !s.IsFaulty }
+
+// isLost reports whether the store's replicas need a repair.
+func (s Store) isLost() bool { return s.IsLeaving && !s.IsReplicating() }
 
 // Cluster is the input of Plan, which does not modify it.
 type Cluster struct {

@@ -274,6 +274,38 @@ func TestRepairIgnoresZonesIfNoOtherTargetExists(t *testing.T) {
 	s.checkVoters(2)
 }
 
+// Stores 1 to 5 are the voters, and store 6 is the only target.
+func TestRepairWithOneTargetReplacesTheWorstVoter(t *testing.T) {
+	// In ascending order of severity: draining, draining with a slow disk, stalled, down, replaced.
+	leaving := []Store{{IsUp: true, AcceptsRepairs: true}, {IsUp: true}, {IsUp: true, IsFaulty: true}, {}, {IsReplaced: true}}
+	for index := 2; index < len(leaving); index++ {
+		for _, kept := range leaving[:index] {
+			s, worst := newSimulation(t, 6, 1), leaving[index]
+			s.ReplicaCount = 5
+			s.addRanges(1, 0, 1, 2, 3, 4, 5)
+			worst.NodeID, worst.IsLeaving, kept.NodeID, kept.IsLeaving = 4, true, 5, true
+			s.Stores[3], s.Stores[4] = worst, kept
+			if actions := Plan(&s.Cluster); len(actions) != 1 || !slices.Equal(actions[0].Steps, []Step{{6, 4}}) {
+				t.Errorf("worst=%+v, kept=%+v: actions=%+v, expected store 6 to replace store 4", worst, kept, actions)
+			}
+		}
+	}
+}
+
+func TestRepairSelectsAFaultyStoreLast(t *testing.T) {
+	s := newSimulation(t, 6, 1)
+	s.addRanges(1, 0, 1, 2, 3)
+	s.stopStore(3, true)
+	s.Stores[3] = Store{NodeID: 4, IsUp: true, AcceptsRepairs: true, IsFaulty: true}
+	s.Stores[4] = Store{NodeID: 5, IsUp: true, AcceptsRepairs: true, IsLeaving: true}
+	for _, targetID := range []kv.NodeID{6, 5, 4} {
+		if actions := Plan(&s.Cluster); len(actions) != 1 || !slices.Equal(actions[0].Steps, []Step{{targetID, 3}}) {
+			t.Errorf("actions=%+v, expected store %d to replace store 3", actions, targetID)
+		}
+		s.stopStore(targetID, false)
+	}
+}
+
 func TestSurplusVotersAndLeftoverLearnersAreRemoved(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	s.addRanges(1, 0, 1, 2, 3, 4)

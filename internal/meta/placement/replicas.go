@@ -47,7 +47,7 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 		isAvailable := store.AcceptsReplicas && (!query.isOptional || p.hasCopyBudget(nodeID, ReasonBalance))
 		isAvailable = (isAvailable || query.includesDraining && store.AcceptsRepairs) &&
 			!slices.Contains(query.excluded, nodeID)
-		isAdmitted := !store.IsLeaving || query.includesDraining && store.AcceptsRepairs
+		isAdmitted := !store.IsLeaving || query.includesDraining && store.AcceptsRepairs && !store.isLost()
 		if isAdmitted && (isAvailable || slices.Contains(query.current, nodeID)) {
 			p.candidates = append(p.candidates, nodeID)
 		}
@@ -153,7 +153,7 @@ func (p *planner) diagnoseVoters(voters []kv.NodeID) (reason Reason, upCount int
 			upCount++
 		}
 		switch {
-		case store.IsLeaving && !store.IsUp:
+		case store.isLost():
 			reason = ReasonRepair
 		case store.IsLeaving:
 			reason = min(reason, ReasonDrain)
@@ -283,22 +283,34 @@ func (p *planner) selectReachableVoters(state *rangeState, reason Reason, query 
 }
 
 // selectFallbackVoters is selectReachableVoters for a repair that has too few targets. It admits more provisional stores,
-// which would otherwise wait for each other's predecessors to leave. Then it replaces only some of the lost voters.
+// which would otherwise wait for each other's predecessors to leave. Then it keeps some of the leaving voters.
 func (p *planner) selectFallbackVoters(state *rangeState, query voterQuery) (voters []kv.NodeID, leader kv.NodeID) {
 	if p.isEveryRangeAvailable() {
 		query.provisionalLimit = p.replicaCount
 	}
-	var lost []kv.NodeID // The first are kept: those that are the most likely to return.
+	var impaired, faulty, down, replaced []kv.NodeID // The voters that selectVoters never admits.
 	for _, nodeID := range state.voters {
-		if store := p.getStore(nodeID); store.IsReplaced {
-			lost = append(lost, nodeID)
-		} else if store.IsLeaving && !store.IsUp {
-			lost = slices.Insert(lost, 0, nodeID)
+		switch store := p.getStore(nodeID); {
+		case !store.IsLeaving:
+		case store.IsReplaced:
+			replaced = append(replaced, nodeID)
+		case !store.IsUp:
+			down = append(down, nodeID)
+		case store.IsFaulty:
+			faulty = append(faulty, nodeID)
+		case !store.AcceptsRepairs:
+			impaired = append(impaired, nodeID)
 		}
 	}
-	for query.omittedCount = range min(len(lost), p.replicaCount) {
+	leaving := slices.Concat(impaired, faulty, down, replaced) // The first are kept: they are the most likely to serve.
+	// The repair replaces at least one of them, unless it adds a missing voter.
+	maxKeptCount := len(leaving) - 1
+	if len(state.voters) < p.replicaCount {
+		maxKeptCount++
+	}
+	for query.omittedCount = range min(maxKeptCount+1, p.replicaCount) {
 		if voters, leader = p.selectReachableVoters(state, ReasonRepair, query); voters != nil {
-			return slices.Sorted(slices.Values(append(voters, lost[:query.omittedCount]...))), leader
+			return slices.Sorted(slices.Values(append(voters, leaving[:query.omittedCount]...))), leader
 		}
 	}
 	return nil, 0
@@ -313,7 +325,7 @@ func (p *planner) checkAvailability() bool {
 }
 
 // selectRepairVoters returns the sorted voters for state, or nil. In a repair, redundancy matters more than the layout,
-// then the zones, and then the progress of a drain.
+// then the zones, and then the progress of a drain. A faulty store is the last choice.
 func (p *planner) selectRepairVoters(state *rangeState, reason Reason, query voterQuery) []kv.NodeID {
 	voters, _ := p.selectGroupVoters(query, state.replicaWeight+repairCopyPenalty*p.meanReplicaScore)
 	if voters != nil || reason != ReasonRepair {
@@ -322,10 +334,16 @@ func (p *planner) selectRepairVoters(state *rangeState, reason Reason, query vot
 	for ; voters == nil && query.zoneLimit <= p.replicaCount; query.zoneLimit++ {
 		voters, _ = p.selectVoters(p.nodeIDs, query)
 	}
-	if query.includesDraining = true; voters == nil {
+	query.includesDraining = true
+	for _, includesFaulty := range []bool{false, true} {
+		if voters != nil {
+			break
+		}
 		var nodeIDs []kv.NodeID
 		for _, store := range p.cluster.Stores {
-			nodeIDs = append(nodeIDs, store.NodeID)
+			if includesFaulty || !store.IsFaulty || slices.Contains(query.current, store.NodeID) {
+				nodeIDs = append(nodeIDs, store.NodeID)
+			}
 		}
 		voters, _ = p.selectVoters(nodeIDs, query)
 	}

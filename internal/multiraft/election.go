@@ -43,7 +43,8 @@ func (g *Group) getRankDelay() int {
 		if p == nil {
 			break
 		}
-		if p.getStatus()&^ignoredFaults == 0 && p.nodeID != kv.GetNodeID(g.leaderID) {
+		isDelayed := p.getStatus()&^ignoredFaults != 0 || ignoredFaults == 0 && p.wasStuckLeader.Load()
+		if !isDelayed && p.nodeID != kv.GetNodeID(g.leaderID) {
 			delay += rankTicks
 		}
 	}

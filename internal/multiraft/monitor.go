@@ -189,7 +189,6 @@ func (h *Host) IsDiskSlow() bool {
 }
 
 // isAvoidingLeadership reports whether healthy voters should lead in preference to this node.
-func (h *Host) isAvoidingLeadership() bool { return h.isResigning.Load() || h.isUnfitToLead() }
-
-// isUnfitToLead is what peers see as peerDiskSlow.
-func (h *Host) isUnfitToLead() bool { return h.isDiskSlow.Load() || h.stuckLeaderTicks.Load() > 0 }
+func (h *Host) isAvoidingLeadership() bool {
+	return h.isResigning.Load() || h.isDiskSlow.Load() || h.wasStuckLeader()
+}

@@ -35,6 +35,7 @@ type peer struct {
 	incarnation       atomic.Uint64
 	isDisconnected    atomic.Bool   // From the last heartbeat. It is no peerStatus, because it must not affect elections.
 	isCatchingUp      atomic.Bool   // Likewise.
+	wasStuckLeader    atomic.Bool   // From the last heartbeat. It is no peerStatus, because the fault may have healed.
 	isHeard           atomic.Bool   // A frame has arrived since the monitoring began.
 	isWatched         atomic.Bool   // See SetWatchedPeers.
 	diskState         atomic.Uint32 // From the last heartbeat.
@@ -196,6 +197,7 @@ func (h *Host) receiveHeartbeat(p *peer, f frame) error {
 	p.reportedStatus.Store(uint32(status))
 	p.isDisconnected.Store(heartbeat.IsDisconnected)
 	p.isCatchingUp.Store(heartbeat.IsCatchingUp)
+	p.wasStuckLeader.Store(heartbeat.WasStuckLeader)
 	p.diskState.Store(heartbeat.DiskState)
 	return nil
 }
@@ -204,7 +206,7 @@ func (p *peer) sendHeartbeat() {
 	body, _ := (&pb.RaftHeartbeat{
 		NeedsHeartbeats: p.isNeeded(), IsReceiverSilent: p.isSilent(),
 		IsReceivingSlowly: p.progress.toleratedTicks.Load() > 0,
-		IsStalled:         p.host.isStalled.Load(), IsDiskSlow: p.host.isUnfitToLead(),
+		IsStalled:         p.host.isStalled.Load(), IsDiskSlow: p.host.isDiskSlow.Load(), WasStuckLeader: p.host.wasStuckLeader(),
 		IsResigning: p.host.isResigning.Load(), IsDisconnected: p.host.isDisconnected.Load(),
 		IsCatchingUp: p.host.isCatchingUp(), ReceiverPosition: p.getPosition(), DiskState: uint32(p.host.getDiskState()),
 	}).MarshalVT()

@@ -9,6 +9,7 @@ const (
 	// abstentionTicks delay the former leader's campaign, which it would win with the longest log.
 	abstentionTicks = 100
 	// stuckLeaderHoldTicks is the time for which the node then refuses transfers, so that balancing does not undo the change.
+	// It still succeeds a leader that has a fault and no other successor.
 	stuckLeaderHoldTicks = 3000
 )
 
@@ -36,6 +37,8 @@ func (g *Group) isStuckLeader() bool {
 		return f.isResponsive() && !f.isUninitialized && f.peer.getStatus()&peerStalled == 0
 	}))
 }
+
+func (h *Host) wasStuckLeader() bool { return h.stuckLeaderTicks.Load() > 0 }
 
 func (g *Group) stepDownAndAbstain() {
 	g.host.logger.Warn("stepping down because no quorum acknowledges entries", "group_id", g.id, "term", g.term)

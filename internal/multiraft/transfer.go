@@ -9,7 +9,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// findSuccessor returns the most advanced incoming voter whose node has none of the given faults, or nil.
+// findSuccessor returns the best incoming voter whose node has none of the given faults, or nil.
 func (g *Group) findSuccessor(faults peerStatus, mustBeConnected bool) *follower {
 	var best *follower
 	count := uint64(len(g.leader.followers))
@@ -17,11 +17,18 @@ func (g *Group) findSuccessor(faults peerStatus, mustBeConnected bool) *follower
 		f := g.leader.followers[(g.id%count+i)%count]
 		if f.peer.getStatus()&(faults|peerUnreachable|peerResigning|peerStalled) == 0 &&
 			(!mustBeConnected || !f.peer.isDisconnected.Load()) &&
-			slices.Contains(g.membership.Voters, f.replicaID) && (best == nil || f.match > best.match) {
+			slices.Contains(g.membership.Voters, f.replicaID) && (best == nil || f.isBetterSuccessor(best)) {
 			best = f
 		}
 	}
 	return best
+}
+
+func (f *follower) isBetterSuccessor(other *follower) bool {
+	if wasStuck := f.peer.wasStuckLeader.Load(); wasStuck != other.peer.wasStuckLeader.Load() {
+		return !wasStuck
+	}
+	return f.match > other.match
 }
 
 // yieldLeadership starts a transfer if this replica should not lead, and reports whether it has a successor.
@@ -97,7 +104,7 @@ func (g *Group) TransferLeadership(ctx context.Context, nodeID kv.NodeID) error 
 			if target == nil || !slices.Contains(g.membership.Voters, target.replicaID) {
 				return false, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d is no voter of group_id=%d", nodeID, g.id)
 			}
-			if target.peer.getStatus() != 0 {
+			if target.peer.getStatus() != 0 || target.peer.wasStuckLeader.Load() {
 				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d is unreachable or refuses leadership", nodeID)
 			}
 			if !target.peer.isCatchingUp.Load() {

@@ -36,6 +36,7 @@ type RaftHeartbeat struct {
 	IsCatchingUp      bool                   `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                // The sender has just restarted, or one of its voters is far behind its leader.
 	IsReceivingSlowly bool                   `protobuf:"varint,9,opt,name=is_receiving_slowly,json=isReceivingSlowly,proto3" json:"is_receiving_slowly,omitempty"` // The sender's answers wait for a large frame from the receiver, which is arriving.
 	DiskState         uint32                 `protobuf:"varint,10,opt,name=disk_state,json=diskState,proto3" json:"disk_state,omitempty"`                          // A multiraft.DiskState.
+	WasStuckLeader    bool                   `protobuf:"varint,11,opt,name=was_stuck_leader,json=wasStuckLeader,proto3" json:"was_stuck_leader,omitempty"`         // The sender recently stepped down because its entries reached no quorum.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -138,6 +139,13 @@ func (x *RaftHeartbeat) GetDiskState() uint32 {
 		return x.DiskState
 	}
 	return 0
+}
+
+func (x *RaftHeartbeat) GetWasStuckLeader() bool {
+	if x != nil {
+		return x.WasStuckLeader
+	}
+	return false
 }
 
 // RaftPositionRequest asks which position of from_node_id the receiver remembers.
@@ -595,7 +603,7 @@ var File_perkvpb_raft_proto protoreflect.FileDescriptor
 
 const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xb3\x03\n" +
+	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xdd\x03\n" +
 	"\rRaftHeartbeat\x12)\n" +
 	"\x10needs_heartbeats\x18\x01 \x01(\bR\x0fneedsHeartbeats\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12\x1d\n" +
@@ -610,7 +618,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x13is_receiving_slowly\x18\t \x01(\bR\x11isReceivingSlowly\x12\x1d\n" +
 	"\n" +
 	"disk_state\x18\n" +
-	" \x01(\rR\tdiskState\"\x9a\x01\n" +
+	" \x01(\rR\tdiskState\x12(\n" +
+	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\"\x9a\x01\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +

@@ -36,6 +36,7 @@ func (m *RaftHeartbeat) CloneVT() *RaftHeartbeat {
 	r.IsCatchingUp = m.IsCatchingUp
 	r.IsReceivingSlowly = m.IsReceivingSlowly
 	r.DiskState = m.DiskState
+	r.WasStuckLeader = m.WasStuckLeader
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -216,6 +217,9 @@ func (this *RaftHeartbeat) EqualVT(that *RaftHeartbeat) bool {
 		return false
 	}
 	if this.DiskState != that.DiskState {
+		return false
+	}
+	if this.WasStuckLeader != that.WasStuckLeader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -454,6 +458,16 @@ func (m *RaftHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasStuckLeader {
+		i--
+		if m.WasStuckLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.DiskState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskState))
@@ -998,6 +1012,9 @@ func (m *RaftHeartbeat) SizeVT() (n int) {
 	if m.DiskState != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskState))
 	}
+	if m.WasStuckLeader {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1402,6 +1419,26 @@ func (m *RaftHeartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasStuckLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasStuckLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2624,6 +2661,26 @@ func (m *RaftHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasStuckLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasStuckLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

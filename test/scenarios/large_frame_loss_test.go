@@ -59,3 +59,25 @@ func TestRetransmissionsToAStuckFollowerPause(t *testing.T) {
 		waitForNoProblems(s)
 	})
 }
+
+func TestFormerStuckLeadersSucceedALeaderWithoutMeta(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		stuckLeaders := map[*testcluster.Node]bool{}
+		for len(stuckLeaders) < len(s.ListStores()) {
+			leader := s.FindLeader("a")
+			stuckLeaders[leader] = true
+			s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+				return simnet.Action{Drop: from == leader.Name && strings.HasPrefix(to, "store") && len(frame.Payload) > 1400}
+			})
+			s.SetValues(strings.Repeat("v", 3000), "a")
+			s.Network.SetFilter(nil)
+			waitForNoProblems(s)
+		}
+		leader := s.FindLeader("a")
+		for _, member := range s.ListMetaMembers() {
+			s.Network.PartitionHosts([]string{leader.Name}, []string{member.Name})
+		}
+		s.RequireDuration(4*time.Second, func() { s.SetValues("value", "a") })
+		s.Network.HealPartitions()
+	})
+}

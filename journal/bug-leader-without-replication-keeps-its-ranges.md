@@ -9,5 +9,5 @@
   other's votes and the former leader won again: in 3 of 9 runs a range was still unavailable after 30 s. With the pause, every
   range served within 21 s in 8 of 9 runs, and after 34 s in the other.
 - **Cost:** a stuck follower resumes up to 3.5 s later after its link heals. If the fault outlasts the 5 min, balancing can return
-  ranges to the store, which stops them for another 10 s. Only stores take the samples, so the meta group's leader does not step down.
+  ranges to the store, which stops them for another 10 s.
 - **Tests:** `TestLeaderWhoseEntriesReachNoFollowerStepsDown`, `TestRetransmissionsToAStuckFollowerPause`.

@@ -164,6 +164,7 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	}
 	m.isStarted.Store(true)
 	m.goroutines.Go(func() { m.runLatencyProbes(m.ctx) })
+	m.goroutines.Go(m.sampleFollowers)
 	for retry.Sleep(ctx, watchInterval) == nil {
 		_, isDiskFull := m.server.directory.CheckSpace()
 		m.isDiskFull.Store(isDiskFull)
@@ -177,6 +178,13 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 		}
 	}
 	return nil
+}
+
+// sampleFollowers takes the samples of progress by which a leader steps down if no quorum acknowledges its entries.
+func (m *member) sampleFollowers() {
+	for retry.Sleep(m.ctx, watchInterval) == nil {
+		_, _, _ = m.host.ListServingGroups() // It fails only when the host closes.
+	}
 }
 
 // consultPeers returns the answers of the peers that have opened their logs, or an error if one knows that this

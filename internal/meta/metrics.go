@@ -41,7 +41,7 @@ func newMetrics(s *Server) *metrics {
 	addLeaderGauge("down_stores", "Stores that send no heartbeats, are unreachable, are in a crash loop or take no entries.",
 		func(l *leader) (storeCount float64) {
 			for _, store := range l.listStores(l.getState()) {
-				if !store.IsReplicating() || store.isFailingProbes() {
+				if !store.IsReplaced && (!store.IsReplicating() || store.isFailingProbes() || store.crashes.isRecurring()) {
 					storeCount++
 				}
 			}

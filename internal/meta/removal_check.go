@@ -1,10 +1,12 @@
 package meta
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -46,4 +48,25 @@ func (c *removalCheck) recordHeartbeat(heartbeat *pb.StoreHeartbeatRequest) *pb.
 		}
 	}
 	return c.request
+}
+
+func (c *removalCheck) listNodeIDs() []kv.NodeID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.request.GetNodeIds()
+}
+
+// checkReplicaTargets returns an error if a new replica on one of nodeIDs would contradict a current or a finished check.
+func (l *leader) checkReplicaTargets(ctx context.Context, nodeIDs []kv.NodeID) error {
+	if err := waitForCallback(ctx, l.ConfirmLeadership); err != nil {
+		return err
+	}
+	checkedIDs := l.removalCheck.listNodeIDs() // First, because a store leaves the check after its removal is applied.
+	for _, nodeID := range nodeIDs {
+		if slices.Contains(checkedIDs, nodeID) || l.getState().GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+				"node_id=%d is being removed: expected a store that stays in the cluster", nodeID)
+		}
+	}
+	return nil
 }

@@ -62,7 +62,12 @@ func newRoutes(current state.State, ranges []*directory.Range) []*pb.RangeRoute 
 	return routes
 }
 
-func (l *leader) getNodes(_ context.Context, request *pb.GetNodesRequest, response *pb.GetNodesResponse) error {
+func (l *leader) getNodes(ctx context.Context, request *pb.GetNodesRequest, response *pb.GetNodesResponse) error {
+	if request.IsForNewReplicas {
+		if err := l.checkReplicaTargets(ctx, request.NodeIds); err != nil {
+			return err
+		}
+	}
 	current, isListed := l.getState(), map[kv.NodeID]bool{}
 	for _, nodeID := range request.NodeIds {
 		if record := current.GetNode(nodeID); record != nil && !isListed[nodeID] {

@@ -219,6 +219,9 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
 	case store.hasStuckVoter:
 		b.addProblem("store %d at %s acknowledges no entries of some ranges, although its peers reach it: check its log and "+
 			"the MTU of the network, and keep the other stores running", nodeID, address)
+	case store.crashes.isRecurring():
+		b.addProblem("store %d at %s has crashed at least %d times, after runs of at most %s: read its log, and check the "+
+			"memory of its machine", nodeID, address, store.crashes.runCount, time.Duration(store.crashes.longestRunMs)*time.Millisecond)
 	}
 	switch {
 	case isDraining && b.UnavailableRangeCount > 0:

@@ -26,6 +26,8 @@ const (
 	stuckVoterDelayMs = 30_000
 	// A process that sends heartbeats for less than stableRunMs has had a short run.
 	stableRunMs = 10_000
+	// Crashes belong to one series if the runs between them are shorter than maxCrashIntervalMs.
+	maxCrashIntervalMs = 600_000
 )
 
 // crashLoopRunCount consecutive short runs are a crash loop.
@@ -46,12 +48,32 @@ type storeActivity struct {
 	runUptimeMs      uint64 // Of the first heartbeat after it.
 	shortRunCount    int
 	shortRunUptimeMs uint64 // When the first of the consecutive short runs began.
+	crashes          crashSeries
+}
+
+// crashSeries describes consecutive runs that ended without a graceful stop. Unlike a crash loop, it causes no repair,
+// because the store catches up between the crashes.
+type crashSeries struct {
+	runCount     int
+	longestRunMs uint64
+}
+
+func (c crashSeries) isRecurring() bool { return c.runCount >= crashLoopRunCount }
+
+// isEndedBy reports whether a process that has run for runMs shows that the store has recovered.
+func (c crashSeries) isEndedBy(runMs uint64) bool {
+	return runMs >= maxCrashIntervalMs || c.isRecurring() && runMs >= max(stableRunMs, 2*c.longestRunMs)
 }
 
 // isStarting reports whether the store has restarted and has sent no heartbeat since.
 func (a storeActivity) isStarting() bool { return a.restartUptimeMs != 0 && a.statistics == nil }
 
 func (a storeActivity) isInCrashLoop() bool { return a.shortRunCount >= crashLoopRunCount }
+
+// getRunMs returns the time between the first and the last heartbeat after a restart.
+func (a storeActivity) getRunMs() uint64 {
+	return a.contactUptimeMs - min(a.runUptimeMs, a.contactUptimeMs)
+}
 
 func (a storeActivity) getSilenceMs(uptimeMs uint64) uint64 {
 	return uptimeMs - min(a.contactUptimeMs, uptimeMs)
@@ -96,6 +118,9 @@ func (t *storeTable) recordRegistration(nodeID kv.NodeID, isRestart bool, uptime
 		activity.contactUptimeMs, activity.restartUptimeMs = previous.contactUptimeMs, uptimeMs
 		activity.leaderUptimeMs = uptimeMs + catchUpDelayMs
 		activity.shortRunCount, activity.shortRunUptimeMs = previous.shortRunCount, previous.shortRunUptimeMs
+		if activity.crashes = previous.crashes; previous.runUptimeMs != 0 && !previous.statistics.GetIsStopping() {
+			activity.crashes = crashSeries{previous.crashes.runCount + 1, max(previous.crashes.longestRunMs, previous.getRunMs())}
+		}
 		if previous.runUptimeMs != 0 && previous.contactUptimeMs < previous.runUptimeMs+stableRunMs {
 			if activity.shortRunCount++; activity.shortRunCount == 1 {
 				activity.shortRunUptimeMs = previous.runUptimeMs
@@ -125,6 +150,9 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 		activity.probeFailureCount, activity.brokenLinks = 0, nil // The silence explains them.
 	}
 	activity.contactUptimeMs, activity.statistics, activity.directoryTerm = uptimeMs, statistics, request.DirectoryTerm
+	if activity.crashes.isEndedBy(activity.getRunMs()) {
+		activity.crashes = crashSeries{}
+	}
 	if activity.stallUptimeMs = cmp.Or(activity.stallUptimeMs, uptimeMs); !statistics.IsStalled {
 		activity.stallUptimeMs = 0
 	}

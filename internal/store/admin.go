@@ -3,10 +3,10 @@ package store
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -15,12 +15,15 @@ func (s *store) serveChangeReplicas(ctx context.Context, request *pb.ChangeRepli
 	if err != nil {
 		return err
 	}
-	// This store may already have told meta that the range has no replica on that node.
-	if slices.Contains(s.reporter.removalCheck.Load().GetNodeIds(), request.AddNodeId) {
-		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
-			"node_id=%d is being removed: expected a store that stays in the cluster", request.AddNodeId)
-	}
 	if request.AddNodeId != 0 {
+		// Meta refuses a node whose removal check has begun. This store answers no later check for it during the call, which
+		// may wait before it adds the replica.
+		s.reporter.runningChanges.Store(request, request.AddNodeId)
+		defer s.reporter.runningChanges.Delete(request)
+		query := &pb.GetNodesRequest{NodeIds: []kv.NodeID{request.AddNodeId}, IsForNewReplicas: true}
+		if err := s.meta.Call(ctx, transport.MethodGetNodes, query, &pb.GetNodesResponse{}); err != nil {
+			return err
+		}
 		s.addresses.getAddress(request.AddNodeId) // Starts the look-up.
 	}
 	return view.convertAdminError(view.group.ChangeReplicas(ctx, request.AddNodeId, request.RemoveNodeId))

@@ -40,6 +40,8 @@ type reporter struct {
 	settledSpans spanReport // For a read safe point.
 	vacatedSpans spanReport // For the id of removalCheck.
 	removalCheck atomic.Pointer[pb.RemovalCheck]
+	// runningChanges maps each running ChangeReplicasRequest to its AddNodeId.
+	runningChanges sync.Map
 
 	servingRangeIDs   atomic.Pointer[[]kv.RangeID] // Nil once a heartbeat has taken them.
 	stuckPeerIDs      atomic.Pointer[[]kv.NodeID]  // Likewise.

@@ -75,6 +75,11 @@ func (s *store) answerRemovalCheck() {
 	if check == nil {
 		return
 	}
+	for _, addNodeID := range s.reporter.runningChanges.Range {
+		if slices.ContainsFunc(check.NodeIds, func(nodeID kv.NodeID) bool { return nodeID == addNodeID }) {
+			return
+		}
+	}
 	spans, err := s.listConfirmedSpans(func(view *rangeView) (bool, error) {
 		return !slices.ContainsFunc(check.NodeIds, func(nodeID kv.NodeID) bool {
 			return kv.FindReplica(view.descriptor.Membership, nodeID) != 0

@@ -668,10 +668,12 @@ func (x *LocateRangesResponse) GetRoutes() []*RangeRoute {
 }
 
 type GetNodesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The sender is about to add replicas on the nodes. The call fails if the removal of one is ending or has ended.
+	IsForNewReplicas bool `protobuf:"varint,2,opt,name=is_for_new_replicas,json=isForNewReplicas,proto3" json:"is_for_new_replicas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetNodesRequest) Reset() {
@@ -709,6 +711,13 @@ func (x *GetNodesRequest) GetNodeIds() []uint32 {
 		return x.NodeIds
 	}
 	return nil
+}
+
+func (x *GetNodesRequest) GetIsForNewReplicas() bool {
+	if x != nil {
+		return x.IsForNewReplicas
+	}
+	return false
 }
 
 type GetNodesResponse struct {
@@ -2436,9 +2445,10 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\n" +
 	"is_reverse\x18\x03 \x01(\bR\tisReverse\"I\n" +
 	"\x14LocateRangesResponse\x121\n" +
-	"\x06routes\x18\x01 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\",\n" +
+	"\x06routes\x18\x01 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\"[\n" +
 	"\x0fGetNodesRequest\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"D\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12-\n" +
+	"\x13is_for_new_replicas\x18\x02 \x01(\bR\x10isForNewReplicas\"D\n" +
 	"\x10GetNodesResponse\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\x9c\x02\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +

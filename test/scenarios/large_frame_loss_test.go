@@ -1,11 +1,14 @@
 package scenarios
 
 import (
+	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
@@ -34,6 +37,33 @@ func TestLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		timestamp := client.Timestamp(s.GetTimestamp())
+		var dropCount atomic.Int64
+		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+			isDropped := from == leader.Name && strings.HasPrefix(to, "meta") && len(frame.Payload) > 1400
+			if isDropped {
+				dropCount.Add(1)
+			}
+			return simnet.Action{Drop: isDropped}
+		})
+		var callers sync.WaitGroup
+		for index := range 64 { // Concurrent commands share an entry.
+			callers.Go(func() {
+				_ = s.Client.CreateHold(s.WithTimeout(5*time.Second), fmt.Sprintf("%0100d", index), timestamp, time.Hour)
+			})
+		}
+		callers.Wait()
+		s.Require(s.Client.CreateHold(s.WithTimeout(20*time.Second), "last", timestamp, time.Hour))
+		if s.SetValues("value", "a"); dropCount.Load() == 0 {
+			t.Error("drop_count=0: expected an entry above 1400 bytes")
+		}
+	})
 }
 
 // On TCP, each such frame blocks the connection for the frames of every group.

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -226,5 +227,88 @@ func testMoveDuringRemoval(t *testing.T, replicaCount int) {
 		sourceID := s.FindNodeID(append(scenario.ExcludeNodes(stores, leader), leader)[0]) // A follower, if there is one.
 		s.RequireCode(s.MoveReplica(s.Context, []byte("a"), sourceID, addedID), pb.Code_CODE_INVALID_ARGUMENT)
 		added.Kill()
+	})
+}
+
+func TestNoReplicaMovesToAStoreThatMissedItsRemoval(t *testing.T) {
+	scenario.Run(t, testcluster.Config{MetaCount: 1, StoreCount: 4}, func(s *scenario.Scenario) {
+		voters := s.ListReplicaStores("a")
+		removed := scenario.ExcludeNodes(s.ListStores(), voters...)[0]
+		removedID, sourceID := s.FindNodeID(removed), s.FindNodeID(scenario.ExcludeNodes(voters, s.FindLeader("a"))[0])
+		s.Network.PartitionHosts([]string{removed.Name}, listHostNames(s.ListMetaMembers()))
+		s.Require(s.RemoveNode(s.Context, removedID))
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return findStoreStatus(status, removedID) == nil })
+		sleepOneSecond() // The stores learn that the removal check has ended.
+		s.RequireCode(s.MoveReplica(s.WithTimeout(10*time.Second), []byte("a"), sourceID, removedID), pb.Code_CODE_INVALID_ARGUMENT)
+		removed.Kill()
+	})
+}
+
+func TestRemovalWaitsForAnEarlierMoveToTheStore(t *testing.T) {
+	config := testcluster.Config{MetaCount: 1, StoreCount: 3, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		leader := s.FindLeader("a")
+		others := scenario.ExcludeNodes(s.ListStores(), leader)
+		leaderID, spareID, removedID := s.FindNodeID(leader), s.FindNodeID(others[0]), s.FindNodeID(others[1])
+		moveResult := make(chan error, 1)
+		leader.HangSyncs()
+		if s.MoveReplica(s.WithTimeout(time.Second), []byte("a"), leaderID, spareID) == nil {
+			t.Error("the first move succeeded without a sync: expected an uncommitted change that blocks the second")
+		}
+		go func() { moveResult <- s.MoveReplica(s.WithTimeout(20*time.Second), []byte("a"), leaderID, removedID) }()
+		sleepOneSecond()
+		others[0].Kill()                                                                       // Only the second move can finish.
+		s.Network.PartitionHosts([]string{others[1].Name}, listHostNames(s.ListMetaMembers())) // It misses its removal.
+		s.Require(s.RemoveNode(s.Context, removedID))
+		time.Sleep(3 * time.Second)
+		leader.ResumeSyncs()
+		sleepOneSecond()
+		s.Network.HealPartitions()
+		t.Logf("move_error=%v", <-moveResult) // The drain may interrupt the move.
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return findStoreStatus(status, removedID) == nil })
+		if isVoterOfAnyRange(s, removedID) {
+			t.Fatalf("the removed node_id=%d is a voter: expected a drain before the removal", removedID)
+		}
+		others[1].Kill()
+		s.Require(others[0].Start())
+	})
+}
+
+func TestStoreThatKeepsCrashingAfterLongerRunsIsReported(t *testing.T) {
+	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
+		crashing, restarted := s.ListStores()[0], s.ListStores()[1]
+		for crashCount := 1; crashCount <= 5; crashCount++ {
+			s.Require(errors.Join(restarted.Stop(), restarted.Start()))
+			time.Sleep(5 * time.Second)
+			crashing.Kill()
+			sleepOneSecond()
+			s.Require(crashing.Start())
+			time.Sleep(15 * time.Second)
+			status, err := s.GetStatus(s.Context)
+			s.Require(err)
+			expectedCount := crashCount / 4 // Meta has not seen the start of the first run.
+			if downCount := s.SumMetric("perkv_meta_down_stores", s.ListMetaMembers()...); int(downCount) != expectedCount ||
+				len(status.Problems) != expectedCount || expectedCount > 0 && !hasProblem(status, crashing.Address+" has crashed") {
+				t.Fatalf("crash_count=%d: down_stores=%v, problems=%q: expected %d of each", crashCount, downCount, status.Problems, expectedCount)
+			}
+		}
+		waitForNoProblems(s)
+	})
+}
+
+func TestReplacedStoreDoesNotCountAsDown(t *testing.T) {
+	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
+		replacedID := s.FindNodeID(s.ListStores()[0])
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodChangeReplicas}
+		})
+		startOnEmptyDisks(s, s.ListStores()[0])
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+			return findStoreStatus(status, replacedID).State == "replaced"
+		})
+		if downCount := s.SumMetric("perkv_meta_down_stores", s.ListMetaMembers()...); downCount != 0 {
+			t.Errorf("down_stores=%v: expected 0 while every store runs", downCount)
+		}
 	})
 }

@@ -1,0 +1,8 @@
+# A meta leader whose entries reached no follower stayed the leader
+
+- **Found by:** a model's review of [the fix for stores](bug-leader-without-replication-keeps-its-ranges.md).
+- **Symptom:** with a proxy that blocked writes above 1,400 bytes from the meta leader to its peers, no transaction could start in 48 s.
+- **Cause:** only stores sampled the progress of followers, on which the step-down depends.
+- **Fix:** meta members sample it too. On real processes, meta served again after 7 to 12 s in 3 of 3 runs.
+- **Cost:** as for stores: a stuck member resumes up to 3.5 s later, and the former leader refuses transfers for 5 min.
+- **Test:** `TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown`.

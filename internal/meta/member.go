@@ -47,6 +47,8 @@ type member struct {
 	diskCheck    diskCheck
 	leaderNodeID atomic.Uint32
 	leader       atomic.Pointer[leader]
+	// stuckMemberIDs is the last result of sampleFollowers.
+	stuckMemberIDs atomic.Pointer[[]kv.NodeID]
 
 	positionMutex  sync.Mutex
 	storePositions map[kv.NodeID]*pb.LogPosition // The highest position of each meta member that a store has sent.
@@ -183,8 +185,25 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 // sampleFollowers takes the samples of progress by which a leader steps down if no quorum acknowledges its entries.
 func (m *member) sampleFollowers() {
 	for retry.Sleep(m.ctx, watchInterval) == nil {
-		_, _, _ = m.host.ListServingGroups() // It fails only when the host closes.
+		_, stuckIDs, _ := m.host.ListServingGroups() // It fails only when the host closes.
+		// An undeliverable frame makes a stuck member unreachable at times, and the list omits those.
+		unreachableIDs, _ := m.host.ListUnreachablePeers()
+		for _, nodeID := range unreachableIDs {
+			if previous := m.stuckMemberIDs.Load(); previous != nil && slices.Contains(*previous, nodeID) {
+				stuckIDs = append(stuckIDs, nodeID)
+			}
+		}
+		m.stuckMemberIDs.Store(&stuckIDs)
 	}
+}
+
+// listLaggingMembers returns the members that acknowledge no entries of this leader, even if they answer its probes.
+func (m *member) listLaggingMembers() []kv.NodeID {
+	nodeIDs, _ := m.host.ListUnreachablePeers()
+	if stuckIDs := m.stuckMemberIDs.Load(); stuckIDs != nil {
+		nodeIDs = append(nodeIDs, *stuckIDs...)
+	}
+	return nodeIDs
 }
 
 // consultPeers returns the answers of the peers that have opened their logs, or an error if one knows that this

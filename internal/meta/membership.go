@@ -86,7 +86,13 @@ func countUsableStores(stores []storeView, nodeID kv.NodeID) (usableCount uint32
 
 // checkMemberRemoval returns an error unless the group keeps a quorum without nodeID and the draining members.
 func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, nodeID kv.NodeID) error {
-	return checkRemainingVoters(current, l.listLiveMembers(ctx, current), nodeID, false)
+	answers := l.listLiveMembers(ctx, current)
+	for _, laggingID := range l.listLaggingMembers() {
+		if answers[nodeID] != nil && laggingID != nodeID {
+			delete(answers, laggingID)
+		}
+	}
+	return checkRemainingVoters(current, answers, nodeID, false)
 }
 
 // checkRemainingVoters returns an error unless a majority of the voters other than nodeID runs. If nodeID runs too,
@@ -107,7 +113,7 @@ func checkRemainingVoters(current state.State, answers memberAnswers, nodeID kv.
 		return kv.NewError(
 			pb.Code_CODE_INVALID_ARGUMENT,
 			"removing node_id=%d would leave %d of %d meta members running on a healthy disk, "+
-				"which is no majority: start or add a member first, or remove one that is down or has a faulty disk",
+				"which is no majority: start or add a member first, or remove one that is down or has a faulty disk or network",
 			nodeID,
 			upCount,
 			voterCount,

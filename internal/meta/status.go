@@ -83,7 +83,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	}
 	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)
-	b.addMembers(liveMembers)
+	b.addMembers(liveMembers, l.listLaggingMembers())
 	b.addStores(&l.directory, stores)
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))
 	return nil
@@ -110,7 +110,7 @@ func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
 	return status
 }
 
-func (b statusBuilder) addMembers(liveMembers memberAnswers) {
+func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.NodeID) {
 	for record := range b.current.ListMembers() {
 		if b.current.IsExcludedMember(record.NodeId) {
 			continue
@@ -125,6 +125,9 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers) {
 		case live.GetDiskFault() != "":
 			b.addProblem("the disk of meta member %d at %s is %s: repair it before you stop or remove another member",
 				record.NodeId, record.Address, live.DiskFault)
+		case live != nil && isVoter(b.current.Membership, record.NodeId) && slices.Contains(laggingIDs, record.NodeId):
+			b.addProblem("meta member %d at %s acknowledges no entries: keep the other members running and, unless it is "+
+				"starting, check its log, its outbound connections and the MTU of the network", record.NodeId, record.Address)
 		case record.Phase == pb.NodePhase_NODE_PHASE_DRAINING && live != nil && isVoter(b.current.Membership, record.NodeId) &&
 			checkRemainingVoters(b.current, liveMembers, record.NodeId, true) != nil:
 			b.addProblem("the removal of meta member %d cannot finish without a healthy majority of the others: keep it "+

@@ -23,6 +23,7 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 	}
 	var learnerID kv.ReplicaID
 	var requiredIndex uint64
+	hasPromoted := false
 	watch := copyWatch{reportTime: time.Now().Add(copyReportInterval)}
 	return g.host.pollUntil(ctx, pollInterval, func() (bool, error) {
 		return callOnLoop(ctx, g.loop, func() (bool, error) {
@@ -32,12 +33,16 @@ func (g *Group) ChangeReplicas(ctx context.Context, addNodeID, removeNodeID kv.N
 			if ctx.Err() != nil || !g.canChangeMembership() || isJoint(g.membership) {
 				return false, nil
 			}
-			if learnerID != 0 && isRemovedFrom(g.membership, learnerID) {
+			// A removal demotes the replica first. A second promotion would start a cycle that neither call ends.
+			isLearner, changeIndex := slices.Contains(g.membership.Learners, kv.FindReplica(g.membership, addNodeID)), g.leader.changeIndex
+			if learnerID != 0 && isRemovedFrom(g.membership, learnerID) || hasPromoted && isLearner {
 				return false, kv.NewError(pb.Code_CODE_UNAVAILABLE,
 					"a concurrent change removed node_id=%d from group_id=%d", addNodeID, g.id)
 			}
 			requiredIndex = cmp.Or(requiredIndex, g.appliedIndex)
 			isDone, err := g.advanceChange(addNodeID, removeNodeID, requiredIndex)
+			hasPromoted = hasPromoted || isLearner && g.leader.changeIndex != changeIndex &&
+				!slices.Contains(g.membership.Learners, kv.FindReplica(g.membership, removeNodeID))
 			learnerID = kv.FindReplica(g.membership, addNodeID)
 			if learnerID == 0 && addNodeID != 0 && g.leader.changeIndex > g.appliedIndex {
 				learnerID = kv.NewReplicaID(g.membership.NextReplicaNumber, addNodeID) // It has just been proposed.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/wal"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -132,6 +134,29 @@ func TestLeaderThatAppliesItsOwnDemotionIsReplacedAtOnce(t *testing.T) {
 			return c.findMachine(1, 2).getState().Term > term
 		})
 		checkNoError(t, c.waitForLeader(1, time.Second, 2).proposeValue("value"))
+	})
+}
+
+func TestOppositeChangesEnd(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, results := c.bootstrapGroup(1, 1, 2, 3), make(chan error, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		// Each promotion is undone before the next poll of the addition.
+		hasLearner := make(chan struct{}, 1)
+		leader.process.setStepHook(func(step string) {
+			if step == "membership" && len(leader.state.Membership.Learners) == 1 {
+				syncutil.SendSignal(hasLearner)
+			}
+		})
+		go func() {
+			<-hasLearner
+			time.Sleep(pollInterval / 2)
+			results <- leader.group.ChangeReplicas(ctx, 0, 4)
+		}()
+		if err := errors.Join(leader.group.ChangeReplicas(ctx, 4, 0), <-results); ctx.Err() != nil {
+			t.Errorf("error=%v, membership={%v}: expected both calls to end before the timeout", err, leader.getState().Membership)
+		}
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func TestLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
@@ -64,6 +65,32 @@ func TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
 			t.Error("drop_count=0: expected an entry above 1400 bytes")
 		}
 	})
+}
+
+func TestMetaMemberThatTakesNoEntriesIsReported(t *testing.T) {
+	for name, losesLargeFrames := range map[string]bool{"large_frames": true, "outbound_connections": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				leader, err := s.FindMetaLeader(s.Context)
+				s.Require(err)
+				followers := scenario.ExcludeNodes(s.ListMetaMembers(), leader)
+				if losesLargeFrames {
+					s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+						return simnet.Action{Drop: to == followers[0].Name && len(frame.Payload) > 200}
+					})
+					s.Require(s.Client.CreateHold(s.Context, strings.Repeat("h", 200), client.Timestamp(s.GetTimestamp()), time.Hour))
+				} else {
+					s.Network.BlockDials(followers[0].Name, leader.Name)
+					s.Network.ResetConnections(followers[0].Name, leader.Name)
+				}
+				s.WaitForProblem(followers[0].Address + " acknowledges no entries")
+				s.RequireCode(s.RemoveNode(s.Context, s.FindNodeID(followers[1])), pb.Code_CODE_INVALID_ARGUMENT)
+				s.Network.SetFilter(nil)
+				s.Network.HealPartitions()
+				waitForNoProblems(s)
+			})
+		})
+	}
 }
 
 // On TCP, each such frame blocks the connection for the frames of every group.

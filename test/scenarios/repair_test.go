@@ -271,6 +271,7 @@ func TestRemovalWaitsForAnEarlierMoveToTheStore(t *testing.T) {
 			t.Fatalf("the removed node_id=%d is a voter: expected a drain before the removal", removedID)
 		}
 		others[1].Kill()
+		_ = others[1].TakeExitError() // It may have learnt of its removal.
 		s.Require(others[0].Start())
 	})
 }

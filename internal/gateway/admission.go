@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/grpcrequest"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -17,7 +18,7 @@ import (
 
 const (
 	maxRequestSize    = 8 << 20 // Holds the largest value in base64.
-	messageHeaderSize = 5       // Precedes a message of gRPC.
+	messageHeaderSize = grpcrequest.HeaderSize
 	// A request counts as requestOverhead bytes plus its body, so at most 8,192 are in flight.
 	maxInFlightSize = 512 << 20
 	requestOverhead = 64 << 10
@@ -66,8 +67,16 @@ func getRequiredRole(procedure string) security.Role {
 	return security.RoleClient
 }
 
-// admitRequest refuses requests from browsers, requests above the caller's role and requests beyond the budget.
+// admitRequest refuses requests without permission, and requests beyond the budget.
 func (s *service) admitRequest(procedure string, role security.Role, origins []string, charge *requestCharge) error {
+	if err := s.checkPermission(procedure, role, origins); err != nil {
+		return err
+	}
+	return charge.chargeBytes(requestOverhead)
+}
+
+// checkPermission refuses requests from browsers, and requests above the caller's role.
+func (s *service) checkPermission(procedure string, role security.Role, origins []string) error {
 	// A browser adds Origin to every POST, even to a host name that was rebound to this address.
 	if len(origins) > 0 {
 		return fmt.Errorf("%w: the request has an Origin header: browser pages may not call the gateway",
@@ -77,7 +86,7 @@ func (s *service) admitRequest(procedure string, role security.Role, origins []s
 		return fmt.Errorf("%w: %.100q requires the %s role: the certificate has the %s role",
 			client.ErrPermissionDenied, procedure, requiredRole, role)
 	}
-	return charge.chargeBytes(requestOverhead)
+	return nil
 }
 
 // limitTime ends a unary call shortly before the caller's own deadline, so that an unknown outcome reaches the caller

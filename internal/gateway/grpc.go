@@ -42,7 +42,9 @@ func (s *service) newGRPCServer() *grpc.Server {
 	}
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: encoding.GetCodecV2("proto"), Budget: &s.readBudget}),
-		grpc.StreamInterceptor(s.admitStream),
+		grpc.StreamInterceptor(s.admitStream), grpc.StatsHandler(encodingObserver{s}),
+		// With it, a gzip request reaches receiveMessage.
+		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement is global.
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 			ctx, cancel := context.WithCancel(ctx)
 			return context.WithValue(ctx, cancelKey{}, cancel), nil

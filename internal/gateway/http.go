@@ -69,6 +69,10 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}
 			defer refusal.abortIfRefused() // A gRPC error may consist of headers alone.
 			writer, ctx = refusal, context.WithValue(ctx, refusalWriterKey{}, refusal)
+			if finder.searchCompressedBody(request) {
+				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnimplemented, errCompressed))
+				return
+			}
 		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, convertError(err)) // It fails only if the caller has gone.

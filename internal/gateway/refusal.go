@@ -3,16 +3,16 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/perkv/perkv/internal/grpcrequest"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -26,6 +26,8 @@ type transactionFinder struct {
 	table  *transactionTable
 	ids    map[string]struct{}
 	suffix []byte // Of the written bytes. It may hold the start of an id.
+	// unreadableEncoding is set if the request may name any transaction, because its compression hides the ids.
+	unreadableEncoding string
 }
 
 // newTransactionFinder returns nil for a procedure that changes no open transaction.
@@ -60,6 +62,14 @@ func (f *transactionFinder) findIDs(data []byte) {
 }
 
 func (f *transactionFinder) abortTransactions() {
+	if f.unreadableEncoding != "" {
+		if count := f.table.abortAllTransactions(); count > 0 {
+			f.table.config.Logger.Warn("rolled back every open transaction, because a compressed request hides its "+
+				"transaction_id: turn off compression in the caller", "encoding", fmt.Sprintf("%.32s", f.unreadableEncoding),
+				"transaction_count", count)
+		}
+		f.unreadableEncoding = ""
+	}
 	for id := range f.ids {
 		f.table.abortTransaction(id)
 	}
@@ -99,44 +109,39 @@ func (w *refusalWriter) Flush() {
 	w.ResponseWriter.(http.Flusher).Flush()
 }
 
-// transportStream is the part of grpc-go's stream that RecvMsg uses. RecvMsg itself hides a message that it refuses.
-type transportStream interface {
-	ReadMessageHeader(header []byte) error
-	Read(size int) (mem.BufferSlice, error)
-}
-
 // receiveMessage is RecvMsg for the grpc-go stream of ctx. It writes the message to f, unless f is nil, even if the
 // message is oversized. A nil message discards it.
 func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Message) error {
-	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	var header [messageHeaderSize]byte
-	if err := stream.ReadMessageHeader(header[:]); err != nil {
-		return status.Errorf(codes.Canceled, "receive the header of the request: %v", err)
+	encoded, err := grpcrequest.OpenMessage(ctx)
+	if err != nil {
+		return err
 	}
-	isCompressed, size := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
+	if encoded.IsCompressed {
+		if f != nil {
+			f.searchGzip(encoded)
+		}
+		return status.Error(codes.Unimplemented, errCompressed.Error())
+	}
 	var data []byte
-	for offset := 0; offset < size; offset += receiveChunkSize {
-		frames, err := stream.Read(min(size-offset, receiveChunkSize))
-		if err != nil {
-			return status.Errorf(codes.Canceled, "receive a request of %d bytes: %v", size, err)
+	for offset := 0; offset < encoded.Size; offset += receiveChunkSize {
+		if message == nil || encoded.Size > maxRequestSize {
+			data = data[:0]
 		}
-		for _, frame := range frames {
-			if f != nil {
-				_, _ = f.Write(frame.ReadOnlyData()) // It never fails.
-			}
-			if message != nil && size <= maxRequestSize {
-				data = append(data, frame.ReadOnlyData()...)
-			}
+		chunkSize := min(encoded.Size-offset, receiveChunkSize)
+		data = append(data, make([]byte, chunkSize)...)
+		chunk := data[len(data)-chunkSize:]
+		if _, err := io.ReadFull(encoded, chunk); err != nil {
+			return err
 		}
-		frames.Free()
+		if f != nil {
+			_, _ = f.Write(chunk) // It never fails.
+		}
 	}
 	switch {
 	case message == nil:
 		return nil
-	case size > maxRequestSize:
+	case encoded.Size > maxRequestSize:
 		return convertToStatus(errRequestTooLarge)
-	case isCompressed:
-		return status.Error(codes.Unimplemented, "the request is compressed: expected no compression")
 	}
 	procedure, _ := grpc.Method(ctx)
 	charge := ctx.Value(requestChargeKey{}).(*requestCharge)

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,6 +131,17 @@ func (t *transactionTable) abortTransaction(id string) {
 	if open := t.findTransaction(id); open != nil && !open.isAborted.Swap(true) {
 		go t.expireTransaction(open)
 	}
+}
+
+// abortAllTransactions is abortTransaction for every open transaction.
+func (t *transactionTable) abortAllTransactions() (transactionCount int) {
+	t.mutex.Lock()
+	ids := slices.Collect(maps.Keys(t.transactions))
+	t.mutex.Unlock()
+	for _, id := range ids {
+		t.abortTransaction(id)
+	}
+	return len(ids)
 }
 
 func (t *transactionTable) releaseTransaction(open *openTransaction) {

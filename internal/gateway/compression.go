@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"compress/flate"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"google.golang.org/grpc/stats"
+)
+
+// This file finds the transactions of a compressed request, which the gateway always refuses (invariant 4).
+
+const gzipEncoding = "gzip"
+
+var errCompressed = errors.New("the request is compressed: expected no compression")
+
+func isCompression(encoding string) bool { return encoding != "" && encoding != "identity" }
+
+// searchGzip writes the decompressed content of compressed to f, in constant memory.
+func (f *transactionFinder) searchGzip(compressed io.Reader) {
+	content, err := gzip.NewReader(compressed)
+	if err == nil {
+		_, err = io.Copy(f, content)
+	}
+	// After a failed transfer, the ids in a part of the content count, as they do without compression.
+	if _, isCorrupt := errors.AsType[flate.CorruptInputError](err); isCorrupt || errors.Is(err, gzip.ErrHeader) {
+		f.unreadableEncoding = gzipEncoding
+	}
+}
+
+// searchCompressedBody reads the body of request only if that is compressed.
+func (f *transactionFinder) searchCompressedBody(request *http.Request) (isCompressed bool) {
+	encoding := request.Header.Get("Content-Encoding")
+	if !isCompression(encoding) {
+		if encoding = request.Header.Get("Grpc-Encoding"); !isCompression(encoding) {
+			return false
+		}
+		var header [messageHeaderSize]byte
+		if _, err := io.ReadFull(request.Body, header[:]); err != nil || header[0] != 1 {
+			_, _ = f.Write(header[:]) // Libraries leave a short message uncompressed, and refusalWriter searches it.
+			return true
+		}
+	}
+	if encoding == gzipEncoding {
+		f.searchGzip(request.Body)
+	} else {
+		f.unreadableEncoding = encoding
+	}
+	return true
+}
+
+// encodingObserver is a stats.Handler, the only hook that precedes grpc-go's refusal of an unknown encoding.
+type encodingObserver struct{ service *service }
+
+func (encodingObserver) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+func (encodingObserver) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return ctx
+}
+func (encodingObserver) HandleConn(context.Context, stats.ConnStats) {}
+
+func (o encodingObserver) HandleRPC(_ context.Context, event stats.RPCStats) {
+	header, isHeader := event.(*stats.InHeader)
+	if !isHeader || !isCompression(header.Compression) || header.Compression == gzipEncoding {
+		return
+	}
+	if finder := o.service.newTransactionFinder(header.FullMethod); finder != nil {
+		if o.service.checkPermission(header.FullMethod, header.LocalAddr.(roleAddress).role, header.Header["origin"]) == nil {
+			finder.unreadableEncoding = header.Compression
+			finder.abortTransactions()
+		}
+	}
+}

@@ -18,7 +18,10 @@ func (strictJSONCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(data, message.(proto.Message))
+	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	return checkBase64Fields(data)
 }
 
 // messageWithDefaults is a proto.Message whose scalar fields are encoded even if they are zero, such as "index": 0.

@@ -22,11 +22,12 @@ const (
 	// A request counts as requestOverhead bytes plus its body, so at most 8,192 are in flight.
 	maxInFlightSize = 512 << 20
 	requestOverhead = 64 << 10
+	// Requests that count as more than maxSmallRequestSize leave a quarter of the budget to the others.
+	maxSmallRequestSize  = 2 * requestOverhead
+	maxLargeInFlightSize = maxInFlightSize / 4 * 3
 
 	reflectionPrefix = "/grpc.reflection." // Of the procedures of gRPC reflection.
 )
-
-var errInFlightLimit = fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, maxInFlightSize)
 
 var errRequestTooLarge = fmt.Errorf("%w: the request exceeds %d bytes", client.ErrTooLarge, maxRequestSize)
 
@@ -40,11 +41,25 @@ type requestCharge struct {
 // requestChargeKey is the context key of the *requestCharge of a request.
 type requestChargeKey struct{}
 
-func (c *requestCharge) chargeBytes(size int) error {
-	c.chargedSize += int64(size)
-	if c.inFlightSize.Add(int64(size)) > maxInFlightSize {
-		return errInFlightLimit
+// addWithinLimit adds size to total unless the sum exceeds limit, so a refused size never causes another refusal.
+func addWithinLimit(total *atomic.Int64, size, limit int64) (isAdded bool) {
+	for current := total.Load(); current+size <= limit; current = total.Load() {
+		if total.CompareAndSwap(current, current+size) {
+			return true
+		}
 	}
+	return false
+}
+
+func (c *requestCharge) chargeBytes(size int) error {
+	chargedSize, limit := c.chargedSize+int64(size), int64(maxInFlightSize)
+	if chargedSize > maxSmallRequestSize {
+		limit = maxLargeInFlightSize
+	}
+	if !addWithinLimit(c.inFlightSize, int64(size), limit) {
+		return fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, limit)
+	}
+	c.chargedSize = chargedSize
 	return nil
 }
 

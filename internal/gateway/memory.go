@@ -52,19 +52,7 @@ func (c *requestCharge) chargeDecoding(overhead int64) error {
 		return fmt.Errorf("%w: the request has too many elements: decoding it needs %d bytes, and the limit is %d",
 			client.ErrTooLarge, overhead, maxDecodedSize)
 	}
-	if overhead <= requestOverhead {
-		return c.chargeBytes(int(overhead))
-	}
-	for { // A large charge leaves a quarter of the budget to small requests, also while it is being refused.
-		size := c.inFlightSize.Load()
-		if size+overhead > maxInFlightSize/4*3 {
-			return errInFlightLimit
-		}
-		if c.inFlightSize.CompareAndSwap(size, size+overhead) {
-			c.chargedSize += overhead
-			return nil
-		}
-	}
+	return c.chargeBytes(int(overhead))
 }
 
 // messageBody is the body of a request with one message. Its first Read charges the decoding, because Connect's codecs

@@ -70,3 +70,29 @@ func TestUnreadRepliesCountAgainstTheReadBudget(t *testing.T) {
 		h.requireValue(&pb.GetValuesRequest{}, "a", value)
 	})
 }
+
+func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		connection := h.dialGRPCGo()
+		defer connection.Close()
+		for _, streamCount := range []int{63, 100} { // After the first second, each of the first 63 counts as 8 MiB.
+			time.Sleep(2 * time.Second)
+			for range streamCount {
+				openStream(t, connection, pb.GatewayGetValuesProcedure)
+			}
+		}
+		synctest.Wait()
+		_, err := h.executeOperations(newSetOperation("a", "1"))
+		requireSuccess(t, err)
+	})
+}
+
+func TestLargeTransactionsLeaveMemoryForSmallOnes(t *testing.T) {
+	const maxBufferedSize = 1 << 20
+	runGateway(t, gateway.Config{MaxBufferedSize: maxBufferedSize}, func(t *testing.T, h *harness) {
+		h.beginWithMutations(newSetMutation("large", strings.Repeat("v", maxBufferedSize-200)))
+		requireSuccess(t, h.commitWithMutations(h.beginWithMutations(newSetMutation("small", "1")).TransactionId))
+		large := newSetMutation("large", strings.Repeat("v", maxBufferedSize/10))
+		requireReason(t, h.commitWithMutations(h.beginWithMutations().TransactionId, large), pb.Reason_REASON_OVERLOADED)
+	})
+}

@@ -20,6 +20,9 @@ const (
 	transactionIDSize = 34
 )
 
+// Transactions of up to maxSmallTransactionSize may exceed MaxBufferedSize by an eighth, so large ones cannot stop them.
+const maxSmallTransactionSize = 64 << 10
+
 var errTransactionBusy = errors.New("wait for another call on the transaction")
 
 // openTransaction is an interactive transaction between calls.
@@ -172,16 +175,16 @@ func (t *transactionTable) endTransaction(open *openTransaction) {
 	delete(t.transactions, open.id)
 }
 
-// chargeBytes adds size to the account of open, also if it fails. It requires the slot.
+// chargeBytes adds size to the account of open. It requires the slot.
 func (t *transactionTable) chargeBytes(open *openTransaction, size int64) error {
-	open.chargedSize += size
-	if t.bufferedSize.Add(size) > t.config.MaxBufferedSize {
-		return fmt.Errorf(
-			"%w: the gateway's open transactions exceed %d bytes",
-			client.ErrOverloaded,
-			t.config.MaxBufferedSize,
-		)
+	limit := t.config.MaxBufferedSize
+	if open.chargedSize+size <= maxSmallTransactionSize {
+		limit = max(limit, limit+limit/8) // The sum may overflow.
 	}
+	if !addWithinLimit(&t.bufferedSize, size, limit) {
+		return fmt.Errorf("%w: the gateway's open transactions exceed %d bytes", client.ErrOverloaded, limit)
+	}
+	open.chargedSize += size
 	return nil
 }
 

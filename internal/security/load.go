@@ -14,14 +14,13 @@ import (
 )
 
 // LoadServerConfig returns the configuration of a node's listeners, from ca.crt, node.crt and node.key in directory.
-// It requires a client certificate with a role. Each handshake uses the current content of the files, unless a new
-// certificate drops one of advertisedHosts.
+// It requires a client certificate with a role. Each handshake uses the current content of the files. A node.crt
+// that lacks one of advertisedHosts is refused, at the start and at a reload.
 func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config, error) {
-	loader, err := newCredentialLoader(directory, RoleNode.String())
+	loader, err := newCredentialLoader(directory, RoleNode.String(), advertisedHosts...)
 	if err != nil {
 		return nil, err
 	}
-	loader.advertisedHosts = advertisedHosts
 	return newServerConfig(loader), nil
 }
 
@@ -146,8 +145,8 @@ type credentialLoader struct {
 	lastFailure string // The error of the previous reload, which is logged once.
 }
 
-func newCredentialLoader(directory, name string) (*credentialLoader, error) {
-	loader := &credentialLoader{directory: directory, name: name}
+func newCredentialLoader(directory, name string, advertisedHosts ...string) (*credentialLoader, error) {
+	loader := &credentialLoader{directory: directory, name: name, advertisedHosts: advertisedHosts}
 	if err := loader.reloadFiles(); err != nil {
 		return nil, fmt.Errorf("load %s certificate from directory %q: %w", name, directory, err)
 	}
@@ -193,7 +192,7 @@ func (l *credentialLoader) reloadFiles() error {
 		return fmt.Errorf("%w: renew it with perkv certs create", err)
 	}
 	for _, host := range l.advertisedHosts {
-		if l.current.certificate.Leaf.VerifyHostname(host) == nil && next.certificate.Leaf.VerifyHostname(host) != nil {
+		if next.certificate.Leaf.VerifyHostname(host) != nil {
 			return fmt.Errorf("%s.crt lacks the advertised host %q: add it with perkv certs create --hosts", name, host)
 		}
 	}

@@ -61,3 +61,11 @@ func TestReloadRefusesACertificateThatCallersWouldReject(t *testing.T) {
 		})
 	}
 }
+
+func TestStartRefusesACertificateWithoutTheAdvertisedHost(t *testing.T) {
+	directory := createDirectory(t, "db1.example.com", "192.0.2.1")
+	_, err := LoadServerConfig(directory, "db1.example.com", "192.0.2.1", "localhost", "::1")
+	requireSuccess(t, err)
+	_, err = LoadServerConfig(directory, "192.0.2.2")
+	requireError(t, err, `node.crt lacks the advertised host "192.0.2.2"`)
+}

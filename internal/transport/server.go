@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/internal/retry"
@@ -47,7 +46,7 @@ type Server struct {
 	connections  *connectionLimit
 	replySize    atomic.Int64 // Of the large replies that wait for a write.
 	maxReplySize int64
-	replyMemory  *semaphore.Weighted
+	replyMemory  *replyMemoryQueue
 	warnings     *rate.Limiter
 
 	ctx        context.Context // Ends at Close.
@@ -68,7 +67,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
 	server.maxReplySize = max(cmp.Or(config.MemoryLimit, defaultMemoryLimit)/16, maxReplyQueueBytes/2)
 	server.connections = newConnectionLimit(min(cmp.Or(config.MaxConnectionCount, maxConnections), maxConnections))
-	server.replyMemory = semaphore.NewWeighted(server.getReplyMemorySize())
+	server.replyMemory = newReplyMemoryQueue(server.getReplyMemorySize())
 	server.workers.initialize(server.ctx, &server.goroutines, budget)
 	server.admission.initialize(budget.handlerCount/2, config.Address)
 	server.goroutines.Go(server.acceptConnections)

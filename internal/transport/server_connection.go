@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -26,7 +24,7 @@ type serverConnection struct {
 	role   security.Role
 	pacing *pacedSocket
 
-	replyMemory *semaphore.Weighted // Its part of Server.replyMemory.
+	replyMemory *replyMemoryQueue // Its part of Server.replyMemory.
 
 	// Only the reader goroutine uses these.
 	clusterID       uint64

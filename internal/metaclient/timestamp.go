@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// MaxTimestampCount bounds the timestamps of one oracle request.
-	MaxTimestampCount = 1 << 14
+	// MaxTimestampCount bounds the timestamps of one oracle request. TiKV's PD client asks for up to 20,000.
+	MaxTimestampCount = 1 << 15
 
 	// While requests are in flight, the next one is sent a quarter of a round trip after the previous one, but not
 	// sooner than minimumSendInterval. A fast network thus has a single request in flight. The interval is half a round

@@ -1,7 +1,7 @@
 package tikvcompat
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -22,19 +22,46 @@ const refusalDelay = 200 * time.Millisecond
 var errRangeUnavailable = kv.NewError(pb.Code_CODE_UNAVAILABLE, "no replica of the range has answered as its leader")
 
 // probeLimiter counts those commands. Its zero value is ready.
-type probeLimiter struct{ probeCount atomic.Int64 }
+type probeLimiter struct {
+	mutex         sync.Mutex
+	probeCount    int
+	countsByRange map[kv.RangeID]int
+}
+
+// addProbe always admits the first command for a range, because only a success shows that the range has recovered.
+func (l *probeLimiter) addProbe(rangeID kv.RangeID) (isAdmitted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.probeCount >= maxProbeCount && l.countsByRange[rangeID] > 0 {
+		return false
+	}
+	if l.countsByRange == nil {
+		l.countsByRange = map[kv.RangeID]int{}
+	}
+	l.probeCount++
+	l.countsByRange[rangeID]++
+	return true
+}
+
+func (l *probeLimiter) removeProbe(rangeID kv.RangeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.probeCount--
+	if l.countsByRange[rangeID]--; l.countsByRange[rangeID] == 0 {
+		delete(l.countsByRange, rangeID)
+	}
+}
 
 // admitCommand returns the answer to request if it is refused. Otherwise the caller calls release after the command.
 func (l *probeLimiter) admitCommand(router *routing.Router, request *commandRequest) (release func(), refusal *commandResponse) {
 	key := getFirstKey(request)
-	if route := router.GetCachedRoute(key); key == nil || route == nil || !route.IsFailing() {
+	route := router.GetCachedRoute(key)
+	if key == nil || route == nil || !route.IsFailing() {
 		return func() {}, nil
 	}
-	release = func() { l.probeCount.Add(-1) }
-	if l.probeCount.Add(1) <= maxProbeCount {
-		return release, nil
+	if l.addProbe(route.Range.RangeId) {
+		return func() { l.removeProbe(route.Range.RangeId) }, nil
 	}
-	release()
 	regionError, _ := convertError(nil, errRangeUnavailable)
 	refusal = &commandResponse{}
 	switch {

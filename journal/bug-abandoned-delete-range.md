@@ -16,8 +16,7 @@
   15 rounds of 20,000 rows took 133 to 195 s instead of 25. It now shrinks only if the conflicting key still exists.
 - **Other retried requests:** prewrites, commits, rollbacks, heartbeats and status checks name their transaction, and a split
   changes no row. The gateway's `BufferMutations` is not safe to repeat after a lost reply, which docs/gateway.md now says.
-- **Remaining:** a hand-built request without an epoch is bounded by its arrival. A client that does not reload its region
-  can keep recent rows if a refused call for the same span was abandoned in the last 10 s.
+- **Remaining:** [hand-built requests](bug-hand-built-delete-range.md).
 - **Cost:** a timestamp for each region look-up, and a second key-only scan for each transaction. A row that is written
   during the call may stay. client-go rejects a lower epoch, so restart clients after a downgrade of the front end.
 - **Tests:** `TestDelayedDeleteRangeKeepsLaterRows`, `TestDeleteRangeWithCachedEpochSucceedsOnlyAfterReload`,

@@ -62,8 +62,8 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 	case deletion.boundTS > arrivalTS:
 		return kv.NewError(pb.Code_CODE_FUTURE_TIMESTAMP, "region_epoch.version=%d is ahead of the oracle's %d",
 			deletion.boundTS, arrivalTS)
-	case deletion.boundTS == 0: // No client library omits the epoch.
-		deletion.boundTS, deletion.isBoundWithinCall = arrivalTS, true
+	case deletion.boundTS == 0: // arrivalTS is no bound, because it may follow the end of the call.
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "region_epoch.version is 0: expected the epoch from a region look-up")
 	default:
 		deletion.isBoundWithinCall = s.epochRefusals.takeRefusal(request, deletion.boundTS)
 	}

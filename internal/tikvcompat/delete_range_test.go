@@ -15,6 +15,15 @@ import (
 	"github.com/perkv/perkv/internal/transport"
 )
 
+// newFullDeletion returns a request that deletes every current row.
+func newFullDeletion(t *testing.T, service *storeService) *kvrpcpb.DeleteRangeRequest {
+	epochTS, err := service.fetchTimestamp(t.Context(), service.RequestTimeout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &kvrpcpb.DeleteRangeRequest{Context: &kvrpcpb.Context{RegionEpoch: newRegion(epochTS).RegionEpoch}}
+}
+
 func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const rowCount = 1000
@@ -69,10 +78,11 @@ func TestConcurrentDeletionsOfOneSpanDoNotAbortEachOther(t *testing.T) {
 			}
 			return simnet.Action{}
 		})
+		request := newFullDeletion(t, service)
 		var attempts sync.WaitGroup
 		for range 10 {
 			attempts.Go(func() {
-				if response := service.deleteRange(t.Context(), &kvrpcpb.DeleteRangeRequest{}); response.Size() > 0 {
+				if response := service.deleteRange(t.Context(), request); response.Size() > 0 {
 					t.Error(response)
 				}
 			})

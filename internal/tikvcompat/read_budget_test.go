@@ -54,7 +54,7 @@ func TestAbandonedReadsLeaveNoCharge(t *testing.T) {
 
 func TestDeleteRangeMayExceedTheReadBudget(t *testing.T) {
 	runWithSmallBudget(t, func(t *testing.T, service *storeService, _ [][]byte) {
-		if response, err := service.KvDeleteRange(t.Context(), &kvrpcpb.DeleteRangeRequest{}); err != nil || response.Size() > 0 {
+		if response, err := service.KvDeleteRange(t.Context(), newFullDeletion(t, service)); err != nil || response.Size() > 0 {
 			t.Fatalf("the deletion gave %v, error %v: expected success", response, err)
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/testcluster"
 )
 
@@ -118,4 +119,37 @@ func TestDeleteRangeFinishesDuringSteadyWrites(t *testing.T) {
 			t.Fatalf("%d old rows remain, error %v: expected 0", len(rows), err)
 		}
 	}
+}
+
+// Nothing in such a request shows that it was sent after the row was written.
+func TestDeleteRangeWithoutEpochDeletesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	f.requireSuccess(f.setValues("new", "a"))
+	response, err := f.connectStore().KvDeleteRange(f.ctx, &kvrpcpb.DeleteRangeRequest{})
+	f.requireSuccess(err)
+	f.requireRows(f.getTimestamp(), "a=new")
+	f.requireError(errors.New(response.Error), "region_epoch")
+}
+
+func TestDeleteRangeWithTheEpochOfAnAbandonedCallDeletesEveryRow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{})
+	store, driver := f.connectStore(), pdpb.NewPDClient(f.connectFrontEnd())
+	var response *kvrpcpb.DeleteRangeResponse
+	for callIndex := range 2 { // The first call reloads its region after the refusal, and ends before its retry.
+		cached, err := driver.GetRegion(f.ctx, &pdpb.GetRegionRequest{})
+		f.requireSuccess(errors.Join(err, f.setValues("before-call", "a")))
+		response, err = store.KvDeleteRange(f.ctx, &kvrpcpb.DeleteRangeRequest{Context: &kvrpcpb.Context{RegionEpoch: cached.Region.RegionEpoch}})
+		if f.requireSuccess(err); callIndex == 0 && response.RegionError.GetEpochNotMatch() == nil {
+			t.Fatalf("the first call gave %v: expected epoch_not_match", response)
+		}
+	}
+	rows, err := scanRows(f.tikv.GetSnapshot(f.getTimestamp()), "a", "b", false)
+	f.requireSuccess(err)
+	var violation error
+	if response.Size() == 0 && len(rows) > 0 {
+		violation = fmt.Errorf("the second call succeeded and kept %v: expected no row", rows)
+	}
+	knownbug.ExpectFailure(t, "a DeleteRange with a cached epoch is taken for the retry of an abandoned call", violation)
 }

@@ -35,27 +35,32 @@ func encodeMessage(value any) ([]byte, error) {
 // layouts maps the reflect.Type of a large request to its *decodedsize.Layout.
 var layouts sync.Map
 
-// checkDecodedSize refuses a request of so many empty elements that they would exceed maxMessageSize.
-func checkDecodedSize(data []byte, value any) error {
+// estimateDecodingOverhead refuses a request of so many empty elements that they would exceed maxMessageSize.
+func estimateDecodingOverhead(data []byte, value any) (int64, error) {
 	message, isMessage := value.(protoadapt.MessageV1)
 	if !isMessage || len(data) < commandOverhead {
-		return nil
+		return 0, nil
 	}
 	layout, isKnown := layouts.Load(reflect.TypeOf(value))
 	if !isKnown {
 		layout, _ = layouts.LoadOrStore(reflect.TypeOf(value), decodedsize.NewLayout(message))
 	}
-	if size := layout.(*decodedsize.Layout).EstimateOverhead(data); size > maxMessageSize {
-		return fmt.Errorf("the request has too many elements: decoding it needs %d bytes, and the limit is %d", size, maxMessageSize)
+	size := layout.(*decodedsize.Layout).EstimateOverhead(data)
+	if size > maxMessageSize {
+		return 0, fmt.Errorf("the request has too many elements: decoding it needs %d bytes, and the limit is %d", size, maxMessageSize)
 	}
-	return nil
+	return size, nil
 }
 
 func (messageCodec) Unmarshal(buffers mem.BufferSlice, value any) error {
 	data := buffers.Materialize()
-	if err := checkDecodedSize(data, value); err != nil {
+	if _, err := estimateDecodingOverhead(data, value); err != nil {
 		return err
 	}
+	return decodeMessage(data, value)
+}
+
+func decodeMessage(data []byte, value any) error {
 	switch message := value.(type) {
 	case interface{ Unmarshal([]byte) error }:
 		return message.Unmarshal(data)

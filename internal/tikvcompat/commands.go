@@ -26,6 +26,7 @@ type storeService struct {
 	epochRefusals epochRefusalTable
 	deletionTurns [deletionTurnCount]deletionTurn // By the hash of the span.
 	readBudget    coordinator.ReadBudget
+	unaryBudget   coordinator.ReadBudget // Of the requests that are read from callers.
 	probes        probeLimiter
 }
 

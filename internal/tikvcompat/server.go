@@ -23,7 +23,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/meta_storagepb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -61,7 +60,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
 	store := &storeService{
 		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
-		readBudget: coordinator.ReadBudget{Limit: maxReadSize},
+		readBudget: coordinator.ReadBudget{Limit: maxReadSize}, unaryBudget: coordinator.ReadBudget{Limit: maxUnarySize},
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: messageCodec{}, Budget: &store.readBudget}),
@@ -82,7 +81,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
 	pdpb.RegisterPDServer(server, driver)
-	tikvpb.RegisterTikvServer(server, store)
+	store.registerMethods(server)
 	etcd := &etcdService{driver: driver}
 	etcdserverpb.RegisterKVServer(server, etcd)
 	etcdserverpb.RegisterClusterServer(server, etcd)

@@ -191,5 +191,6 @@ func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
 			return checkValue(response.Pairs[len(keys)-1].Value, value, nil)
 		}, limitErrors},
 		memoryLoad{"request of empty mutations", 1, sendPrewrite(16_000_000, &kvrpcpb.Mutation{}), limitErrors},
+		memoryLoad{"concurrent unary requests", 48, sendPrewrite(1_500_000, &kvrpcpb.Mutation{}), limitErrors},
 	)
 }

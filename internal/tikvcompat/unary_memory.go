@@ -1,0 +1,128 @@
+package tikvcompat
+
+import (
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/grpcrequest"
+)
+
+// This file charges the unary requests to the store before it allocates them. The generated handlers cannot.
+
+const (
+	maxUnarySize     = 384 << 20 // Of all unary requests in flight, with the overhead of their decoding.
+	receiveChunkSize = 64 << 10
+)
+
+// registerMethods replaces tikvpb.RegisterTikvServer. BatchCommands is the only supported stream.
+func (s *storeService) registerMethods(server *grpc.Server) {
+	generated := grpc.NewServer()
+	defer generated.Stop()
+	tikvpb.RegisterTikvServer(generated, s)
+	for name, info := range generated.GetServiceInfo() {
+		description := &grpc.ServiceDesc{ServiceName: name, Streams: []grpc.StreamDesc{{
+			StreamName: "BatchCommands", ClientStreams: true, ServerStreams: true,
+			Handler: func(_ any, stream grpc.ServerStream) error {
+				return s.BatchCommands(&grpc.GenericServerStream[tikvpb.BatchCommandsRequest, tikvpb.BatchCommandsResponse]{
+					ServerStream: stream,
+				})
+			},
+		}}}
+		for _, method := range info.Methods {
+			if !method.IsClientStream && !method.IsServerStream {
+				description.Methods = append(description.Methods, s.describeUnaryMethod(method.Name))
+			}
+		}
+		server.RegisterService(description, nil)
+	}
+}
+
+func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
+	method := reflect.ValueOf(s).MethodByName(strings.ToUpper(name[:1]) + name[1:])
+	requestType := method.Type().In(1).Elem()
+	serveCall := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		_, charge := s.unaryBudget.StartCharge(ctx)
+		defer charge.Release()
+		request := reflect.New(requestType)
+		if err := receiveRequest(ctx, charge, request.Interface()); err != nil {
+			return nil, err
+		}
+		results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
+		err, _ := reflect.TypeAssert[error](results[1])
+		return results[0].Interface(), err
+	}
+	return grpc.MethodDesc{MethodName: name, Handler: serveCall}
+}
+
+// receiveRequest refuses instead of waiting, because each waiting stream would buffer windowSize bytes.
+func receiveRequest(ctx context.Context, charge *coordinator.ReadCharge, request any) error {
+	message, err := grpcrequest.OpenMessage(ctx)
+	if err != nil {
+		return err
+	}
+	var data []byte
+	if message.IsCompressed {
+		data, err = decompressRequest(message, charge)
+	} else if err = chargeRequest(charge, message.Size, message.Size); err == nil {
+		data = make([]byte, message.Size)
+		for offset := 0; offset < len(data) && err == nil; offset += receiveChunkSize {
+			_, err = io.ReadFull(message, data[offset:min(offset+receiveChunkSize, len(data))])
+		}
+	}
+	if err != nil {
+		return err
+	}
+	overhead, err := estimateDecodingOverhead(data, request)
+	if err != nil {
+		return status.Error(codes.ResourceExhausted, err.Error())
+	}
+	if err := chargeRequest(charge, int(overhead), len(data)); err != nil {
+		return err
+	}
+	if err := decodeMessage(data, request); err != nil {
+		return status.Errorf(codes.InvalidArgument, "decode the request: %v", err)
+	}
+	return nil
+}
+
+// decompressRequest starts with a chunk that is too small to be charged, so that small requests are never refused.
+func decompressRequest(compressed io.Reader, charge *coordinator.ReadCharge) ([]byte, error) {
+	content, err := gzip.NewReader(compressed)
+	var chunks mem.BufferSlice
+	for size, chunkSize := 0, coordinator.UnchargedReplySize; err == nil; chunkSize = receiveChunkSize {
+		if err := chargeRequest(charge, chunkSize, size); err != nil {
+			return nil, err
+		}
+		chunk := make([]byte, 0, chunkSize)
+		for readSize := 0; err == nil && len(chunk) < chunkSize; chunk = chunk[:len(chunk)+readSize] {
+			readSize, err = content.Read(chunk[len(chunk):chunkSize]) // io.ReadFull would hide a truncation.
+		}
+		chunks, size = append(chunks, mem.SliceBuffer(chunk)), size+len(chunk)
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, status.Errorf(codes.Internal, "decompress the request: %v", err)
+	}
+	return chunks.Materialize(), nil
+}
+
+// chargeRequest adds addedSize to the charge of a request that has at least encodedSize bytes.
+func chargeRequest(charge *coordinator.ReadCharge, addedSize, encodedSize int) error {
+	if encodedSize > maxMessageSize {
+		return status.Errorf(codes.ResourceExhausted, "the request exceeds %d bytes", maxMessageSize)
+	}
+	if charge.AddBytes(addedSize) != nil {
+		return status.Errorf(codes.ResourceExhausted, "the unary requests in flight exceed %d bytes", maxUnarySize)
+	}
+	return nil
+}

@@ -117,6 +117,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	}
 	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
 		c.holder.holdToken(unknown.BatchID)
+		unknown.ReleaseHold()
 		token := c.newCommitToken(tokenKindBatch, unknown.AnchorKey, unknown.BatchID)
 		return BatchResult{}, &CommitUnknownError{Token: token, cause: unknown.Cause}
 	}

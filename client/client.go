@@ -60,9 +60,10 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
+	holder, batchSender := newSnapshotHolder(opened.Meta), batch.NewSender(ctx, opened)
+	batchSender.HoldBatchID = holder.holdTimestamp
 	return &Client{
-		connection: opened, ownsConnection: isOwned, holder: newSnapshotHolder(opened.Meta),
-		batchSender: batch.NewSender(ctx, opened), limiter: opened.Router.Limiter,
+		connection: opened, ownsConnection: isOwned, holder: holder, batchSender: batchSender, limiter: opened.Router.Limiter,
 	}, nil
 }
 

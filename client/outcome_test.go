@@ -120,6 +120,19 @@ func TestTokenOfASlowBatchResolvesForOneRetention(t *testing.T) {
 	})
 }
 
+func TestTokenOfABatchThatOutlastsTheRetentionResolves(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodExecuteBatch || frame.Method == transport.MethodResolveBatch}
+		})
+		_, err := f.client.ExecuteBatch(f.newDeadline(2*tokenRetention), client.AddInt64([]byte("a"), 1))
+		token := f.requireUnknown(err)
+		f.cluster.Network.SetFilter(nil)
+		time.Sleep(tokenRetention / 2)
+		f.requireOutcome(token, false)
+	})
+}
+
 func TestTokenResolvesAfterTheRetention(t *testing.T) {
 	runWithTokenRetention(t, func(f *fixture) {
 		token := f.abandonTransaction(f.beginWrites(f.client, "1", "a"))

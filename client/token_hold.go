@@ -18,6 +18,13 @@ type tokenHold struct {
 	expiryTime time.Time
 }
 
+// holdTimestamp holds back GC at ts until releaseHold is called.
+func (h *snapshotHolder) holdTimestamp(ts kv.Timestamp) (releaseHold func()) {
+	entry := &holdEntry{}
+	h.addEntry(entry, ts)
+	return entry.releaseHold
+}
+
 // holdToken holds back GC at ts, the id of a token, for one retention from now, however old the token is.
 func (h *snapshotHolder) holdToken(ts kv.Timestamp) {
 	h.tokens.mutex.Lock()

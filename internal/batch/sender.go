@@ -34,9 +34,10 @@ const (
 
 // UnknownError reports that the batch with BatchID may commit. Resolving the id at AnchorKey decides it.
 type UnknownError struct {
-	AnchorKey []byte
-	BatchID   kv.Timestamp
-	Cause     error
+	AnchorKey   []byte
+	BatchID     kv.Timestamp
+	Cause       error
+	ReleaseHold func() // The result of Sender.HoldBatchID. The receiver of the error calls it.
 }
 
 func (e *UnknownError) Error() string {
@@ -59,6 +60,9 @@ func (k hotKey) isOutdatedBy(rank uint32) bool {
 
 // Sender is the client side of batches. It is safe for concurrent use.
 type Sender struct {
+	// HoldBatchID holds back GC at the id of an attempt whose outcome is being resolved. Set it before SendBatch.
+	HoldBatchID func(batchID kv.Timestamp) (releaseHold func())
+
 	connection      *connection.Connection
 	mutex           sync.RWMutex
 	hotKeys         map[reservation.KeyHash]hotKey
@@ -167,7 +171,11 @@ func (s *Sender) sendAttempt(
 	if !routing.MayHaveApplied(err) {
 		return err
 	}
-	return s.resolveAttempt(ctx, &UnknownError{AnchorKey: homeKey, BatchID: request.BatchId, Cause: err}, response)
+	unknown := &UnknownError{AnchorKey: homeKey, BatchID: request.BatchId, Cause: err, ReleaseHold: s.HoldBatchID(request.BatchId)}
+	if err = s.resolveAttempt(ctx, unknown, response); !isUnknown(err) {
+		unknown.ReleaseHold()
+	}
+	return err
 }
 
 // checkResponse returns nil for a commit, a failed operation or a redirect.

@@ -15,5 +15,5 @@
 - **Cost:** large reads can get `OVERLOADED`. The gateway's HTTP server copies each request once more.
 - **Unread replies:** grpc-go queues a unary reply and returns, so slow readers took the TiKV front end to 2.7 GiB. `grpcreply.Codec` keeps
   them charged until grpc-go frees them (`TestUnreadRepliesCountAgainstTheReadBudget`).
-- **Missed at first:** [the sum of unary TiKV requests](bug-unary-tikv-requests-exceed-memory.md).
+- **Missed at first:** [the sum of TiKV requests](bug-unary-tikv-requests-exceed-memory.md).
 - **Tests:** `TestGatewayStaysWithinMemoryLimit`, `TestTiKVFrontEndStaysWithinMemoryLimit`, `TestReadsReturnTheirMemory`.

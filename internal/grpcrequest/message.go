@@ -5,6 +5,7 @@ package grpcrequest
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,9 @@ import (
 
 // HeaderSize is the size of the compression flag and the length that precede a message.
 const HeaderSize = 5
+
+// ErrEndOfStream reports that the caller has closed its side of the stream.
+var ErrEndOfStream = status.Error(codes.Canceled, "the stream has no further request")
 
 // transportStream is the part of grpc-go's stream that RecvMsg uses.
 type transportStream interface {
@@ -35,7 +39,9 @@ type Message struct {
 func OpenMessage(ctx context.Context) (*Message, error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
 	var header [HeaderSize]byte
-	if err := stream.ReadMessageHeader(header[:]); err != nil {
+	if err := stream.ReadMessageHeader(header[:]); errors.Is(err, io.EOF) {
+		return nil, ErrEndOfStream
+	} else if err != nil {
 		return nil, status.Errorf(codes.Canceled, "receive the header of the request: %v", err)
 	}
 	return &Message{Size: int(binary.BigEndian.Uint32(header[1:])), IsCompressed: header[0] != 0, stream: stream}, nil

@@ -27,6 +27,7 @@ type storeService struct {
 	deletionTurns [deletionTurnCount]deletionTurn // By the hash of the span.
 	readBudget    coordinator.ReadBudget
 	unaryBudget   coordinator.ReadBudget // Of the requests that are read from callers.
+	streamBudget  streamBudget           // Without an allowance.
 	probes        probeLimiter
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/meta_storagepb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health"
@@ -61,6 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	store := &storeService{
 		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
 		readBudget: coordinator.ReadBudget{Limit: maxReadSize}, unaryBudget: coordinator.ReadBudget{Limit: maxUnarySize},
+		streamBudget: streamBudget{content: semaphore.NewWeighted(maxStreamedSize), decoding: semaphore.NewWeighted(maxMessageSize)},
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: messageCodec{}, Budget: &store.readBudget}),

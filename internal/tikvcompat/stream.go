@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/grpcrequest"
 )
 
 const (
@@ -83,26 +84,38 @@ func (s *storeService) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) err
 }
 
 func (c *commandStream) receiveCommands() error {
+	budget := c.service.streamBudget
+	budget.allowance = semaphore.NewWeighted(streamAllowanceSize)
 	for {
-		message, err := c.stream.Recv()
-		if errors.Is(err, io.EOF) {
+		err := c.receiveMessage(&streamCharge{budget: &budget})
+		if errors.Is(err, grpcrequest.ErrEndOfStream) {
 			_ = c.capacity.Acquire(c.ctx, maxPendingSize) // Waits for the last responses, or for a failure.
+			return io.EOF
 		}
 		if err != nil {
 			return err
 		}
-		if len(message.Requests) != len(message.RequestIds) {
-			return status.Errorf(codes.InvalidArgument, "message has %d requests and %d request_ids: expected equal counts",
-				len(message.Requests), len(message.RequestIds))
-		}
-		for index, request := range message.Requests {
-			size := int64(min(request.Size()+commandOverhead, maxPendingSize))
-			if err := c.acquireCapacity(size); err != nil {
-				return err
-			}
-			c.startCommand(&streamCommand{id: message.RequestIds[index], size: size, request: request})
-		}
 	}
+}
+
+func (c *commandStream) receiveMessage(charge *streamCharge) error {
+	defer charge.releaseReference()
+	message := &tikvpb.BatchCommandsRequest{}
+	if err := receiveRequest(c.ctx, charge, message); err != nil {
+		return err
+	}
+	if len(message.Requests) != len(message.RequestIds) {
+		return status.Errorf(codes.InvalidArgument, "message has %d requests and %d request_ids: expected equal counts",
+			len(message.Requests), len(message.RequestIds))
+	}
+	for index, request := range message.Requests {
+		size := int64(min(request.Size()+commandOverhead, maxPendingSize))
+		if err := c.acquireCapacity(size); err != nil {
+			return err
+		}
+		c.startCommand(&streamCommand{id: message.RequestIds[index], size: size, request: request}, charge)
+	}
+	return nil
 }
 
 func (c *commandStream) acquireCapacity(size int64) error {
@@ -130,7 +143,7 @@ func (c *commandStream) evictCommands() {
 	}
 }
 
-func (c *commandStream) startCommand(command *streamCommand) {
+func (c *commandStream) startCommand(command *streamCommand, messageCharge *streamCharge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
@@ -143,10 +156,13 @@ func (c *commandStream) startCommand(command *streamCommand) {
 	if command.request.GetCommit() == nil { // A cancelled commit would fail the stream (invariant 2).
 		element = c.evictable.PushBack(command)
 	}
+	messageCharge.commandCount.Add(1)
 	c.workers.Go(func() {
 		defer cancel()
 		var err error
 		command.response, err = c.service.executeCommand(ctx, command.request)
+		command.request = nil
+		messageCharge.releaseReference()
 		if element != nil {
 			c.mutex.Lock()
 			c.evictable.Remove(element)

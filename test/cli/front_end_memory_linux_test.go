@@ -174,6 +174,17 @@ func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
 		request := &kvrpcpb.PrewriteRequest{Mutations: slices.Repeat([]*kvrpcpb.Mutation{mutation}, mutationCount)}
 		return func(int) error { return getError(store.KvPrewrite(ctx, request)) }
 	}
+	prewrite := &kvrpcpb.PrewriteRequest{Mutations: slices.Repeat([]*kvrpcpb.Mutation{{}}, 1_500_000)}
+	sendStreamMessage := func(int) error {
+		stream, err := store.BatchCommands(ctx)
+		if err != nil {
+			return err
+		}
+		_ = stream.Send(&tikvpb.BatchCommandsRequest{RequestIds: []uint64{1}, Requests: []*tikvpb.BatchCommandsRequest_Request{
+			{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: prewrite}},
+		}}) // Recv reports its failure.
+		return getError(stream.Recv())
+	}
 	writeSmall := func() error {
 		transaction, err := tikv.Begin()
 		if err != nil {
@@ -192,5 +203,6 @@ func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
 		}, limitErrors},
 		memoryLoad{"request of empty mutations", 1, sendPrewrite(16_000_000, &kvrpcpb.Mutation{}), limitErrors},
 		memoryLoad{"concurrent unary requests", 48, sendPrewrite(1_500_000, &kvrpcpb.Mutation{}), limitErrors},
+		memoryLoad{"concurrent streams", 24, sendStreamMessage, ""},
 	)
 }

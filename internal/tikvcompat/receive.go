@@ -18,12 +18,11 @@ import (
 	"github.com/perkv/perkv/internal/grpcrequest"
 )
 
-// This file charges the unary requests to the store before it allocates them. The generated handlers cannot.
+// This file charges the requests to the store before it allocates them. The generated handlers cannot.
 
-const (
-	maxUnarySize     = 384 << 20 // Of all unary requests in flight, with the overhead of their decoding.
-	receiveChunkSize = 64 << 10
-)
+const receiveChunkSize = 64 << 10
+
+var errRequestTooLarge = status.Errorf(codes.ResourceExhausted, "the request exceeds %d bytes", maxMessageSize)
 
 // registerMethods replaces tikvpb.RegisterTikvServer. BatchCommands is the only supported stream.
 func (s *storeService) registerMethods(server *grpc.Server) {
@@ -55,7 +54,7 @@ func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
 		_, charge := s.unaryBudget.StartCharge(ctx)
 		defer charge.Release()
 		request := reflect.New(requestType)
-		if err := receiveRequest(ctx, charge, request.Interface()); err != nil {
+		if err := receiveRequest(ctx, unaryCharge{charge}, request.Interface()); err != nil {
 			return nil, err
 		}
 		results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
@@ -65,16 +64,19 @@ func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
 	return grpc.MethodDesc{MethodName: name, Handler: serveCall}
 }
 
-// receiveRequest refuses instead of waiting, because each waiting stream would buffer windowSize bytes.
-func receiveRequest(ctx context.Context, charge *coordinator.ReadCharge, request any) error {
+// receiveRequest is RecvMsg for the grpc-go stream of ctx.
+func receiveRequest(ctx context.Context, charge requestCharge, request any) error {
 	message, err := grpcrequest.OpenMessage(ctx)
 	if err != nil {
 		return err
 	}
+	if message.Size > maxMessageSize {
+		return errRequestTooLarge
+	}
 	var data []byte
 	if message.IsCompressed {
-		data, err = decompressRequest(message, charge)
-	} else if err = chargeRequest(charge, message.Size, message.Size); err == nil {
+		data, err = decompressRequest(ctx, message, charge)
+	} else if err = charge.chargeContent(ctx, message.Size, false); err == nil {
 		data = make([]byte, message.Size)
 		for offset := 0; offset < len(data) && err == nil; offset += receiveChunkSize {
 			_, err = io.ReadFull(message, data[offset:min(offset+receiveChunkSize, len(data))])
@@ -87,7 +89,7 @@ func receiveRequest(ctx context.Context, charge *coordinator.ReadCharge, request
 	if err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
-	if err := chargeRequest(charge, int(overhead), len(data)); err != nil {
+	if err := charge.chargeDecoding(ctx, int(overhead)); err != nil {
 		return err
 	}
 	if err := decodeMessage(data, request); err != nil {
@@ -97,32 +99,23 @@ func receiveRequest(ctx context.Context, charge *coordinator.ReadCharge, request
 }
 
 // decompressRequest starts with a chunk that is too small to be charged, so that small requests are never refused.
-func decompressRequest(compressed io.Reader, charge *coordinator.ReadCharge) ([]byte, error) {
+func decompressRequest(ctx context.Context, compressed io.Reader, charge requestCharge) ([]byte, error) {
 	content, err := gzip.NewReader(compressed)
 	var chunks mem.BufferSlice
 	for size, chunkSize := 0, coordinator.UnchargedReplySize; err == nil; chunkSize = receiveChunkSize {
-		if err := chargeRequest(charge, chunkSize, size); err != nil {
+		if err := charge.chargeContent(ctx, chunkSize, true); err != nil {
 			return nil, err
 		}
 		chunk := make([]byte, 0, chunkSize)
 		for readSize := 0; err == nil && len(chunk) < chunkSize; chunk = chunk[:len(chunk)+readSize] {
 			readSize, err = content.Read(chunk[len(chunk):chunkSize]) // io.ReadFull would hide a truncation.
 		}
-		chunks, size = append(chunks, mem.SliceBuffer(chunk)), size+len(chunk)
+		if chunks, size = append(chunks, mem.SliceBuffer(chunk)), size+len(chunk); size > maxMessageSize {
+			return nil, errRequestTooLarge
+		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, status.Errorf(codes.Internal, "decompress the request: %v", err)
 	}
 	return chunks.Materialize(), nil
-}
-
-// chargeRequest adds addedSize to the charge of a request that has at least encodedSize bytes.
-func chargeRequest(charge *coordinator.ReadCharge, addedSize, encodedSize int) error {
-	if encodedSize > maxMessageSize {
-		return status.Errorf(codes.ResourceExhausted, "the request exceeds %d bytes", maxMessageSize)
-	}
-	if charge.AddBytes(addedSize) != nil {
-		return status.Errorf(codes.ResourceExhausted, "the unary requests in flight exceed %d bytes", maxUnarySize)
-	}
-	return nil
 }

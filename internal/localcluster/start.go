@@ -50,7 +50,8 @@ type launch struct {
 
 // Start creates the cluster in options.Directory, or starts the nodes of the existing one that are down. It returns
 // the cluster and the nodes that it started once every node is healthy and a write and a read have succeeded.
-// On failure it stops the processes that it started, and deletes the files of a cluster that it was creating.
+// On failure it stops the processes that it started, and deletes the files of a cluster that it was creating. A timeout
+// leaves the processes of an existing cluster running, because its repair needs them.
 func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes []*Node, err error) {
 	if err := options.validateValues(); err != nil {
 		return nil, nil, err
@@ -87,6 +88,10 @@ func Start(ctx context.Context, options Options) (cluster *Cluster, startedNodes
 	}
 	s := &starter{cluster: cluster, launches: map[*Node]*launch{}}
 	if err := s.startCluster(ctx, options); err != nil {
+		if !isNew && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return nil, nil, errors.Join(err, cluster.saveManifest(), fmt.Errorf("the nodes keep running: follow the advice of "+
+				"`perkv status --endpoints %s` and repeat this command, or run `perkv cluster stop`", strings.Join(cluster.Endpoints, ",")))
+		}
 		return nil, nil, errors.Join(err, s.undoStart(isNew))
 	}
 	for _, node := range cluster.ListProcesses() {

@@ -20,6 +20,7 @@ const (
 	methodConfirmReply                                      // A frame: nonce, sequence, then the rejected indexes.
 	methodGetPosition                                       // RaftPositionRequest, RaftPositionResponse.
 	methodSnapshot                                          // RaftSnapshotRequest, RaftSnapshotResponse.
+	methodUpdateFences                                      // UpdateFencesRequest, UpdateFencesResponse.
 )
 
 // Message types in addition to those of package raftpb.

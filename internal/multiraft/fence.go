@@ -14,7 +14,8 @@ import (
 
 // A fence spares a restarted node the wait for a peer. A node fences a peer that is silent: it stops all Raft messages
 // between the two, and then records both log positions outside its own disk, through Config.UpdateFences. A disk that
-// has reached its recorded position has lost nothing that the two nodes share.
+// has reached its recorded position has lost no message that passed between the two. A leader also commits entries before
+// it syncs them, so a fence lists where those end, and the ends become vote floors of the restarted leader.
 //
 // Invariants:
 //  1. No Raft message passes between two nodes while the record of either has a fence against the other.
@@ -53,9 +54,9 @@ func newFencer(h *Host) *fencer {
 	return &fencer{host: h, wakeup: make(chan struct{}, 1), fences: map[kv.NodeID]*pb.PeerFence{}}
 }
 
-// loadRecord restores the fences, compares the disk with the recorded positions, and returns for each peer whether its
-// answer is required.
-func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]bool, error) {
+// loadRecord restores the fences, compares the disk with the recorded positions, and returns what the records say of
+// each peer.
+func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, error) {
 	h := f.host
 	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID})
 	if err != nil {
@@ -67,18 +68,28 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]bool, error) {
 		f.fences[fence.NodeId] = fence
 		h.getPeer(fence.NodeId).isFenced.Store(true)
 	}
-	isRequired, isLogComplete := map[kv.NodeID]bool{}, h.applyStopRecord(response.Record.GetVersion())
+	peers, isLogComplete := map[kv.NodeID]peerResult{}, h.applyStopRecord(response.Record.GetVersion())
+	localEnds := indexLogEnds(h.listLogEnds())
 	for _, other := range response.Peers {
 		if err := h.CheckPosition(other.Fence.GetPeerPosition()); err != nil {
 			return nil, err
 		}
-		isCovered := isLogComplete || f.fences[other.NodeId] != nil ||
-			other.Fence != nil && len(h.listUnreachedEnds(indexLogEnds(other.Fence.UncommittedEnds))) == 0
+		result := peerResult{isRequired: true}
+		switch {
+		case slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId):
+		case isLogComplete || f.fences[other.NodeId] != nil:
+			result.isRequired = false
+		case other.Fence != nil:
+			result.isRequired, result.floors = false, h.listUnreachedEnds(indexLogEnds(other.Fence.UncommittedEnds))
+			// A leader has synced its vote, so the node has led no group of which it has no log.
+			maps.DeleteFunc(result.floors, func(groupID uint64, _ *pb.RaftLogEnd) bool { return localEnds[groupID] == nil })
+			result.hasFencedEnds = len(result.floors) > 0
+		}
 		if h.openedPosition.Incarnation != 0 || response.Record.GetVersion() != 0 {
-			isRequired[other.NodeId] = !isCovered || slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId)
+			peers[other.NodeId] = result
 		}
 	}
-	return isRequired, h.CheckPosition(response.RecordedPosition)
+	return peers, h.CheckPosition(response.RecordedPosition)
 }
 
 func (f *fencer) isPeerLost(nodeID kv.NodeID) bool {
@@ -156,7 +167,7 @@ func (f *fencer) selectFences(isStopping bool) (selected []*peer) {
 		}
 	}
 	isRecovered := h.isRecovered.Load() // Until then, the node does not know its peers.
-	canRecord := h.config.GetServiceSilence == nil || h.config.GetServiceSilence() < maxFenceSilence
+	canRecord := h.canRecordFences()
 	for _, p := range h.listPeers() {
 		isMonitored, isDown := p.isMonitored(), slices.Contains(downNodeIDs, p.nodeID)
 		isAbsent := p.silentTicks.Load() >= unreachableTicks && p.progress.receivingTicks.Load() == 0 || isDown && !isMonitored
@@ -184,23 +195,30 @@ func (f *fencer) addFences(peers []*peer) error {
 		}
 		f.fences[p.nodeID], f.needsSync = fence, true
 	}
-	// A leader sends entries before it syncs them, so its last frame does not cover its last commits.
 	return f.host.visitGroups(func(g *Group) {
 		g.handleReady()
 		index := min(g.followedIndex, g.lastIndex)
-		if index <= g.commit {
-			return
-		}
 		term, _ := g.log.Term(index)
+		end := &pb.RaftLogEnd{GroupId: g.id, ReplicaId: g.replicaID, Term: term, Index: index}
+		// With fewer than five voters, every quorum that lacks such a commit includes its leader.
+		isForEveryPeer := g.followedNodeID == 0 || len(g.membership.GetVoters()) >= 5
 		for _, p := range peers {
-			if fence := f.fences[p.nodeID]; g.membership == nil || kv.FindReplica(g.membership, p.nodeID) != 0 {
-				fence.UncommittedEnds = append(fence.UncommittedEnds, &pb.RaftLogEnd{GroupId: g.id, Term: term, Index: index})
+			if fence := f.fences[p.nodeID]; (isForEveryPeer || p.nodeID == g.followedNodeID) && g.isEndAtRisk(end, p.nodeID) {
+				fence.UncommittedEnds = append(fence.UncommittedEnds, end)
 			}
 		}
 	})
 }
 
-// dropCommittedEnds removes from each fence the ends that a later leader has committed or replaced.
+// isEndAtRisk reports whether the vote of nodeID could discard the entries up to end.
+// It cannot once a later leader has committed or replaced them.
+func (g *Group) isEndAtRisk(end *pb.RaftLogEnd, nodeID kv.NodeID) bool {
+	commitTerm, _ := g.log.Term(g.commit)
+	return end.Term != 0 && end.Term >= commitTerm &&
+		(g.membership == nil || kv.FindReplica(g.membership, nodeID) != 0)
+}
+
+// dropCommittedEnds removes from each fence the ends that are no longer at risk.
 func (f *fencer) dropCommittedEnds() error {
 	for nodeID, fence := range f.fences {
 		if len(fence.UncommittedEnds) == 0 {
@@ -210,8 +228,7 @@ func (f *fencer) dropCommittedEnds() error {
 		isUncommitted := map[uint64]bool{}
 		if err := f.host.visitGroups(func(g *Group) {
 			if end := ends[g.id]; end != nil {
-				commitTerm, _ := g.log.Term(g.commit)
-				isUncommitted[g.id] = isLogEndAfter(end, commitTerm, g.commit)
+				isUncommitted[g.id] = g.isEndAtRisk(end, nodeID)
 			}
 		}); err != nil {
 			return err
@@ -243,7 +260,7 @@ func (f *fencer) saveRecord(ctx context.Context) error {
 	for !record.EqualVT(f.saved) {
 		request := &pb.UpdateFencesRequest{NodeId: record.NodeId, Record: record.CloneVT(), Position: h.GetPosition()}
 		f.saved, request.Record.Version = nil, f.response.Load().Record.GetVersion()
-		response, err := h.config.UpdateFences(ctx, request)
+		response, err := h.sendFenceUpdate(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -35,13 +35,13 @@ func TestFenceListsEntriesThatThePeerMayHaveCommitted(t *testing.T) {
 
 func TestFenceOmitsEntriesOfItsOwnersTerms(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		c.bootstrapGroup(1, 1, 2, 3)
+		followedIndex := c.bootstrapGroup(1, 1, 2, 3).getState().Index
 		c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: m.kind == raftpb.MsgApp} })
 		c.nodes[1].crash(simnet.CrashSilently)
 		time.Sleep(time.Minute) // Each new leader appends an entry that it cannot commit.
 		for _, nodeID := range []kv.NodeID{2, 3} {
-			if ends := c.listFencedEnds(nodeID, 1); len(ends) > 0 {
-				t.Errorf("node_id=%d has ends=%v: expected none", nodeID, ends)
+			if ends := c.listFencedEnds(nodeID, 1); len(ends) != 1 || ends[0].Index != followedIndex {
+				t.Errorf("node_id=%d has ends=%v: expected one with index=%d", nodeID, ends, followedIndex)
 			}
 		}
 	})

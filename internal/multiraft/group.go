@@ -82,10 +82,11 @@ type Group struct {
 
 	ledTerm uint64 // The last term in which the replica led, since the node started.
 	// followedIndex bounds the entries that another leader may have committed with this replica's acknowledgement.
-	followedIndex uint64
-	election      election
-	successor     successor
-	leader        *leaderState // Nil unless role is StateLeader.
+	followedIndex  uint64
+	followedNodeID kv.NodeID // The leader that sent the entry at followedIndex, or 0 if that is unknown.
+	election       election
+	successor      successor
+	leader         *leaderState // Nil unless role is StateLeader.
 }
 
 // groupView is the immutable state that other goroutines read.

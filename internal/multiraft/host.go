@@ -154,6 +154,7 @@ func OpenHost(config Config) (*Host, error) {
 		transport.Handler[pb.RaftPositionRequest, pb.RaftPositionResponse]{Serve: h.servePosition})
 	transport.Handle(config.Server, methodSnapshot,
 		transport.Handler[pb.RaftSnapshotRequest, pb.RaftSnapshotResponse]{Serve: h.serveSnapshot})
+	transport.HandleFunc(config.Server, methodUpdateFences, h.relayFenceUpdate)
 	return h, nil
 }
 

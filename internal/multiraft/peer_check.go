@@ -35,17 +35,23 @@ type peerCheck struct {
 // checkState is immutable.
 type checkState struct {
 	peers              map[kv.NodeID]peerResult
-	membershipVersions map[uint64]uint64 // Of each group at the start.
-	hasUnansweredPeer  bool              // A required peer has not answered.
-	pendingNodeIDs     []kv.NodeID       // Required peers that have not answered or have floors. Ascending.
+	membershipVersions map[uint64]uint64    // Of each group at the start.
+	reportedVoters     map[uint64]*voterSet // The newest that the answers have named for each group.
+	hasUnansweredPeer  bool                 // A required peer has not answered.
+	pendingNodeIDs     []kv.NodeID          // Required peers that have not answered, and peers with binding floors. Ascending.
 }
 
 // peerResult is what the node has learnt from one peer. Its maps have group ids as keys.
 type peerResult struct {
-	isRequired bool
-	position   *pb.LogPosition           // Of the peer's own log.
-	ends       map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
-	floors     map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
+	isRequired    bool
+	hasFencedEnds bool                      // The peer's fence supplied floors, which bind without its answer.
+	position      *pb.LogPosition           // Of the peer's own log.
+	ends          map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
+	floors        map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
+}
+
+func (r peerResult) hasBindingFloors() bool {
+	return (r.isRequired || r.hasFencedEnds) && len(r.floors) > 0
 }
 
 // updateState publishes a copy of the state that modify has changed.
@@ -53,12 +59,14 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.state.Load()
-	next := &checkState{peers: map[kv.NodeID]peerResult{}, membershipVersions: previous.membershipVersions}
+	next := &checkState{
+		peers: map[kv.NodeID]peerResult{}, membershipVersions: previous.membershipVersions, reportedVoters: previous.reportedVoters,
+	}
 	maps.Copy(next.peers, previous.peers)
 	modify(next)
 	for nodeID, result := range next.peers {
-		if result.isRequired && (result.ends == nil || len(result.floors) > 0) {
-			next.hasUnansweredPeer = next.hasUnansweredPeer || result.ends == nil
+		if isUnanswered := result.isRequired && result.ends == nil; isUnanswered || result.hasBindingFloors() {
+			next.hasUnansweredPeer = next.hasUnansweredPeer || isUnanswered
 			next.pendingNodeIDs = append(next.pendingNodeIDs, nodeID)
 		}
 	}
@@ -66,18 +74,16 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	c.state.Store(next)
 }
 
-// startPeerCheck queries the keys of isRequired in the background, and waits up to absentPeerTimeout for the required
+// startPeerCheck queries peers in the background, and waits up to absentPeerTimeout for the required
 // ones, so that a node with a stale disk usually never starts.
 func (h *Host) startPeerCheck(
-	ctx context.Context, isRequired map[kv.NodeID]bool, membershipVersions map[uint64]uint64,
+	ctx context.Context, peers map[kv.NodeID]peerResult, membershipVersions map[uint64]uint64,
 ) error {
 	h.peerCheck.updateState(func(state *checkState) {
 		state.membershipVersions = membershipVersions
-		for nodeID := range isRequired {
-			state.peers[nodeID] = peerResult{isRequired: isRequired[nodeID]}
-		}
+		maps.Copy(state.peers, peers)
 	})
-	for nodeID := range isRequired {
+	for nodeID := range peers {
 		h.startGoroutine(h.getPeer(nodeID).compareLogs)
 	}
 	deadline := time.Now().Add(absentPeerTimeout)
@@ -90,12 +96,13 @@ func (h *Host) startPeerCheck(
 	return err
 }
 
-// compareLogs queries the peer until the local log has reached its floors, or its answer is no longer needed.
+// compareLogs queries the peer until the local log has reached its floors, or its answer is no longer needed. It
+// continues while a replica is suspended, since a later answer may name the voters that end the doubt.
 func (p *peer) compareLogs() {
 	h, check := p.host, &p.host.peerCheck
 	result := check.state.Load().peers[p.nodeID]
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
-	for result.isRequired || check.state.Load().hasUnansweredPeer {
+	for result.isRequired || result.hasFencedEnds || check.state.Load().hasUnansweredPeer {
 		// A node that cannot finish its recovery still answers, and may be declared lost.
 		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
@@ -111,8 +118,13 @@ func (p *peer) compareLogs() {
 			return
 		}
 		result.floors = h.listUnreachedEnds(result.floors)
-		check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
-		if result.ends != nil && len(result.floors) == 0 || backoff.Wait(h.ctx) != nil {
+		voters := h.listReportedVoters(result.ends)
+		check.updateState(func(state *checkState) {
+			state.peers[p.nodeID] = result
+			state.mergeReportedVoters(voters)
+		})
+		isAnswered := result.ends != nil || !check.state.Load().hasUnansweredPeer
+		if isAnswered && len(result.floors) == 0 && !h.needsNewerAnswers() || backoff.Wait(h.ctx) != nil {
 			return
 		}
 	}
@@ -189,6 +201,16 @@ func (g *Group) isSuspended(voters *voterSet) bool {
 	if voters.isUnknown() { // The replay of a split may be about to supply them.
 		return !g.host.isRecovered.Load()
 	}
+	// The replica cannot learn a newer membership from a leader while it is suspended. Its floors cover the older ones.
+	if reported := state.reportedVoters[g.id]; reported != nil && reported.version > voters.version && reported.selfMask != 0 {
+		return g.hasUnknownMajority(state, voters) && g.hasUnknownMajority(state, reported)
+	}
+	return g.hasUnknownMajority(state, voters)
+}
+
+// hasUnknownMajority reports whether the replica may have formed a majority of voters whose logs it does not know.
+func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
+	isUnconfirmed := voters.version <= state.membershipVersions[g.id] || voters == state.reportedVoters[g.id]
 	unknownMask, isInDoubt := voters.selfMask, false
 	for i, p := range voters.peers {
 		if p == nil {
@@ -199,7 +221,7 @@ func (g *Group) isSuspended(voters *voterSet) bool {
 		case !isQueried: // The peer is newer than the restart, or is lost.
 		case result.ends == nil:
 			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired
-		case result.ends[g.id] == nil && voters.version <= state.membershipVersions[g.id]:
+		case result.ends[g.id] == nil && isUnconfirmed:
 			// The disk may have lost the change that replaced this voter with the unanswered peer.
 			unknownMask, isInDoubt = unknownMask|1<<i, true
 		}

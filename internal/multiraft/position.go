@@ -109,18 +109,18 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 			return err
 		}
 	}
-	isRequired, membershipVersions, err := h.listStartupPeers()
+	peers, membershipVersions, err := h.listStartupPeers()
 	if err != nil {
 		return classifyFailure(err)
 	}
 	if h.fencer == nil {
-		return h.startPeerCheck(ctx, isRequired, membershipVersions)
+		return h.startPeerCheck(ctx, peers, membershipVersions)
 	}
 	// An old disk does not list the peers that the node got later.
-	if isRequired, err = h.fencer.loadRecord(ctx); err != nil {
+	if peers, err = h.fencer.loadRecord(ctx); err != nil {
 		return err
 	}
-	if err := h.startPeerCheck(ctx, isRequired, membershipVersions); err != nil {
+	if err := h.startPeerCheck(ctx, peers, membershipVersions); err != nil {
 		return err
 	}
 	return h.fencer.saveRecord(ctx)
@@ -128,14 +128,14 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 
 // listStartupPeers returns the other nodes of each group's last committed membership, and the version of each
 // membership. It returns none on a first start. The loops are not running yet.
-func (h *Host) listStartupPeers() (map[kv.NodeID]bool, map[uint64]uint64, error) {
+func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]uint64, error) {
 	h.groupMutex.Lock()
 	checkpoints := h.startupCheckpoints
 	h.startupCheckpoints = map[uint64]Checkpoint{}
 	h.groupMutex.Unlock()
-	nodeIDs, membershipVersions := map[kv.NodeID]bool{}, map[uint64]uint64{}
+	peers, membershipVersions := map[kv.NodeID]peerResult{}, map[uint64]uint64{}
 	if h.openedPosition.Incarnation == 0 {
-		return nodeIDs, membershipVersions, nil
+		return peers, membershipVersions, nil
 	}
 	for groupID, checkpoint := range checkpoints {
 		log, membership := h.log.GetGroup(groupID), checkpoint.Membership
@@ -150,11 +150,11 @@ func (h *Host) listStartupPeers() (map[kv.NodeID]bool, map[uint64]uint64, error)
 		}
 		membershipVersions[groupID] = getVersionNumber(membership)
 		for _, member := range kv.ListReplicas(membership) {
-			nodeIDs[kv.GetNodeID(member)] = true
+			peers[kv.GetNodeID(member)] = peerResult{isRequired: true}
 		}
 	}
-	delete(nodeIDs, h.config.NodeID)
-	return nodeIDs, membershipVersions, nil
+	delete(peers, h.config.NodeID)
+	return peers, membershipVersions, nil
 }
 
 // EntryApplier is the part of a StateMachine that ReplayLog needs.

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/kv"
 )
 
 // handleReady writes and sends Raft's output, and keeps the committed entries for applyCommitted.
@@ -36,7 +38,7 @@ func (g *Group) handleReady() {
 		g.handleRoleChange()
 	}
 	if count := len(ready.Entries); count > 0 && ready.Entries[count-1].GetTerm() != g.ledTerm {
-		g.followedIndex = g.lastIndex
+		g.followedIndex, g.followedNodeID = g.lastIndex, kv.GetNodeID(g.leaderID)
 	}
 	needsReply, needsSnapshot := g.needsReply, false
 	g.needsReply = false

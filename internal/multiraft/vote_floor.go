@@ -38,6 +38,9 @@ func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLog
 		if g.recovered.vote == g.replicaID {
 			end.CampaignTerm = g.recovered.term
 		}
+		if !voters.isUnknown() {
+			end.Membership = voters.membership
+		}
 		ends = append(ends, end)
 	}
 	return ends
@@ -78,7 +81,7 @@ func (g *Group) hasVoteFloor(isMatch func(*pb.RaftLogEnd) bool) bool {
 	}
 	for _, result := range state.peers {
 		// A peer that is not required may hold what the node has acknowledged to one that has not answered.
-		if floor := result.floors[g.id]; floor != nil && (result.isRequired || state.hasUnansweredPeer) && isMatch(floor) {
+		if floor := result.floors[g.id]; floor != nil && (result.hasBindingFloors() || state.hasUnansweredPeer) && isMatch(floor) {
 			return true
 		}
 	}

@@ -15,11 +15,12 @@ type voterSet struct {
 	peers      []*peer // Nil for the local replica.
 	quorum     kv.Quorum
 	selfMask   uint64
+	membership *pb.Membership
 	version    uint64 // Of the membership, plus 1. It is 0 for an uninitialized replica.
 }
 
 func (g *Group) newVoterSet(membership *pb.Membership) *voterSet {
-	set := &voterSet{version: getVersionNumber(membership)}
+	set := &voterSet{membership: membership, version: getVersionNumber(membership)}
 	for _, replicaID := range kv.ListReplicas(membership) {
 		if slices.Contains(membership.Learners, replicaID) {
 			continue

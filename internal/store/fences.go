@@ -12,7 +12,9 @@ const stopRecordFile = "stop-record"
 
 // updateFences implements multiraft.Config.UpdateFences.
 func (s *store) updateFences(ctx context.Context, request *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
-	request.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
+	if request.NodeId == s.nodeID { // Otherwise the store relays it.
+		request.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
+	}
 	response := new(pb.UpdateFencesResponse)
 	return response, s.meta.Call(ctx, transport.MethodUpdateFences, request, response)
 }

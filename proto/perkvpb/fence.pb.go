@@ -28,7 +28,7 @@ type PeerFence struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	NodeId          uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	PeerPosition    *LogPosition           `protobuf:"bytes,2,opt,name=peer_position,json=peerPosition,proto3" json:"peer_position,omitempty"`          // The highest position of node_id that the owner has seen, if any.
-	UncommittedEnds []*RaftLogEnd          `protobuf:"bytes,3,rep,name=uncommitted_ends,json=uncommittedEnds,proto3" json:"uncommitted_ends,omitempty"` // Of the owner's logs, where node_id may have committed the last entries.
+	UncommittedEnds []*RaftLogEnd          `protobuf:"bytes,3,rep,name=uncommitted_ends,json=uncommittedEnds,proto3" json:"uncommitted_ends,omitempty"` // Of the owner's logs, where node_id may lack entries that it has committed.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

@@ -293,6 +293,7 @@ type RaftLogEnd struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	CampaignTerm  uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
+	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`                          // The last that the replica has applied. A fence omits it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *RaftLogEnd) GetCampaignTerm() uint64 {
 		return x.CampaignTerm
 	}
 	return 0
+}
+
+func (x *RaftLogEnd) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 // RaftSnapshotRequest is one step of a snapshot transfer: the start, a chunk, or the end.
@@ -632,7 +640,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
 	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\x95\x01\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xd0\x01\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
@@ -640,7 +648,10 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12#\n" +
-	"\rcampaign_term\x18\x05 \x01(\x04R\fcampaignTerm\"\xd3\x01\n" +
+	"\rcampaign_term\x18\x05 \x01(\x04R\fcampaignTerm\x129\n" +
+	"\n" +
+	"membership\x18\x06 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
+	"membership\"\xd3\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -695,13 +706,14 @@ var file_perkvpb_raft_proto_depIdxs = []int32{
 	7, // 1: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
 	3, // 2: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
 	7, // 3: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
-	5, // 4: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	8, // 5: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 4: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
+	5, // 5: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	8, // 6: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }

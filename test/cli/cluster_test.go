@@ -190,3 +190,14 @@ func TestClusterStartPrintsTheIDsOfTheStatus(t *testing.T) {
 		t.Errorf("output is %q: expected %q", output, expected)
 	}
 }
+
+func TestRestartThatTimesOutLeavesTheNodesForTheRepair(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	cluster := s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")
+	s.runCommand("cluster", "stop", "--directory", cluster.Directory)
+	requireSuccess(t, os.RemoveAll(cluster.Nodes[1].DataDirectory))
+	s.waitForExit(s.startCommand("cluster", "start", "--directory", cluster.Directory, "--no-gateway", "--timeout", "2s"), 2,
+		"keep running", "perkv status --endpoints "+cluster.Endpoints[0])
+	waitUntil(t, "the meta member listens", func() bool { return isListening(cluster.Nodes[0].Address) })
+}

@@ -186,7 +186,7 @@ func (d Draft) requestRemoval(nodeID kv.NodeID) error {
 		drained.WasDrained = true
 		d.replaceNode(drained)
 		// A range that waits for nodeID could never remove it.
-		if phase == pb.NodePhase_NODE_PHASE_DRAINING && d.FindDownStore(nodeID) != nil {
+		if phase != pb.NodePhase_NODE_PHASE_REMOVED && d.FindDownStore(nodeID) != nil {
 			d.addLostNode(nodeID)
 		}
 	}

@@ -16,9 +16,7 @@
   - Treating a missing table as an empty one: putting the file back would no longer help.
   - Silence while the store waits for its proof: restarted peers wait for its log position, so no quorum would form. An answer without
     log ends [lost a commit](bug-damaged-store-hides-its-log.md).
-- **Not covered:** a damaged frame in the Raft log still costs the store's id, because the frame may hold a vote or an entry of
-  any range. Such damage on two stores is the loss of a majority of the ranges that they share.
-  `TestDamagedLogFramesOnTwoStoresLeaveOtherRangesAvailable` reports it as an expected failure.
+- **Related:** [damaged frames of the Raft log](bug-damaged-log-frame-retires-node.md).
 - **Cost:** a repair reopens the store, so its leaders fail over once. The proof reads the store's ranges on their other
   replicas. Each start reads the manifest twice.
 - **Test:** `TestBitFlipsInTwoRangesOnTwoStoresRetireNoNodeID`, `TestRebuildThatReadsADamagedBlockLosesNoRange`,

@@ -6,7 +6,10 @@
 - **Fix:** A answers the leader query of C with its commit index and log end. C then sends a snapshot of its applied state, which
   A takes only if its own log contains that entry. A applies the rest and campaigns.
 - **Rejected:** a leader without a state machine does not know its voters.
-- **Remaining:** C must have reached the start of A's log, and every committed split in it. Otherwise the range has lost two of
-  three replicas, and stays unavailable. `TestQuarantinedReplicaIsElectedDespiteALaggingPeer` reports both as expected failures.
-- **Cost:** a new field in the first message of a snapshot.
-- **Test:** `TestQuarantinedReplicaWithTheLongestLogIsElected`.
+- **Second fix:** A refuses a snapshot from before a split in its log, so a C that had missed the split could not help. C now first
+  fetches A's committed entries. It takes A's term with them, and never makes its log less recent.
+- **No fix is possible** if C has not reached the start of A's log. The writes in between were only on B's lost disk and in A's
+  damaged tables, so an election could only lose them. That scenario was an expected failure; it now requires the range to stay unavailable.
+- **Cost:** a new field in the first message of a snapshot, and two Raft message types.
+- **Test:** `TestQuarantinedReplicaWithTheLongestLogIsElected`, `TestQuarantinedReplicaIsElectedDespiteALaggingPeer`,
+  `TestRangeStaysUnavailableIfOnlyAQuarantinedTableHadACommit`.

@@ -54,6 +54,15 @@ type member struct {
 	storePositions map[kv.NodeID]*pb.LogPosition // The highest position of each meta member that a store has sent.
 }
 
+// runMemberDespiteDamage is runMember, repeated after a read has found damage in the log.
+func (s *Server) runMemberDespiteDamage(ctx context.Context) error {
+	err := s.runMember(ctx)
+	for errors.Is(err, multiraft.ErrLogDamaged) && retry.Sleep(ctx, probeInterval) == nil {
+		err = s.runMember(ctx)
+	}
+	return err
+}
+
 // runMember obtains an id if the node has none, and serves under it until ctx ends or the member fails.
 func (s *Server) runMember(ctx context.Context) error {
 	stored, err := s.loadState()

@@ -82,7 +82,7 @@ func NewServer(config node.Config) (*Server, error) {
 // Run serves until ctx ends, then hands over leadership, releases everything and returns nil.
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
-	runMember := func() error { return s.runMember(ctx) }
+	runMember := func() error { return s.runMemberDespiteDamage(ctx) }
 	err := node.RetryWithoutSpace(ctx, s.logger, runMember)
 	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
 		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)

@@ -16,6 +16,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -40,8 +41,12 @@ var (
 	ErrGroupExists = errors.New("replica already has a state machine")
 	// ErrClosed reports that the host was closed or has failed.
 	ErrClosed = errors.New("raft host is closed")
-	// ErrStaleDisk reports that the log is corrupt or behind what this node once synced. The node must rejoin
-	// under a new id.
+	// ErrLogDamaged reports that a read found damage in the open log. The next OpenHost tries to salvage the log.
+	ErrLogDamaged = errors.New("raft log must be reopened")
+	// ErrLogLost reports damage that may hide a vote or an entry of any group. The node must not vote under its id unless
+	// the files are restored.
+	ErrLogLost = fmt.Errorf("raft log cannot be salvaged: %w", ErrStaleDisk)
+	// ErrStaleDisk reports that the log is behind what this node once synced. The node must rejoin under a new id.
 	ErrStaleDisk = errors.New("disk is corrupt or older than what this node has acknowledged")
 )
 

@@ -39,6 +39,8 @@ type testCluster struct {
 
 // testNode outlives the crashes of its process.
 type testNode struct {
+	requiredPeerIDs []kv.NodeID // If not nil, the peers of the next start, which a store would get from meta.
+
 	cluster    *testCluster
 	id         kv.NodeID
 	disk       *vfs.MemFS
@@ -146,6 +148,15 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
 		DecodeSplit: c.decodeSplit,
+	}
+	if n.requiredPeerIDs != nil {
+		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
+			response := &pb.UpdateFencesResponse{IsApplied: true}
+			for _, nodeID := range n.requiredPeerIDs {
+				response.Peers = append(response.Peers, &pb.StorePeer{NodeId: nodeID})
+			}
+			return response, nil
+		}
 	}
 	if os.Getenv("PERKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node_id", n.id)

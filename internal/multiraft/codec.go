@@ -40,6 +40,10 @@ const (
 	msgSplitQuery
 	// msgSplitCommitted repeats the fields of a msgSplitQuery whose group exists.
 	msgSplitCommitted
+	// msgEntryQuery asks for the committed entries after Index.
+	msgEntryQuery
+	// msgCommittedEntries is an append, from any replica, of committed entries.
+	msgCommittedEntries
 )
 
 const (
@@ -190,14 +194,14 @@ func (d *decoder) readMessage(f *frame) message {
 	}
 	entryCount := d.readVarint()
 	isValid := max(fromNumber, toNumber) < math.MaxUint32 && max(m.term, m.index, m.commit) < math.MaxInt64 &&
-		(entryCount == 0 || m.kind == raftpb.MsgApp && entryCount <= uint64(len(d.data))/3)
+		(entryCount == 0 || (m.kind == raftpb.MsgApp || m.kind == msgCommittedEntries) && entryCount <= uint64(len(d.data))/3)
 	switch m.kind {
-	case raftpb.MsgApp, msgCommitNotice, msgCommitHint, msgSplitQuery, msgSplitCommitted:
+	case raftpb.MsgApp, msgCommitNotice, msgCommitHint, msgSplitQuery, msgSplitCommitted, msgCommittedEntries:
 		isValid = isValid && m.term != 0 && toNumber != 0 && m.index != 0 && m.logTerm != 0 && m.logTerm <= m.term
 	case raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
 		raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow:
 		isValid = isValid && m.term != 0 && toNumber != 0
-	case msgLeaderQuery, msgNotLeader, msgRemoved:
+	case msgLeaderQuery, msgNotLeader, msgRemoved, msgEntryQuery:
 	default:
 		isValid = false
 	}

@@ -123,6 +123,9 @@ func (g *Group) handleFollowerTick() bool {
 
 // startCampaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
 func (g *Group) startCampaign() {
+	if g.detachedLog != nil {
+		g.restoreLostEntries()
+	}
 	g.election.remainingTicks = electionTicks + g.getRankDelay()
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||

@@ -41,6 +41,7 @@ type Group struct {
 
 	// Only the loop's goroutine uses the remaining fields.
 	log          *wal.GroupLog
+	detachedLog  *wal.GroupLog // Nil unless log has lost entries.
 	raft         *raft.RawNode
 	stateMachine StateMachine // Nil while the replica is uninitialized: it votes and appends, but applies nothing.
 	membership   *pb.Membership
@@ -155,6 +156,7 @@ func (g *Group) openReplica() {
 		older.removeReplica()
 	}
 	g.loop.groups[g.id], g.log = g, g.host.log.GetGroup(g.id)
+	g.detachedLog = g.log.GetDetachedLog()
 	if g.log.GetReplicaID() != g.replicaID {
 		g.log.SetReplicaID(g.replicaID)
 	}

@@ -111,7 +111,8 @@ type Host struct {
 	peers     map[kv.NodeID]*peer
 }
 
-// OpenHost recovers the log; a corrupt one yields ErrStaleDisk. The host takes no part in Raft until Start.
+// OpenHost recovers the log; a corrupt one that cannot be salvaged yields ErrLogLost. The host takes no part in Raft until
+// Start.
 func OpenHost(config Config) (*Host, error) {
 	if config.NodeID == 0 || len(config.Address) > math.MaxUint8 {
 		return nil, fmt.Errorf("node_id=%d address=%q: expected a positive id and an address of at most %d bytes",
@@ -131,13 +132,20 @@ func OpenHost(config Config) (*Host, error) {
 	h.fencer = newFencer(h)
 	h.peerCheck.state.Store(&checkState{})
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
-	log, err := wal.Open(wal.Config{
+	logConfig := wal.Config{
 		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,
 		SegmentSize: config.LogSegmentSize, CacheSize: config.LogCacheSize, OnFailure: h.stopWithError,
-	})
+	}
+	log, err := wal.Open(logConfig)
+	if errors.Is(err, wal.ErrCorrupt) {
+		h.logger.Error("salvaging the readable frames of the log", "cause", err)
+		if log, err = wal.Salvage(logConfig); errors.Is(err, wal.ErrCorrupt) {
+			err = fmt.Errorf("%w: %v", ErrLogLost, err)
+		}
+	}
 	if err != nil {
 		h.cancel(err)
-		return nil, classifyFailure(err)
+		return nil, err
 	}
 	h.log, h.openedPosition, h.closeLog = log, log.GetPosition(), sync.OnceValue(log.Close)
 	h.metrics = newMetrics(config.Metrics)
@@ -228,7 +236,7 @@ func (h *Host) stopWithError(err error) {
 
 func classifyFailure(err error) error {
 	if errors.Is(err, wal.ErrCorrupt) {
-		return fmt.Errorf("%w: %w", ErrStaleDisk, err)
+		return fmt.Errorf("%w: %w", ErrLogDamaged, err)
 	}
 	return err
 }

@@ -186,6 +186,7 @@ func (g *Group) removeReplica() {
 func (g *Group) writeTombstone() {
 	h := g.host
 	g.log.Remove(g.replicaID)
+	g.releaseDetachedLog()
 	delete(g.loop.groups, g.id)
 	h.groupMutex.Lock()
 	h.tombstones[g.id] = max(h.tombstones[g.id], g.replicaID)

@@ -4,7 +4,8 @@ import "github.com/perkv/perkv/internal/kv"
 
 // A replica that has lost its state machine keeps its log, which may be the most recent of a group without a leader. It
 // then grants no vote and cannot campaign. Any member therefore offers it a snapshot of its own applied state. The
-// receiver takes it only if its log continues from there, so no entry, term or vote changes.
+// receiver takes it only if its log continues from there, so no entry, term or vote changes. The member
+// also fetches the replica's committed entries, because a snapshot from before one of its splits is refused.
 
 // hasOnlyItsLog reports whether the replica had entries at the start, and got no state machine from the recovery.
 func (g *Group) hasOnlyItsLog() bool {

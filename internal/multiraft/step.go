@@ -51,6 +51,7 @@ func (g *Group) handleMessage(m *message) {
 			g.forgetLeader()
 		}
 		if m.reject {
+			g.requestCommittedEntries(m.from)
 			g.offerSnapshot(m)
 		}
 		return
@@ -60,13 +61,19 @@ func (g *Group) handleMessage(m *message) {
 	case msgSplitCommitted:
 		g.raiseCommitIndex(m.index, m.logTerm)
 		return
+	case msgEntryQuery:
+		g.sendCommittedEntries(m)
+		return
+	case msgCommittedEntries:
+		g.appendCommittedEntries(m)
+		return
 	case msgCommitNotice:
 		if m.index > max(g.lastIndex, g.receivedIndex) {
 			return
 		}
 		m.kind, needsReply = raftpb.MsgApp, false
 	case raftpb.MsgApp:
-		if !g.admitEntries(m) {
+		if g.mayHaveForgottenVoters() || !g.admitEntries(m) {
 			return
 		}
 		g.receivedIndex = m.index + uint64(len(m.entries))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/wal"
 )
 
 const (
@@ -95,6 +96,9 @@ func (h *Host) truncateLog(retainedSize, excessSize int64) error {
 	}
 	return h.visitGroups(func(g *Group) {
 		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], excessSize)
+		if g.releaseDetachedLog(); g.detachedLog != nil && pinnedIndexes[g.detachedLog.GetID()] != 0 {
+			g.rewriteLog(g.detachedLog)
+		}
 	})
 }
 
@@ -156,19 +160,20 @@ func (g *Group) truncateLog(pinnedIndex, flushedIndex uint64, excessSize int64) 
 		firstIndex = index + 1
 	}
 	if pinnedIndex > g.appliedIndex && firstIndex > g.appliedIndex {
-		g.rewriteLog(firstIndex)
+		g.rewriteLog(g.log)
 	}
 }
 
 // rewriteLog copies entries that cannot be applied, for lack of a quorum or of a state machine, to the end of the
 // shared log. They would otherwise pin every later segment.
-func (g *Group) rewriteLog(firstIndex uint64) {
-	lastIndex, _ := g.log.LastIndex()
+func (g *Group) rewriteLog(log *wal.GroupLog) {
+	firstIndex, _ := log.FirstIndex()
+	lastIndex, _ := log.LastIndex()
 	if lastIndex < firstIndex {
 		return
 	}
-	entries, err := g.log.Entries(firstIndex, lastIndex+1, maxRewriteSize)
+	entries, err := log.Entries(firstIndex, lastIndex+1, maxRewriteSize)
 	if g.checkError(err) && uint64(len(entries)) == lastIndex+1-firstIndex {
-		g.log.Append(entries)
+		log.Append(entries)
 	}
 }

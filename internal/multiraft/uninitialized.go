@@ -56,3 +56,10 @@ func (h *Host) RemoveIfExcluded(groupID uint64, membership *pb.Membership) {
 		g.RemoveIfExcluded(membership)
 	}
 }
+
+// mayHaveForgottenVoters reports whether the replica has a log but no membership, while a required peer has not answered.
+// That peer may be a voter that knows a later term, so the replica acknowledges no append. It still takes a snapshot,
+// whose membership lets isSuspended decide.
+func (g *Group) mayHaveForgottenVoters() bool {
+	return g.stateMachine == nil && g.recovered.lastIndex > 0 && g.host.peerCheck.state.Load().hasUnansweredPeer
+}

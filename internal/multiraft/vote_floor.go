@@ -90,7 +90,7 @@ func (g *Group) hasVoteFloor(isMatch func(*pb.RaftLogEnd) bool) bool {
 
 // isBelowVoteFloor reports whether a candidate whose log ends at term and index must wait for a more recent voter.
 func (g *Group) isBelowVoteFloor(term, index uint64) bool {
-	return g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool {
+	return g.hasLostEntriesAfter(term, index) || g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool {
 		return !isRemovedFrom(g.membership, floor.ReplicaId) && isLogEndAfter(floor, term, index)
 	})
 }

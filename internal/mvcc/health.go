@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -354,8 +355,11 @@ func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	size, err := g.File.ReadAt(buffer, offset)
-	if size < len(buffer) && errors.Is(err, io.EOF) { // Pebble does not mark a block past the end of its file as corruption.
+	// Pebble marks neither a block past the end of its file nor a bad sector as corruption. RepairTables verifies both.
+	if size < len(buffer) && errors.Is(err, io.EOF) {
 		g.health.reportFailure(&tableError{g.path, err})
+	} else if errors.Is(err, syscall.EIO) {
+		g.health.reportFailure(fmt.Errorf("%w: %w", &tableError{g.path, fmt.Errorf("read at offset=%d", offset)}, err))
 	} else if err == nil {
 		err = verifyLargeBlock(buffer, offset)
 	}

@@ -88,6 +88,24 @@ func readOptionalFile(fs vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
+// readTable returns the content of the table name, with zeros for its bad sectors, or nil if it is absent.
+func (c *Config) readTable(name string) ([]byte, error) {
+	file, err := c.FS.Open(c.FS.PathJoin(c.Directory, name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.Size())
+	_, err = fsutil.ReadAroundBadSectors(file, content)
+	return content, err
+}
+
 func (c *Config) getRepairPath(name string) string { return c.FS.PathJoin(c.Directory, "repair", name) }
 
 // listRepairedTables returns the names of the tables that have a file with suffix in the repair directory.
@@ -178,7 +196,7 @@ func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
 		if !table.Largest.IsExclusiveSentinel() {
 			salvager.bounds.upper = getNextEngineKey(table.Largest.UserKey)
 		}
-		if salvager.content, err = readOptionalFile(config.FS, config.FS.PathJoin(config.Directory, name)); err != nil {
+		if salvager.content, err = config.readTable(name); err != nil {
 			return err
 		}
 		salvaged, lostSpans, err := salvager.salvageTable()

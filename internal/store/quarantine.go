@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -33,18 +34,32 @@ func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Time
 	if err := s.openHost(nil); err != nil {
 		return err
 	}
+	return s.awaitRetirement(ctx, damage)
+}
+
+// awaitRetirement returns multiraft.ErrStaleDisk once no range needs this node id, which damage keeps from serving. Until
+// then, the operator can restore the files and restart the store.
+func (s *store) awaitRetirement(ctx context.Context, damage error) error {
+	s.logger.Error("the store keeps its files and its id, and rejoins once its ranges have a quorum without it", "cause", damage)
 	for attemptCount := 0; ; attemptCount++ {
 		err := s.verifyQuorums(ctx, s.nodeID)
 		if err == nil {
 			return fmt.Errorf("%w: %v", multiraft.ErrStaleDisk, damage)
 		}
 		if attemptCount%60 == 0 {
-			s.logger.Error("the store keeps its files and its id, and rejoins once its ranges have a quorum without it",
-				"cause", damage, "error", err)
+			s.logger.Error("a range may still need the damaged store", "cause", damage, "error", err)
 		}
 		if retry.Sleep(ctx, recoveryInterval) != nil {
 			return ctx.Err()
 		}
+	}
+}
+
+// declareLogLost ends the wait of restarted peers for a log that cannot be read. A later start ends the declaration.
+func (s *store) declareLogLost() {
+	request := &pb.DeclareNodeLostRequest{NodeId: s.nodeID} // Meta refuses it until the store counts as down.
+	for s.meta.Call(s.ctx, transport.MethodDeclareNodeLost, request, &pb.Empty{}) != nil &&
+		retry.Sleep(s.ctx, heartbeatInterval) == nil {
 	}
 }
 

@@ -94,7 +94,7 @@ func (s *Server) Run(ctx context.Context) error {
 		if s.corruption = nil; errors.Is(err, mvcc.ErrCorrupt) {
 			s.corruption = err
 		}
-		if errors.Is(err, errRegistrationLost) || s.corruption != nil {
+		if errors.Is(err, errRegistrationLost) || errors.Is(err, multiraft.ErrLogDamaged) || s.corruption != nil {
 			s.config.Logger.Warn("registering again", "cause", err)
 			if err := s.openListener(); err != nil {
 				return err
@@ -159,12 +159,15 @@ func (s *Server) runNode(ctx context.Context) error {
 	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings, positions)
 	defer current.closeComponents()
 	if s.corruption != nil {
-		if err := current.repairEngine(ctx, s.corruption, registration.ReadSafePoint); err != nil {
-			return err
-		}
-		s.corruption = nil
+		err = current.repairEngine(ctx, s.corruption, registration.ReadSafePoint)
 	}
-	if err := current.startComponents(ctx, registration.RecordedPosition); err != nil {
+	if err == nil {
+		s.corruption, err = nil, current.startComponents(ctx, registration.RecordedPosition)
+	}
+	if errors.Is(err, multiraft.ErrLogLost) {
+		current.tasks.Go(current.declareLogLost)
+		return current.awaitRetirement(ctx, err)
+	} else if err != nil {
 		return err
 	}
 	s.current.Store(current)

@@ -111,7 +111,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 
 	err := s.directory.CheckSubdirectories("log")
 	if errors.Is(err, datadir.ErrCorrupt) {
-		return fmt.Errorf("%w: %w", multiraft.ErrStaleDisk, err)
+		return fmt.Errorf("%w: %w", multiraft.ErrLogLost, err)
 	} else if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package testcluster
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -118,4 +120,24 @@ func (n *Node) FlipBit(pathPart string, random *rand.Rand) (string, error) {
 	offset, err := flipBit(n.disk, path, random)
 	n.logFault("flip a bit", "path", path, "offset", offset)
 	return path, err
+}
+
+// FlipBitWhileRunning inverts a bit of the first copy of content in each file whose path contains pathPart.
+func (n *Node) FlipBitWhileRunning(pathPart string, content []byte) error {
+	image := n.CopyDisk()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	paths, err := listFiles(image, dataDirectory)
+	for _, path := range paths {
+		data, _ := image.UnsafeGetFileDataBuffer(path) // listFiles has found it.
+		if offset := bytes.Index(data, content); offset >= 0 && strings.Contains(path, pathPart) {
+			file, openError := n.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			if openError != nil {
+				return openError
+			}
+			_, writeError := file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
+			err = errors.Join(err, writeError, file.Sync(), file.Close())
+		}
+	}
+	return err
 }

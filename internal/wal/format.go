@@ -25,6 +25,7 @@ const (
 	segmentSuffix     = ".wal"
 	segmentHeaderSize = 48
 	frameHeaderSize   = 48
+	saltOffset        = 24
 	checksumOffset    = 40 // In both headers.
 )
 
@@ -69,7 +70,7 @@ func (h segmentHeader) encodeBlock() []byte {
 	byteOrder.PutUint32(block[8:], FormatVersion)
 	byteOrder.PutUint32(block[12:], h.number)
 	byteOrder.PutUint64(block[16:], h.clusterID)
-	byteOrder.PutUint64(block[24:], h.salt)
+	byteOrder.PutUint64(block[saltOffset:], h.salt)
 	byteOrder.PutUint64(block[32:], uint64(h.size))
 	byteOrder.PutUint64(block[checksumOffset:], xxhash.Sum64(block[:checksumOffset]))
 	return block
@@ -84,7 +85,7 @@ func decodeSegmentHeader(content []byte, number uint32, clusterID uint64) (segme
 	header := segmentHeader{
 		number:    byteOrder.Uint32(content[12:]),
 		clusterID: byteOrder.Uint64(content[16:]),
-		salt:      byteOrder.Uint64(content[24:]),
+		salt:      byteOrder.Uint64(content[saltOffset:]),
 		size:      int64(byteOrder.Uint64(content[32:])),
 	}
 	switch version := byteOrder.Uint32(content[8:]); {

@@ -20,10 +20,11 @@ type GroupLog struct {
 	locations  []entryLocation
 
 	// Guarded by Log.mutex.
-	cachedEntries []*raftpb.Entry // A suffix of the entries.
-	isInCacheList bool
-	pinnedSegment uint32 // The segment of locations[0], or 0.
-	stateSegment  uint32 // The segment of the last state record, or 0.
+	cachedEntries    []*raftpb.Entry // A suffix of the entries.
+	isInCacheList    bool
+	pinnedSegment    uint32 // The segment of locations[0], or 0.
+	stateSegment     uint32 // The segment of the last state record, or 0.
+	modifiedSequence uint64 // Of the last frame that has a record of the group.
 }
 
 // GetReplicaID returns the local replica, or 0 if there is none.
@@ -84,9 +85,9 @@ func (g *GroupLog) Append(entries []*raftpb.Entry) {
 	l := g.log
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	target := g.reserveSpace(size)
 	g.state.commit = g.commit
 	g.dropEntriesFrom(index)
-	target := l.reserveSpace(size)
 	buffer := appendVarints(target.buffer, recordEntries, g.id, g.commit, index, uint64(len(entries)))
 	for _, entry := range entries {
 		buffer = appendVarints(buffer, entry.GetTerm(), uint64(len(entry.Data)))
@@ -124,9 +125,9 @@ func (g *GroupLog) setState(kind uint64, state groupState) {
 	state.commit = g.commit
 	g.log.mutex.Lock()
 	defer g.log.mutex.Unlock()
+	g.writeStateRecord(kind, state)
 	g.state = state
 	g.applyState(kind)
-	g.writeStateRecord(kind)
 	g.log.releaseSegments()
 }
 
@@ -134,9 +135,9 @@ func (g *GroupLog) getLastIndex() uint64 { return g.firstIndex + uint64(len(g.lo
 
 // The methods below require Log.mutex.
 
-func (g *GroupLog) writeStateRecord(kind uint64) {
-	target := g.log.reserveSpace(maxStateRecordSize)
-	g.log.commitRecord(target, g.state.appendRecord(target.buffer, kind, g.id))
+func (g *GroupLog) writeStateRecord(kind uint64, state groupState) {
+	target := g.reserveSpace(maxStateRecordSize)
+	g.log.commitRecord(target, state.appendRecord(target.buffer, kind, g.id))
 	g.trackStateRecord()
 }
 

@@ -21,6 +21,7 @@ type liveSegment struct {
 type frame struct {
 	start            address
 	buffer           []byte // Space for the header, followed by the records.
+	summarySize      int    // Of the first record, or 0 if that is no summary.
 	position         Position
 	firstLiveSegment uint32 // The value of its last release record, or 0.
 }
@@ -59,19 +60,23 @@ func (l *Log) reserveSpace(size int) *frame {
 		panic(fmt.Sprintf("record size=%d exceeds the limit of %d bytes", size, maxRecordSize))
 	}
 	offset := l.getSegmentOffset()
-	if offset > blockSize && offset+frameHeaderSize+int64(size) > l.config.SegmentSize-blockSize {
-		l.addSegment(l.getLastSegment().number + 1)
-		l.addFrame()
-		syncutil.SendSignal(l.wakeWriter)
-	} else if len(l.frames) == 0 {
-		l.addFrame()
+	exceedsSegment := func(size int) bool {
+		return offset > blockSize && offset+frameHeaderSize+int64(size) > l.config.SegmentSize-blockSize
+	}
+	if len(l.frames) == 0 || exceedsSegment(size) {
+		summary := l.takeSummary()
+		if exceedsSegment(len(summary) + size) {
+			l.addSegment(l.getLastSegment().number + 1)
+			syncutil.SendSignal(l.wakeWriter)
+		}
+		l.addFrame(summary)
 	}
 	last := l.frames[len(l.frames)-1]
 	last.buffer = slices.Grow(last.buffer, size)
 	return last
 }
 
-func (l *Log) addFrame() {
+func (l *Log) addFrame(summary []byte) {
 	var added *frame
 	if count := len(l.freeFrames); count > 0 {
 		added, l.freeFrames = l.freeFrames[count-1], l.freeFrames[:count-1]
@@ -80,12 +85,13 @@ func (l *Log) addFrame() {
 	}
 	l.lastPosition.Sequence++
 	*added = frame{
-		start:    address{l.getLastSegment().number, uint32(l.nextOffset)},
-		buffer:   added.buffer[:frameHeaderSize],
-		position: l.lastPosition,
+		start:       address{l.getLastSegment().number, uint32(l.nextOffset)},
+		buffer:      append(added.buffer[:frameHeaderSize], summary...),
+		summarySize: len(summary),
+		position:    l.lastPosition,
 	}
 	l.frames = append(l.frames, added)
-	l.unsyncedSize += frameHeaderSize
+	l.unsyncedSize += int64(len(added.buffer))
 }
 
 // commitRecord stores buffer, which is target.buffer with one record appended.
@@ -113,7 +119,7 @@ func (l *Log) releaseSegments() {
 	for _, segment := range l.segments[:count] {
 		for _, g := range segment.stateGroups {
 			if g.stateSegment == segment.number {
-				g.writeStateRecord(recordState)
+				g.writeStateRecord(recordState, g.state)
 			}
 		}
 	}

@@ -15,6 +15,7 @@
 //     drop the segment's entries and the copies of its group states.
 //  5. An entry stays in memory until it is synced.
 //  6. After a failed write or sync, nothing is written or acknowledged. A write that finds no space waits instead.
+//  7. A summary describes the log as of the end of the previous frame.
 package wal
 
 import (
@@ -80,6 +81,7 @@ type Log struct {
 	groups   map[uint64]*GroupLog
 	segments []*liveSegment // Consecutive and never empty. Records are appended to the last.
 	cache    entryCache
+	summary  summaryState
 
 	frames       []*frame // Not yet taken by the writer. The last accepts further records.
 	freeFrames   []*frame
@@ -97,6 +99,14 @@ type Log struct {
 // Open recovers the log, or creates it in an empty directory, and syncs what it recovered.
 // It leaves the position unchanged.
 func Open(config Config) (*Log, error) {
+	l, err := recoverLog(config, (*recovery).replaySegments)
+	if err == nil {
+		l.startGoroutines()
+	}
+	return l, err
+}
+
+func recoverLog(config Config, replay func(*recovery, []uint32) error) (*Log, error) {
 	config.SegmentSize = alignToBlock(cmp.Or(config.SegmentSize, defaultSegmentSize))
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -111,13 +121,16 @@ func Open(config Config) (*Log, error) {
 		groups:     make(map[uint64]*GroupLog),
 	}
 	l.recycler = &recycler{config: &l.config, stop: l.stop, wake: make(chan struct{}, 1)}
-	if err := l.recoverSegments(); err != nil {
+	if err := l.recoverSegments(replay); err != nil {
 		return nil, fmt.Errorf("open log in %q: %w", config.Directory, errors.Join(err, l.closeFiles()))
 	}
+	return l, nil
+}
+
+func (l *Log) startGoroutines() {
 	l.writer.stop = l.stop
 	l.goroutines.Go(l.runWriter)
 	l.goroutines.Go(func() { _ = l.stopWithError(l.recycler.runLoop()) })
-	return l, nil
 }
 
 // Close stops the log. Pending Sync callbacks may not run, and mutations that are not synced may be lost.
@@ -126,7 +139,7 @@ func (l *Log) Close() error {
 		isIntact := errors.Is(l.stopWithError(errClosed), errClosed)
 		l.goroutines.Wait()
 		if isIntact && !l.writer.hasFailed {
-			l.closeError = l.writer.writeMarker(frameEnd)
+			l.closeError = l.writer.writeMarker(frameEnd, l.takeFinalSummary())
 		}
 		l.closeError = errors.Join(l.closeError, l.closeFiles())
 	})
@@ -226,7 +239,7 @@ func (l *Log) ListGroups() []uint64 {
 	l.mutex.Lock()
 	var groupIDs []uint64
 	for groupID, g := range l.groups {
-		if g.state != (groupState{}) || len(g.locations) > 0 {
+		if !g.isDetached() && (g.state != (groupState{}) || len(g.locations) > 0) {
 			groupIDs = append(groupIDs, groupID)
 		}
 	}
@@ -241,8 +254,8 @@ func (l *Log) VisitLogEnds(visit func(groupID, replicaID, term, index uint64)) {
 	defer l.mutex.Unlock()
 	for groupID, g := range l.groups {
 		if g.state.replicaID != 0 {
-			term, _ := g.Term(g.getLastIndex()) // The last index always has a term.
-			visit(groupID, g.state.replicaID, term, g.getLastIndex())
+			term, index := g.getReportedEnd()
+			visit(groupID, g.state.replicaID, term, index)
 		}
 	}
 }

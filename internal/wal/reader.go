@@ -1,8 +1,12 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"os"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -79,7 +83,9 @@ func limitLocations(locations []entryLocation, firstIndex, maxSize uint64) []ent
 func (l *Log) readEntries(entries []*raftpb.Entry, locations []entryLocation, firstIndex uint64) (int, error) {
 	number := locations[0].segment
 	file, err := l.config.FS.Open(l.config.getSegmentPath(number))
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, newCorruptionError(number, "file is missing")
+	} else if err != nil {
 		return 0, err
 	}
 	defer file.Close()
@@ -88,7 +94,9 @@ func (l *Log) readEntries(entries []*raftpb.Entry, locations []entryLocation, fi
 			return i, nil
 		}
 		body := make([]byte, location.length)
-		if _, err := file.ReadAt(body, int64(location.offset)); err != nil {
+		if _, err := file.ReadAt(body, int64(location.offset)); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+			return i, newCorruptionError(number, "read at offset=%d: %v", location.offset, err)
+		} else if err != nil {
 			return i, err
 		}
 		if crc32.Checksum(body, castagnoliTable) != location.checksum {

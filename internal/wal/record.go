@@ -13,6 +13,8 @@ import (
 //	entries:      kind groupID commit firstIndex count {term length type(1) data}...
 //	state, reset: kind groupID replicaID tombstone term vote commit truncatedIndex truncatedTerm
 //	release:      kind firstLiveSegment
+//	summary:      kind firstSequence count {groupID state lastIndex lastTerm}...
+//	detach:       kind groupID firstDroppedIndex firstMovedIndex
 //
 // A state record holds the whole groupState, so that replay can start at any segment. It drops the entries up to
 // truncatedIndex; a reset record drops all.
@@ -21,6 +23,8 @@ const (
 	recordState
 	recordReset
 	recordRelease
+	recordSummary
+	recordDetach
 )
 
 const (
@@ -28,6 +32,7 @@ const (
 	maxEntryHeaderSize   = 1 + binary.MaxVarintLen64 + binary.MaxVarintLen32
 	maxStateRecordSize   = 1 + 8*binary.MaxVarintLen64
 	maxReleaseRecordSize = 1 + binary.MaxVarintLen32
+	maxDetachRecordSize  = 1 + 3*binary.MaxVarintLen64
 	maxRecordSize        = 2 << 30 // Keeps every offset within 32 bits.
 )
 
@@ -48,8 +53,11 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 }
 
 func (s *groupState) appendRecord(buffer []byte, kind, groupID uint64) []byte {
-	return appendVarints(buffer, kind, groupID,
-		s.replicaID, s.tombstone, s.term, s.vote, s.commit, s.truncatedIndex, s.truncatedTerm)
+	return s.appendFields(appendVarints(buffer, kind, groupID))
+}
+
+func (s *groupState) appendFields(buffer []byte) []byte {
+	return appendVarints(buffer, s.replicaID, s.tombstone, s.term, s.vote, s.commit, s.truncatedIndex, s.truncatedTerm)
 }
 
 // address is an offset in a segment file.
@@ -89,11 +97,16 @@ func (d *recordDecoder) readVarint() uint64 {
 }
 
 func (d *recordDecoder) readState() groupState {
-	return groupState{
+	state := groupState{
 		replicaID: d.readVarint(), tombstone: d.readVarint(),
 		term: d.readVarint(), vote: d.readVarint(), commit: d.readVarint(),
 		truncatedIndex: d.readVarint(), truncatedTerm: d.readVarint(),
 	}
+	if state.truncatedIndex == math.MaxUint64 {
+		d.err = errMalformedRecord
+		return groupState{}
+	}
+	return state
 }
 
 func (d *recordDecoder) readEntry() entryLocation {
@@ -108,19 +121,16 @@ func (d *recordDecoder) readEntry() entryLocation {
 	return newEntryLocation(term, start, body)
 }
 
-// replayRecords applies the payload of a frame, which is at start in the last of l.segments.
-func (l *Log) replayRecords(payload []byte, start address) error {
+// replayRecords applies the payload of a frame, which is at start in the last of l.segments. gap is nil outside Salvage.
+func (l *Log) replayRecords(payload []byte, start address, gap *replayGap) error {
 	decoder := recordDecoder{payload: payload, start: start}
 	for decoder.offset < len(payload) && decoder.err == nil {
 		switch kind := decoder.readVarint(); kind {
 		case recordEntries:
-			l.getOrCreateGroup(decoder.readVarint()).replayEntries(&decoder)
+			l.getOrCreateGroup(decoder.readVarint()).replayEntries(&decoder, gap)
 		case recordState, recordReset:
 			g := l.getOrCreateGroup(decoder.readVarint())
 			g.state = decoder.readState()
-			if g.state.truncatedIndex == math.MaxUint64 {
-				return errMalformedRecord
-			}
 			g.applyState(kind)
 			g.trackStateRecord()
 		case recordRelease:
@@ -129,6 +139,15 @@ func (l *Log) replayRecords(payload []byte, start address) error {
 				return errMalformedRecord
 			}
 			l.recycler.firstLiveSegment.Store(uint32(firstLive))
+		case recordSummary:
+			l.replaySummary(&decoder, gap)
+		case recordDetach:
+			g, firstDropped, firstMoved := l.getOrCreateGroup(decoder.readVarint()), decoder.readVarint(), decoder.readVarint()
+			if g.isDetached() || firstDropped == 0 || firstMoved < firstDropped {
+				return errMalformedRecord
+			}
+			gap.discardUnprovenEntries(g, 0, 0)
+			g.applyDetach(firstDropped, firstMoved)
 		default:
 			return fmt.Errorf("unknown record kind %d", kind)
 		}
@@ -136,8 +155,13 @@ func (l *Log) replayRecords(payload []byte, start address) error {
 	return decoder.err
 }
 
-func (g *GroupLog) replayEntries(decoder *recordDecoder) {
+func (g *GroupLog) replayEntries(decoder *recordDecoder, gap *replayGap) {
 	commit, index, count := decoder.readVarint(), decoder.readVarint(), decoder.readVarint()
+	if gap.isOpen() && index > 0 && len(g.locations) > 0 {
+		lookahead := *decoder
+		gap.discardUnprovenEntries(g, index, lookahead.readVarint())
+		g.appendLostEntries(index - 1)
+	}
 	if index == 0 || index+count <= index || len(g.locations) > 0 && index > g.getLastIndex()+1 {
 		decoder.err = errMalformedRecord
 		return

@@ -3,8 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +17,8 @@ type recovery struct {
 	content     []byte          // Of the current file. The array is reused.
 	unsealed    []segmentHeader // The segment in which the log ends, followed by the spares.
 	hasPosition bool
+	gap         *replayGap // Nil outside Salvage.
+	endSummary  []byte     // The payload of the last frame, if that is an end marker.
 	// isSpareDamaged is set once a file after the end of the log is missing or invalid. unsealed omits the later ones.
 	isSpareDamaged bool
 	lastFrame      struct { // The last frame that is not known to be synced.
@@ -25,7 +27,7 @@ type recovery struct {
 	}
 }
 
-func (l *Log) recoverSegments() error {
+func (l *Log) recoverSegments(replay func(*recovery, []uint32) error) error {
 	numbers, err := l.listOrCreateSegments()
 	if err != nil {
 		return err
@@ -33,6 +35,16 @@ func (l *Log) recoverSegments() error {
 	l.recycler.oldestNumber, l.recycler.nextNumber = numbers[0], numbers[len(numbers)-1]+1
 	l.recycler.firstLiveSegment.Store(1)
 	r := recovery{log: l}
+	if err := replay(&r, numbers); err != nil {
+		return err
+	}
+	if err := l.validateReplay(); err != nil {
+		return err
+	}
+	return r.resumeWriting()
+}
+
+func (r *recovery) replaySegments(numbers []uint32) error {
 	for i, number := range numbers {
 		if expected := numbers[0] + uint32(i); number != expected && !r.skipDamagedSpare(expected) {
 			return newCorruptionError(expected, "file is missing")
@@ -42,12 +54,9 @@ func (l *Log) recoverSegments() error {
 		}
 	}
 	if len(r.unsealed) == 0 {
-		return newCorruptionError(l.recycler.nextNumber, "file is missing")
+		return newCorruptionError(r.log.recycler.nextNumber, "file is missing")
 	}
-	if err := l.validateReplay(); err != nil {
-		return err
-	}
-	return r.resumeWriting()
+	return nil
 }
 
 // listOrCreateSegments returns the segment numbers in ascending order. It creates the first segment of a new log.
@@ -95,7 +104,11 @@ func (r *recovery) readSegment(number uint32) error {
 		return newCorruptionError(number, "file has %d bytes, which exceeds every valid segment", info.Size())
 	}
 	r.content = slices.Grow(r.content[:0], int(info.Size()))[:info.Size()]
-	_, err = io.ReadFull(file, r.content)
+	badSectorCount, err := fsutil.ReadAroundBadSectors(file, r.content)
+	if badSectorCount > 0 { // The checksums decide whether they held a frame.
+		r.log.config.Logger.Error("a log segment has unreadable sectors", "segment", formatSegmentName(number),
+			"sector_count", badSectorCount, "error", syscall.EIO)
+	}
 	return err
 }
 
@@ -105,7 +118,8 @@ func (r *recovery) recoverSegment(number uint32) error {
 		return fmt.Errorf("read segment %s: %w", formatSegmentName(number), err)
 	}
 	header, err := decodeSegmentHeader(r.content, number, l.config.ClusterID)
-	if errors.Is(err, ErrCorrupt) && r.skipDamagedSpare(number) {
+	hasFrames := func() bool { return (&segmentHeader{number: number}).recoverSalt(r.content) }
+	if errors.Is(err, ErrCorrupt) && !hasFrames() && r.skipDamagedSpare(number) {
 		return nil
 	} else if err != nil {
 		return err
@@ -166,34 +180,44 @@ func (r *recovery) replayFrames(header segmentHeader) (isSealed bool, err error)
 			r.lastFrame.data = slices.Clone(r.lastFrame.data) // Detaches it from r.content.
 			return false, nil
 		}
-		expectedSequence := l.lastPosition.Sequence
-		if decoded.kind == frameRecords {
-			expectedSequence++
+		if err := r.replayFrame(header.number, decoded); err != nil || decoded.kind != frameRecords {
+			return decoded.kind == frameSeal, err
 		}
-		if r.hasPosition && decoded.position.Sequence != expectedSequence {
-			return false, newCorruptionError(header.number, "frame at offset=%d has sequence=%d, expected %d",
-				offset, decoded.position.Sequence, expectedSequence)
-		}
-		l.lastPosition, r.hasPosition = decoded.position, true
-		endOffset := offset + frameHeaderSize + int64(len(decoded.payload))
-		r.lastFrame.start, r.lastFrame.data = address{header.number, uint32(offset)}, r.content[offset:endOffset]
-		switch decoded.kind {
-		case frameRecords:
-			err = l.replayRecords(decoded.payload, address{header.number, uint32(offset + frameHeaderSize)})
-		case frameSeal:
-			r.lastFrame.data = slices.Clone(r.lastFrame.data)
-			return true, nil
-		case frameEnd:
-			r.lastFrame.data = nil
-			return false, nil
-		default:
-			err = fmt.Errorf("unknown frame kind %d", decoded.kind)
-		}
-		if err != nil {
-			return false, newCorruptionError(header.number, "frame at offset=%d: %v", offset, err)
-		}
-		l.nextOffset = alignToBlock(endOffset)
 	}
+}
+
+// getPreviousSequence returns the sequence of the last frame of records before f.
+func (f decodedFrame) getPreviousSequence() uint64 {
+	if f.kind == frameRecords {
+		return f.position.Sequence - 1
+	}
+	return f.position.Sequence
+}
+
+// replayFrame applies decoded, which is at Log.nextOffset of segment number. Only records advance that offset.
+func (r *recovery) replayFrame(number uint32, decoded decodedFrame) error {
+	l, offset := r.log, r.log.nextOffset
+	if r.hasPosition && decoded.getPreviousSequence() != l.lastPosition.Sequence {
+		return newCorruptionError(number, "frame at offset=%d follows sequence=%d, expected %d",
+			offset, decoded.getPreviousSequence(), l.lastPosition.Sequence)
+	}
+	l.lastPosition, r.hasPosition, r.endSummary = decoded.position, true, nil
+	endOffset := offset + frameHeaderSize + int64(len(decoded.payload))
+	r.lastFrame.start, r.lastFrame.data = address{number, uint32(offset)}, r.content[offset:endOffset]
+	switch decoded.kind {
+	case frameRecords:
+		l.nextOffset = alignToBlock(endOffset)
+	case frameSeal:
+		r.lastFrame.data = slices.Clone(r.lastFrame.data)
+	case frameEnd:
+		r.lastFrame.data, r.endSummary = nil, slices.Clone(decoded.payload)
+	default:
+		return newCorruptionError(number, "frame at offset=%d has the unknown kind %d", offset, decoded.kind)
+	}
+	if err := l.replayRecords(decoded.payload, address{number, uint32(offset + frameHeaderSize)}, r.gap); err != nil {
+		return newCorruptionError(number, "frame at offset=%d: %v", offset, err)
+	}
+	return nil
 }
 
 // validateReplay checks that no required segment or entry is missing, and forgets the released segments.
@@ -236,7 +260,7 @@ func (r *recovery) resumeWriting() error {
 	}
 	l.syncedPosition, l.syncedEnd = l.lastPosition, address{l.writer.segment.number, uint32(l.nextOffset)}
 	// The marker destroys the header of a torn frame, which the blocks of a later write could otherwise complete.
-	return l.writer.writeMarker(frameEnd)
+	return l.writer.writeMarker(frameEnd, r.endSummary)
 }
 
 // rewriteLastFrame syncs the last frame, which may exist only in the page cache. A sync alone is insufficient, because

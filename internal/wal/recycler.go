@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -115,7 +116,10 @@ func (r *recycler) closeSpares() (err error) {
 func (r *recycler) recycleOldest() error {
 	fs, path := r.config.FS, r.config.getSegmentPath(r.oldestNumber)
 	info, err := fs.Stat(path)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) { // Salvage has skipped it.
+		r.oldestNumber++
+		return nil
+	} else if err != nil {
 		return err
 	}
 	// A rename can need space for the directory. Deletion is the fallback, and frees that space.

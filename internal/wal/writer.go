@@ -60,9 +60,13 @@ func (w *writer) writeAndSync(data []byte, offset int64) error {
 	return nil
 }
 
-// writeMarker writes a frame without records, and leaves the offset unchanged.
-func (w *writer) writeMarker(kind frameKind) error {
-	return w.writeAndSync(w.segment.encodeFrame(make([]byte, frameHeaderSize), w.offset, kind, w.position), w.offset)
+// writeMarker writes a frame of one block, with summary if that fits, and leaves the offset unchanged.
+func (w *writer) writeMarker(kind frameKind, summary []byte) error {
+	marker := make([]byte, frameHeaderSize, blockSize)
+	if len(summary) <= blockSize-frameHeaderSize {
+		marker = append(marker, summary...)
+	}
+	return w.writeAndSync(w.segment.encodeFrame(marker, w.offset, kind, w.position), w.offset)
 }
 
 // SetSyncInterval sets the minimum time between the starts of two syncs, which is initially 0.
@@ -152,7 +156,7 @@ func (l *Log) switchSegment() error {
 		return err
 	}
 	w := &l.writer
-	if err := w.writeMarker(frameSeal); err != nil {
+	if err := w.writeMarker(frameSeal, nil); err != nil {
 		return errors.Join(err, next.file.Close())
 	}
 	sealed := w.segment

@@ -154,7 +154,7 @@ func commitOnTwoStores(s *scenario.Scenario, holder, lagging *testcluster.Node) 
 // TestStoreWithALostDiskNeitherVotesNorLosesACommit makes the damaged store and one other the only holders of a commit,
 // and stops that other. A vote of the damaged store would elect the third, which lacks the commit.
 func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
-	for _, damage := range []string{"empty", "old", "corrupt"} {
+	for _, damage := range []string{"empty", "old", "corrupt", "without_log"} {
 		t.Run(damage, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 				s.SetValues(strings.Repeat("old", 20_000), "a")
@@ -169,10 +169,18 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 				case "corrupt":
 					damaged.Kill()
 					flipBitInFiles(s, damaged, ".wal", []byte(strings.Repeat("old", 100)))
+				case "without_log":
+					damaged.Kill()
+					damageFiles(s, damaged, ".wal", fileDamage{})
 				}
 				s.RestartNodes(damaged, lagging)
 				_, _, err := s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))
 				s.RequireCode(err, pb.Code_CODE_UNAVAILABLE)
+				if damage == "corrupt" { // The store salvages its log, and keeps its id.
+					requireSalvageWithoutRetirement(s)
+					s.Require(holder.Start())
+					return
+				}
 				s.WaitForProblem("lost a majority")
 				s.Require(holder.Start())
 				if damage == "empty" { // The holder cannot tell an empty disk from a failed mount, nor its own from an old one.
@@ -180,6 +188,9 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 					s.Require(declareNodeLost(s, oldID))
 				}
 				s.CheckValues()
+				if damage == "without_log" { // The store retires its id only after a proof.
+					waitForConsistentRanges(s)
+				}
 				if s.FindNodeID(damaged) == oldID {
 					s.T.Errorf("%s kept node_id=%d", damaged.Name, oldID)
 				}

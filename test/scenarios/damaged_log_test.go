@@ -1,0 +1,182 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// requireSalvageWithoutRetirement requires that a node has salvaged its log, and that none has retired its id.
+func requireSalvageWithoutRetirement(s *scenario.Scenario) {
+	s.T.Helper()
+	logs := s.GetLogs(1 << 20)
+	if hasSalvaged, hasRetired := strings.Contains(logs, "salvaging"), strings.Contains(logs, "under a new"); !hasSalvaged || hasRetired {
+		s.T.Fatalf("has_salvaged=%t has_retired=%t: expected true and false", hasSalvaged, hasRetired)
+	}
+}
+
+// setRandomValue commits and returns an incompressible value that is a function of key.
+func setRandomValue(s *scenario.Scenario, key string) []byte {
+	var seed [32]byte
+	copy(seed[:], key)
+	value := make([]byte, 64<<10)
+	_, _ = rand.NewChaCha8(seed).Read(value)
+	s.SetValues(string(value), key)
+	return value
+}
+
+// The damaged frames hold entries of the first and the last range. The middle range has three intact replicas.
+func TestDamagedLogFramesOnTwoStoresLeaveOtherRangesAvailable(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		values, stores := writeRandomValues(s), s.ListStores()
+		for index, key := range []string{"a2", "c2"} {
+			stores[index].Kill()
+			flipBitInFiles(s, stores[index], ".wal", values[key])
+		}
+		s.Require(errors.Join(stores[0].Start(), stores[1].Start()))
+		s.Require(checkKeyIsReadable(s, "b1", string(values["b1"])))
+		requireSalvageWithoutRetirement(s)
+	})
+}
+
+func TestReplicasThatEachLostAnotherEntryRestoreTheirLogs(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		values, stores := writeRandomValues(s), s.ListStores()
+		for index, store := range stores {
+			store.Kill()
+			flipBitInFiles(s, store, ".wal", values[fmt.Sprint("a", index+1)])
+		}
+		s.RestartNodes(stores...)
+		s.Require(checkKeyIsReadable(s, "a3", string(values["a3"])))
+		requireSalvageWithoutRetirement(s)
+	})
+}
+
+func TestSoleReplicaSurvivesLogDamageBelowItsCheckpoint(t *testing.T) {
+	config := testcluster.Config{MetaCount: 1, StoreCount: 1, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
+	for name, damage := range map[string]fileDamage{"missing": {isRemoval: true}, "no_header": {}, "truncated": {keptSize: 50_000}} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, config, func(s *scenario.Scenario) {
+				store := s.ListStores()[0]
+				for index := 0; s.SumMetric("perkv_raft_log_size_bytes", store) < 2<<20; index++ {
+					setRandomValue(s, fmt.Sprint("flushed", index))
+					time.Sleep(100 * time.Millisecond)
+				}
+				s.Require(errors.Join(store.Stop(), store.Start())) // Stop flushes a checkpoint, and truncates no log.
+				s.SetValues("value", "only in the log")
+				store.Kill()
+				damageFiles(s, store, "0000000001.wal", damage)
+				s.Require(errors.Join(store.Start(), checkKeyIsReadable(s, "only in the log", "value")))
+				requireSalvageWithoutRetirement(s)
+			})
+		})
+	}
+}
+
+// The leader reads the damaged entry for the lagging store. Its vote would elect that store, which lacks the commit.
+func TestRunningStoreThatLosesAnEntryDoesNotVoteForAShorterLog(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		damaged, holder, lagging := findReplicaStores(s)
+		holderID := s.FindNodeID(holder)
+		lagging.Kill()
+		time.Sleep(scenario.FailoverBound) // The leader caches entries only for reachable followers.
+		value := setRandomValue(s, "a")
+		time.Sleep(time.Second)
+		s.Network.BlockLink(holder.Name, lagging.Name)
+		s.Require(damaged.FlipBitWhileRunning(".wal", value[100:132]))
+		s.Require(lagging.Start())
+		for !strings.Contains(s.GetLogs(1<<20), "raft host failed") {
+			s.Require(s.Context.Err())
+			time.Sleep(time.Millisecond)
+		}
+		holder.Kill()
+		for declareNodeLost(s, holderID) != nil { // Otherwise the restarted stores would wait for the holder.
+			s.Require(s.Context.Err())
+			time.Sleep(time.Second)
+		}
+		for range 2 { // A restart must not end the abstention.
+			requireUnavailableKey(s, "a")
+			s.RestartNodes(damaged)
+		}
+		s.Require(holder.Start())
+		requireSalvageWithoutRetirement(s)
+	})
+}
+
+// Restarted peers wait for a log that is ahead of theirs, but this one cannot be elected.
+func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		damaged, first, second := findReplicaStores(s)
+		first.Kill()
+		second.Kill()
+		for _, key := range []string{"b", "c", "d"} {
+			_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), strings.Repeat(key, 1000), key)
+		}
+		damaged.Kill()
+		flipBitInFiles(s, damaged, ".wal", []byte(strings.Repeat("c", 1000)))
+		s.RestartNodes(damaged, first, second)
+		s.Require(checkKeyIsReadable(s, "a", "old"))
+		requireSalvageWithoutRetirement(s)
+	})
+}
+
+func TestStoresWithoutALogRetireOnlyOnceTheirRangesHaveAQuorum(t *testing.T) {
+	for name, damage := range map[string]fileDamage{"missing": {isRemoval: true}, "truncated": {keptSize: 50_000}} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				writeRandomValues(s)
+				stores := s.ListStores()
+				for _, n := range s.ListNodes() {
+					n.CutPower(0)
+				}
+				intactDisk := stores[0].CopyDisk()
+				damageFiles(s, stores[0], ".wal", damage)
+				damageFiles(s, stores[1], ".wal", damage)
+				s.RestartNodes(s.ListNodes()...)
+				if requireUnavailableKey(s, "b1"); strings.Contains(s.GetLogs(1<<20), "under a new") {
+					s.T.Fatal("a store retired its id while its ranges had no quorum")
+				}
+				stores[0].RestoreDisk(intactDisk)
+				s.Require(stores[0].Start())
+				waitForConsistentRanges(s)
+			})
+		})
+	}
+}
+
+func TestDamagedLogFramesOnEveryMetaMemberLoseNoHold(t *testing.T) {
+	scenario.Run(t, testcluster.Config{MetaCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		members := s.ListMetaMembers()
+		getName := func(index int) string { return strings.Repeat(fmt.Sprint("hold", index), 30) }
+		for index := range len(members) + 1 {
+			hold := &pb.Hold{Name: getName(index), Timestamp: s.GetTimestamp(), RequestTs: s.GetTimestamp(), TtlMs: 3_600_000}
+			s.Require(s.Admin.Meta.Call(s.Context, transport.MethodSetHold, hold, &pb.Hold{}))
+		}
+		time.Sleep(time.Second)
+		for index, member := range members {
+			member.Kill()
+			flipBitInFiles(s, member, ".wal", []byte(getName(index)))
+		}
+		s.RestartNodes(members...)
+		s.Require(s.WaitUntilHealthy(s.WithTimeout(recoveryTimeout)))
+		status, err := s.GetStatus(s.Context)
+		s.Require(err)
+		for index := range len(members) + 1 {
+			if !strings.Contains(fmt.Sprint(status.Holds), getName(index)) {
+				s.T.Fatalf("holds=%v: expected %q", status.Holds, getName(index))
+			}
+		}
+		requireSalvageWithoutRetirement(s)
+	})
+}

@@ -31,7 +31,7 @@ const (
 	maxBatchCount     = 16384
 	maxHomeBatchCount = 2 * maxGroupBatchCount
 	// retryTimeout is the age at which a batch starts no further attempt and joins no group. Its client then retries
-	// with a new id. It is below the client's timeout, because an id that its client has rolled back aborts a group.
+	// with a new id.
 	retryTimeout   = time.Second
 	homeShardCount = 256
 )
@@ -45,6 +45,8 @@ type Host interface {
 	// ReserveKeys and ReleaseKeys serve keys of any ranges that the store leads.
 	ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest, response *pb.ReserveKeysResponse) error
 	ReleaseKeys(ctx context.Context, request *pb.ReleaseKeysRequest, response *pb.Empty) error
+	// IsBatchRolledBack reports whether batchID is known to have a rollback record at homeKey.
+	IsBatchRolledBack(homeKey []byte, batchID kv.Timestamp) bool
 	// GetCallContext returns a context that ends within seconds, and when the store stops.
 	GetCallContext() context.Context
 	// GetExpectedLockTime returns how long a healthy transaction holds a lock.

@@ -113,6 +113,7 @@ func (h *home) collectGroup() *group {
 	g.cells = slices.Grow(g.cells, keyCount)[:1]
 	g.cells[0].mutation.Key = h.key
 	for _, m := range g.members {
+		m.isBeingResolved = h.shard.resolutionCounts[m.request.BatchId] > 0
 		for _, c := range m.claims {
 			if c == nil || c.cellIndex != 0 {
 				continue
@@ -143,6 +144,11 @@ func (g *group) evaluateMembers() {
 	for _, m := range g.members {
 		if m.isExpired(g.startTime) {
 			m.response.Failure = m.newTimeoutError(errQueueDelay)
+			continue
+		}
+		if m.isBeingResolved || g.Host.IsBatchRolledBack(g.key, m.request.BatchId) {
+			m.response.Failure = kv.NewError(pb.Code_CODE_UNAVAILABLE, "batch_id=%d is refused: a resolution preceded its group",
+				m.request.BatchId)
 			continue
 		}
 		values = values[:0]
@@ -227,7 +233,7 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 		transaction.Mutations = append(transaction.Mutations, &c.mutation)
 	}
 	if g.isContended {
-		timeout := minPrewriteTimeout + 4*g.Host.GetExpectedLockTime()
+		timeout := g.getBasePrewriteTimeout()
 		extension := min(2*time.Duration(g.recentLatency.Load()), maxPrewriteExtension)
 		transaction.PrewriteTimeout = max(timeout+extension, timeout<<min(transaction.AttemptCount, 3))
 	}
@@ -241,6 +247,10 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 		}
 	}
 	return commitTS, err
+}
+
+func (e *Executor) getBasePrewriteTimeout() time.Duration {
+	return minPrewriteTimeout + 4*e.Host.GetExpectedLockTime()
 }
 
 // listUnneededKeys returns the reserved keys that no commit has consumed and that no member retries with. A retry on
@@ -306,7 +316,10 @@ func (g *group) finishGroup(err error) {
 		d = departure{}
 		g.shard.mutex.Lock()
 	}
-	g.leader = nil
+	if g.groupFinished != nil {
+		close(g.groupFinished)
+	}
+	g.leader, g.groupFinished = nil, nil
 	g.advanceAndUnlock(&d)
 }
 

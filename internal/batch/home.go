@@ -26,6 +26,8 @@ type homeShard struct {
 	// lockRecordTS is the commit timestamp of a recent group that only locked its home key. A read of the key does not
 	// show that record, and the next group conflicts with it unless it starts later.
 	lockRecordTS atomic.Uint64
+	// resolutionCounts has, by batch id, the number of resolutions in progress.
+	resolutionCounts map[kv.Timestamp]int
 }
 
 // home is the queue of one home key. It exists while it has a member or a claim.
@@ -45,7 +47,8 @@ type home struct {
 	inlineMembers [1]*member
 	claims        map[string]*claim
 	maxClaimCount int
-	leader        *member // The member whose goroutine runs a group, or nil.
+	leader        *member       // The member whose goroutine runs a group, or nil.
+	groupFinished chan struct{} // Created by a resolution that waits for the running group.
 }
 
 // viewAsString returns key, which is never modified, as a map key without a copy.

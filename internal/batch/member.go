@@ -39,6 +39,7 @@ type member struct {
 	claims              []*claim // For each of Keys. Nil for the home key.
 	isQueued            bool     // The home had other members when the attempt began.
 	isInGroup           bool
+	isBeingResolved     bool // A resolution of the id was in progress when the group was collected.
 	hasLeft             bool
 	abortCount          int
 	reservesBlindWrites bool  // In this attempt.

@@ -62,6 +62,15 @@ func (r *Range) EvaluatePrewrite(effects *Effects, request *pb.PrewriteRequest, 
 	return 0, foreignLock, nil
 }
 
+// IsBatchRolledBack reports whether batchID has a rollback record at anchorKey. It returns false after a read error, which
+// EvaluatePrewrite then reports.
+func (r *Range) IsBatchRolledBack(anchorKey []byte, batchID kv.Timestamp) bool {
+	reader := r.engine.acquireReader()
+	defer reader.release()
+	isRolledBack, err := r.hasRollback(reader, anchorKey, hashKey(anchorKey), batchID)
+	return err == nil && isRolledBack
+}
+
 func (r *Range) checkBatchIDs(reader *pointReader, primaryKey []byte, batchIDs []kv.Timestamp) error {
 	keyHash := hashKey(primaryKey)
 	for _, batchID := range batchIDs {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -18,6 +19,7 @@ func (s *store) startBatches() {
 			Serve: s.executor.ExecuteBatch, ServeInline: s.refuseBatch,
 		})
 	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
+	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
 	transport.HandleFunc(s.listener, transport.MethodReserveKeys, s.ReserveKeys)
 	transport.HandleFunc(s.listener, transport.MethodReleaseKeys, s.ReleaseKeys)
 	s.runPeriodically(reservation.RankInterval, func() {
@@ -36,6 +38,12 @@ func (s *store) CheckLeader(ctx context.Context, key []byte) error {
 func (s *store) IsLeader(key []byte) bool {
 	view := s.replicas.findByKey(key)
 	return view != nil && view.leadership.IsServing
+}
+
+// IsBatchRolledBack implements batch.Host.
+func (s *store) IsBatchRolledBack(homeKey []byte, batchID kv.Timestamp) bool {
+	view := s.replicas.findByKey(homeKey)
+	return view != nil && view.leadership.IsServing && view.columns.IsBatchRolledBack(homeKey, batchID)
 }
 
 // GetCallContext implements batch.Host.

@@ -105,6 +105,8 @@ func (s *store) searchBatchCommit(ctx context.Context, request *pb.ResolveBatchR
 }
 
 func (s *store) serveResolveBatch(ctx context.Context, request *pb.ResolveBatchRequest, response *pb.ResolveBatchResponse) error {
+	endResolution := s.executor.BeginResolution(ctx, request.AnchorKey, request.BatchId)
+	defer endResolution()
 	for {
 		search, err := s.searchBatchCommit(ctx, request, response)
 		if err != nil || response.CommitTs != 0 {

@@ -198,7 +198,6 @@ func (s *store) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodResolveLocks, s.serveResolveLocks)
 	transport.HandleFunc(s.listener, transport.MethodCheckStatus, s.serveCheckStatus)
 	transport.HandleFunc(s.listener, transport.MethodKeepAlive, s.serveKeepAlive)
-	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
 	transport.HandleFunc(s.listener, transport.MethodReserveLockMemory, s.serveReserveLockMemory)
 	transport.HandleFunc(s.listener, transport.MethodLoadRows, s.serveLoadRows)
 	transport.HandleFunc(s.listener, transport.MethodSplitRange, s.serveSplitRange)

@@ -9,16 +9,14 @@ repeat in the same way. A could not follow that leader, and nothing committed af
 **Cause.** The member gave the stores 1.5 s and its peers 10 s. The stores' records of its log position also lagged by up to 1.3 s.
 
 **Fix.** Fence records need a meta leader, so meta cannot use them. Instead the leader acknowledges a hold, an id, a fence record or
-an oracle bound only once every voter has it, or half of the stores have saved log positions that cover it. It pushes those
+an oracle bound only once every voter has it, or a quorum of the witnesses has saved log positions that cover it. It pushes those
 positions after 10 ms, and then commits one more entry, in case a voter has restarted and asked the stores meanwhile.
-A restarted member waits, with no timeout, for the other voters or for a majority of the stores. It takes
-the list of stores from the end of the newest log among itself and its peers. A member whose committed entries conflict with the
+A restarted member waits, with no timeout, for the other voters, for an intact witness of every quorum, or for `perkv node declare-lost`.
+[docs/replication.md](../docs/replication.md#restarts) has the rules. A member whose committed entries conflict with the
 leader's installs the leader's snapshot: such entries were never acknowledged.
 
-If too few stores save the positions, the leader commits a flag that voids their majority, and continues. Ticks record which members are
-absent, and a restart needs no answer from those. `perkv node declare-lost` ends any other wait.
-
-Waiting for every voter would be simpler, but power loss with one lost member would then need an offline repair.
+The witnesses are a set of stores in the replicated state. It follows the stores that are up by a joint change, so the witnesses that any
+old disk lists have a later position. The stores overwrite a file of constant size, which works on a full disk.
 
 **Failed attempts.**
 - A conflicting member first retired its id. It also proves that the other disk is old, so both retired, and one old disk took meta's quorum.
@@ -33,21 +31,28 @@ Waiting for every voter would be simpler, but power loss with one lost member wo
   (`TestMetaImageFromAMembersAbsenceNeedsMostStores`), and new range ids exceed every reported one (`TestRangeIDsExceedEveryReportedID`).
   A node id can be issued twice only in the remaining case below; meta then refuses the first directory (`TestStoreIsRefusedIfItsIDWasIssuedToAnother`).
 - A member whose disk listed no store started after 1.5 s. It now needs the other voters.
+- If too few stores saved the positions within 0.4 s, the leader committed a flag that voided their majority, and continued. An image from just
+  before the flag lacked it, and the stores that crashed then knew no later position. For the restarted member that looks exactly like a power
+  loss after which one member and some stores stay down, so that case must wait too.
+- A majority of the stores counted a store from the same machine image as the member. A model's review suspected it; on real processes, it
+  and the previous case each lost an acknowledged hold. One witness is therefore no quorum, and restarted stores count only if all answer.
 
-**What remains.** An old disk lacks the flag if its image is from just before it was set, and the stores that crashed then know no later
-position. For the restarted member, that looks exactly like a power loss after which one member and a minority of the stores stay down. Only
-a stop of the oracle in the first case, or an operator in the second, could separate them, and both follow from ordinary faults.
-`TestMetaDiskFromJustBeforeAStoreOutageIsDetected` is the expected failure.
+**Limits.** Two cases remain outside the guarantee: a rollback of a whole quorum of the witnesses with the member, and an image from before the
+cluster's first stores, beside a peer that has been down since.
 
-**By reading, not reproduced.** A store that is rolled back together with a member, as in one machine's snapshot, is no witness against it.
-An image from before an absent member's return passes if most stores have been down since. If a leader crashes between its election and the first saved positions, and its only voter loses that vote
-with an old disk, the term can get a second leader. The first would not detect that its last entries differ.
+**Cost.** While a member is down:
+- Each of those requests waits 10 ms and for a file sync on a quorum of the stores.
+- The oracle stops if the leader reaches no such quorum. With three machines, that includes the loss of a second one followed by the return of
+  only the first. That state has the same disks as a rollback that would lose commits, so the operator must declare the second store lost.
+- After a power loss or a stop of the whole cluster, meta waits for the operator if a store stays down too.
 
-**Cost.** While a member is down, each of those requests waits 10 ms and for a file sync on half of the stores, and every store
-syncs that file for each bound. If most stores crash too, they take 0.4 s more until those count as down. Two of three members no longer
-start without a store.
+**Changed tests.** `TestMetaDiskFromJustBeforeAStoreOutageIsDetected` required a hold with one of three stores, which
+`TestOneStoreIsNoQuorumOfWitnesses` now forbids. It crashes three of five instead, and also checks the recovery.
+`TestRestartedMembersHearFromStoresThatTheyCannotCall` dropped the members' calls for good, and so required timestamps without a witness.
+It now drops them until the election, as a change of address does.
 
-**Tests.** `TestOldMetaDiskLosesNoAcknowledgedState`, `TestMetaRecoversFromPowerLossWithoutOneMember`,
+**Tests.** `TestStoreInTheImageOfAMemberIsNoWitness`, `TestReturningStoresReplaceWitnessesOnlyWithTheirQuorum`,
+`TestOldMetaDiskLosesNoAcknowledgedState`, `TestMetaRecoversFromPowerLossWithoutOneMember`,
 `TestMetaSurvivesTheLossOfUnacknowledgedEntries`, `TestOldMetaDiskIsDetectedByOtherStores`, `TestOldDiskThatListsNoStoreDoesNotVote`,
 `TestMetaOutlivesStoresThatWereRepairedButNotRemoved`, `TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores`,
 `TestSoleMetaMemberRestartsBesideOneStore`, `TestDeclaringAMetaMemberLostNeedsNoLeader`,

@@ -9,29 +9,18 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// A restarted member needs no answer from a voter with which it cannot have committed its last entries: one that the
-// leader had found absent. An operator can declare any other voter lost.
-
-// canSkipVoter reports whether the member may vote without an answer from nodeID. An old disk may predate the return of an
-// absent member, so that case also needs most of the stores that were up, which have saved later positions.
+// canSkipVoter reports whether the member may vote with no answer from nodeID or the witnesses: nodeID is declared lost,
+// or the cluster has never had witnesses and the leader had found one of the two members absent.
 func (m *member) canSkipVoter(nodeID kv.NodeID) bool {
 	if _, isLost := m.diskCheck.lostNodeIDs.Load(nodeID); isLost {
 		return true
 	}
 	newest := m.getNewestState()
 	return (slices.Contains(newest.AbsentMemberIds, nodeID) || slices.Contains(newest.AbsentMemberIds, m.nodeID)) &&
-		m.hasStoreAnswer() && m.hasMajorityOfUpStores()
+		newest.Witnesses == nil && m.hasStoreAnswer()
 }
 
-// hasMajorityOfUpStores reports whether most witnesses have found the log current, or most of those that were up, if any.
-func (m *member) hasMajorityOfUpStores() bool {
-	newest := m.getNewestState()
-	all := listWitnesses(newest)
-	up := slices.DeleteFunc(slices.Clone(all), func(store *pb.NodeRecord) bool { return newest.FindDownStore(store.NodeId) != nil })
-	return len(up) == 0 || m.countStoreAnswers(up) > len(up)/2 || m.countStoreAnswers(all) > len(all)/2
-}
-
-// declareMemberLost needs no leader. The declaration lasts for this process: a new leader finds the member absent.
+// declareMemberLost needs no leader. The declaration lasts for this process.
 func (s *Server) declareMemberLost(_ context.Context, request *pb.DeclareNodeLostRequest, _ *pb.Empty) error {
 	m := s.member.Load()
 	if m == nil {
@@ -66,9 +55,13 @@ func (m *member) describeWait() string {
 	if len(nodeIDs) == 0 || m.leaderNodeID.Load() != 0 {
 		return ""
 	}
+	remedy := "start that member"
+	if storeIDs := m.listUnansweredWitnesses(); len(storeIDs) > 0 {
+		remedy += fmt.Sprintf(" or the stores %v", storeIDs)
+	}
 	return fmt.Sprintf("the restarted meta member %d waits for member %d at %s, which may hold the only copy of its last "+
-		"writes: start that member or more stores; if its disk is lost for good, run `perkv node declare-lost %[2]d`",
-		m.nodeID, nodeIDs[0], m.getNewestState().GetNode(nodeIDs[0]).GetAddress())
+		"writes: %s; if the member's disk is lost for good, run `perkv node declare-lost %[2]d`",
+		m.nodeID, nodeIDs[0], m.getNewestState().GetNode(nodeIDs[0]).GetAddress(), remedy)
 }
 
 // explainMissingLeader returns a suffix for an error message: the wait of this member or of a peer, or "".

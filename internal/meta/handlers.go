@@ -75,7 +75,9 @@ func checkPositions[Request, Response any, RequestPointer interface {
 	return func(ctx context.Context, request *Request, response *Response) error {
 		if m := s.member.Load(); m != nil {
 			sender := RequestPointer(request)
-			if err := m.receiveStorePositions(sender.GetNodeId(), sender.GetMetaPositions()); err != nil {
+			_, isRegistered := any(request).(*pb.StoreHeartbeatRequest)
+			answer := &pb.LogPositions{Positions: sender.GetMetaPositions(), IsRegistered: isRegistered}
+			if err := m.receiveStorePositions(sender.GetNodeId(), answer); err != nil {
 				return s.convertError(multiraft.ErrNotLeader)
 			}
 		}

@@ -79,7 +79,7 @@ func startLeader(m *member, term uint64) *leader {
 		})
 	}
 	for _, run := range []func(context.Context){
-		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes,
+		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessChanges,
 	} {
 		m.goroutines.Go(func() { run(ctx) })
 	}
@@ -161,7 +161,6 @@ func (l *leader) runTicks(ctx context.Context) {
 		tick := &pb.MetaTick{Sample: &pb.TimestampSample{Timestamp: l.oracle.Refresh()}}
 		tick.Sample.UptimeMs = l.clock.readUptimeMs()
 		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
-		l.markUnusedStores(current, tick.DownStores)
 		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
 		tick.AbsentMemberIds, _ = l.host.ListUnreachablePeers()
 		tick.IsFirstRangeReported = l.hasRangeReport.Load()

@@ -59,7 +59,7 @@ func TestRangeIDsExceedEveryReportedID(t *testing.T) {
 		time.Sleep(time.Second) // Meta records the stores' positions.
 		leader, _ := c.findMembers()
 		l := leader.server.getLeader()
-		store := listWitnesses(l.getState())[0]
+		store := l.getState().GetNode(listStartedStores(l.getState())[0])
 		descriptor := l.getState().FirstRange.CloneVT()
 		descriptor.RangeId, descriptor.StartKey, descriptor.Version = reportedID, []byte("m"), descriptor.Version+1
 		c.requireSuccess(c.callLeader(transport.MethodStoreHeartbeat, &pb.StoreHeartbeatRequest{

@@ -23,7 +23,10 @@ type diskCheck struct {
 	// newestState is the newest state at the end of the local log or of a peer's. An old disk lacks later nodes.
 	newestState atomic.Pointer[pb.MetaState]
 	// storeAnswers maps a store's id to false while a call is in progress, and to true once it has found the log current.
-	storeAnswers sync.Map
+	storeAnswers       sync.Map
+	registeredStoreIDs sync.Map // Its keys are the stores that were registered when they answered.
+	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
+	hasQuorumState atomic.Bool
 
 	awaitedNodeIDs atomic.Pointer[[]kv.NodeID] // The voters that have not answered, until the member starts.
 	lostNodeIDs    sync.Map                    // Its keys are the members that are declared lost or have retired their ids.
@@ -56,13 +59,13 @@ func (m *member) describeLoggedState() *pb.MetaState {
 	newest := m.getNewestState()
 	return &pb.MetaState{
 		AppliedIndex: newest.AppliedIndex, Membership: newest.Membership, Nodes: newest.Nodes,
-		Positions: newest.Positions, DownStores: newest.DownStores,
-		AbsentMemberIds: newest.AbsentMemberIds, LacksWitnesses: newest.LacksWitnesses,
+		Positions: newest.Positions, LostNodeIds: newest.LostNodeIds,
+		AbsentMemberIds: newest.AbsentMemberIds, Witnesses: newest.Witnesses,
 	}
 }
 
 // verifyDisk compares the local log with what the peers and the stores remember of it. It waits, without a timeout,
-// until the member has no majority with the voters whose answers it lacks, or a majority of the stores has answered.
+// until the member has no majority with the voters whose answers it lacks, or enough witnesses have answered.
 func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 	if err := m.replayLog(); err != nil {
 		return err
@@ -81,7 +84,8 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 		hasWaited := slices.ContainsFunc(answers, probe.GetIsLeader) || !time.Now().Before(deadline)
 		awaitedNodeIDs, hasEnoughVoters := m.checkVoterAnswers(answers)
 		m.diskCheck.awaitedNodeIDs.Store(&awaitedNodeIDs)
-		if isNew || m.hasStoreMajority() || hasWaited && hasEnoughVoters {
+		m.diskCheck.hasQuorumState.Store(m.hasVoterQuorum(answers))
+		if isNew || m.hasEnoughWitnesses() || hasWaited && hasEnoughVoters {
 			return ctx.Err()
 		}
 		if err := retry.Sleep(ctx, probeInterval); err != nil {
@@ -99,10 +103,9 @@ func (m *member) checkVoterAnswers(answers []probe) (awaitedNodeIDs []kv.NodeID,
 		unansweredCount := 0
 		for _, voter := range voters {
 			nodeID := kv.GetNodeID(voter)
-			hasAnswered := slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == nodeID })
 			if nodeID == m.nodeID {
 				unansweredCount++
-			} else if !hasAnswered && !m.canSkipVoter(nodeID) {
+			} else if !hasAnswerFrom(answers, nodeID) && !m.canSkipVoter(nodeID) {
 				unansweredCount, awaitedNodeIDs = unansweredCount+1, append(awaitedNodeIDs, nodeID)
 			}
 		}
@@ -111,47 +114,81 @@ func (m *member) checkVoterAnswers(answers []probe) (awaitedNodeIDs []kv.NodeID,
 	return awaitedNodeIDs, isEnough
 }
 
-// countStoreAnswers returns the number of stores that have found the log current.
-func (m *member) countStoreAnswers(stores []*pb.NodeRecord) (answerCount int) {
-	for _, store := range stores {
-		if hasAnswered, _ := m.diskCheck.storeAnswers.Load(store.NodeId); hasAnswered == true {
-			answerCount++
+func hasAnswerFrom(answers []probe, nodeID kv.NodeID) bool {
+	return slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == nodeID })
+}
+
+// hasVoterQuorum reports whether this member and the senders of answers are a quorum.
+func (m *member) hasVoterQuorum(answers []probe) bool {
+	membership := m.getNewestState().Membership
+	hasMajority := func(voters []kv.ReplicaID) bool {
+		return len(slices.DeleteFunc(slices.Clone(voters), func(voter kv.ReplicaID) bool {
+			return kv.GetNodeID(voter) != m.nodeID && !hasAnswerFrom(answers, kv.GetNodeID(voter))
+		})) > len(voters)/2
+	}
+	return hasMajority(membership.GetVoters()) && (len(membership.OutgoingVoters) == 0 || hasMajority(membership.OutgoingVoters))
+}
+
+// listStartedStores returns the stores that have run and are not retired.
+func listStartedStores(current state.State) (nodeIDs []kv.NodeID) {
+	for store := range current.ListStores() {
+		if !state.IsRetired(store) && current.GetPosition(store.NodeId) != nil {
+			nodeIDs = append(nodeIDs, store.NodeId)
 		}
 	}
-	return answerCount
+	return nodeIDs
 }
 
-// hasStoreAnswer reports whether a witness has found the log current, or there is none to ask.
+// isConfirmedByStore reports whether the store nodeID has found the log current.
+func (m *member) isConfirmedByStore(nodeID kv.NodeID) bool {
+	hasAnswered, _ := m.diskCheck.storeAnswers.Load(nodeID)
+	return hasAnswered == true
+}
+
+// hasStoreAnswer reports whether a store has found the log current, or there is none to ask.
 func (m *member) hasStoreAnswer() bool {
-	witnesses := listWitnesses(m.getNewestState())
-	return len(witnesses) == 0 || m.countStoreAnswers(witnesses) > 0
+	nodeIDs := listStartedStores(m.getNewestState())
+	return len(nodeIDs) == 0 || slices.ContainsFunc(nodeIDs, m.isConfirmedByStore)
 }
 
-// hasStoreMajority reports whether a majority of the witnesses has found the log current, and would know otherwise. It is
-// false without witnesses, because an old disk may lack the registration of every store.
-func (m *member) hasStoreMajority() bool {
+func (m *member) listUnansweredWitnesses() []kv.NodeID {
+	return slices.DeleteFunc(m.getNewestState().ListWitnesses(), m.isConfirmedByStore)
+}
+
+// hasEnoughWitnesses reports whether each quorum of the witnesses includes an intact one that has found the log current. A
+// store that awaits its registration may have been rolled back with this member, but a whole quorum has not. The
+// registration of any other store either preceded the rollback, or has made every earlier entry witnessed again.
+func (m *member) hasEnoughWitnesses() bool {
 	newest := m.getNewestState()
-	witnesses := listWitnesses(newest)
-	return m.countStoreAnswers(witnesses) > len(witnesses)/2 && !newest.LacksWitnesses
+	// This member alone may have missed a change of the witnesses, and an old disk may predate the first.
+	if !m.diskCheck.hasQuorumState.Load() || len(newest.ListWitnesses()) == 0 {
+		return false
+	}
+	return len(m.listUnansweredWitnesses()) == 0 || newest.IntersectsWitnessQuorums(func(nodeID kv.NodeID) bool {
+		_, isRegistered := m.diskCheck.registeredStoreIDs.Load(nodeID)
+		return isRegistered
+	})
 }
 
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.
 func (m *member) isPeerDispensable(nodeID kv.NodeID) bool {
 	m.askStores()
-	return m.hasStoreMajority() || m.canSkipVoter(nodeID)
+	return m.hasEnoughWitnesses() || m.canSkipVoter(nodeID)
 }
 
 // receivePositionReport takes the answer of a store that askStores may not reach, because its address has changed.
 func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositionsRequest, _ *pb.Empty) error {
 	if m := s.member.Load(); m != nil {
-		return m.receiveStorePositions(request.NodeId, request.Positions)
+		return m.receiveStorePositions(request.NodeId, &pb.LogPositions{Positions: request.Positions})
 	}
 	return nil
 }
 
 // askStores calls the stores that have not answered yet, in the background. An answer may stop the member.
 func (m *member) askStores() {
-	for _, store := range listWitnesses(m.getNewestState()) {
+	newest := m.getNewestState()
+	for _, nodeID := range append(listStartedStores(newest), newest.ListWitnesses()...) {
+		store := newest.GetNode(nodeID)
 		if _, isAsked := m.diskCheck.storeAnswers.LoadOrStore(store.NodeId, false); isAsked {
 			continue
 		}
@@ -170,7 +207,7 @@ func (m *member) exchangePositions(ctx context.Context, store *pb.NodeRecord, po
 	if err := peer.Call(ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
 		return err
 	}
-	return m.receiveStorePositions(store.NodeId, response.Positions)
+	return m.receiveStorePositions(store.NodeId, response)
 }
 
 // checkPositions stops the member if one of positions proves that its disk was rolled back.
@@ -188,17 +225,20 @@ func (m *member) checkPositions(positions []*pb.LogPosition) error {
 	return nil
 }
 
-func (m *member) receiveStorePositions(storeID kv.NodeID, positions []*pb.LogPosition) error {
-	if err := m.checkPositions(positions); err != nil {
+func (m *member) receiveStorePositions(storeID kv.NodeID, answer *pb.LogPositions) error {
+	if err := m.checkPositions(answer.Positions); err != nil {
 		return err
 	}
 	current := m.getNewestState()
 	if current.GetNode(storeID) != nil {
 		m.diskCheck.storeAnswers.Store(storeID, true)
+		if answer.IsRegistered {
+			m.diskCheck.registeredStoreIDs.Store(storeID, true)
+		}
 	}
 	m.positionMutex.Lock()
 	defer m.positionMutex.Unlock()
-	for _, position := range positions {
+	for _, position := range answer.Positions {
 		if current.GetNode(position.NodeId).GetIsMeta() &&
 			state.IsPositionAhead(position, m.storePositions[position.NodeId]) {
 			m.storePositions[position.NodeId] = position

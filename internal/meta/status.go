@@ -81,6 +81,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	if err := l.checkCommits(); err != nil {
 		b.addProblem("%v", err)
 	}
+	b.addMissingWitnesses(&l.witnesses)
 	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)
 	b.addMembers(liveMembers, l.listLaggingMembers())

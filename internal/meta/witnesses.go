@@ -2,20 +2,19 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// A restarted member votes without an absent voter once a majority of the stores has found its log position current.
-// That is safe because the leader acknowledges an entry only when it is witnessed: every voter has it, or half of the
-// stores have saved log positions that cover it. If too few stores can, the leader first commits LacksWitnesses, which
-// voids their majority: waiting for them would stop the oracle after the loss of one zone.
+// The leader acknowledges an entry only when it is witnessed: every voter has it, or a quorum of the witnesses, which are
+// stores, has saved log positions that cover it. A restarted member votes without an absent voter only once an intact witness
+// of every such quorum has found its log position current. Neither wait has a timeout.
 
 const (
 	// voterWaitDuration is how long an entry waits for the last voter before the leader turns to the stores.
@@ -29,26 +28,7 @@ const (
 type witnessState struct {
 	isRoundActive  atomic.Bool
 	witnessedIndex atomic.Uint64
-}
-
-// listWitnesses returns the stores that have run and are not retired, without those that are down and unused. Other
-// stores count while they are down: a restarted member may reach only those.
-func listWitnesses(current state.State) (witnesses []*pb.NodeRecord) {
-	for record := range current.ListStores() {
-		if !state.IsRetired(record) && current.GetPosition(record.NodeId) != nil &&
-			!current.FindDownStore(record.NodeId).GetIsUnused() {
-			witnesses = append(witnesses, record)
-		}
-	}
-	return witnesses
-}
-
-// markUnusedStores sets IsUnused in the stores of a tick. The mark lasts while the store is down, since it then gets no
-// replicas.
-func (l *leader) markUnusedStores(current state.State, downStores []*pb.DownStore) {
-	for _, store := range downStores {
-		store.IsUnused = current.FindDownStore(store.NodeId).GetIsUnused() || l.directory.IsStoreUnused(store.NodeId)
-	}
+	missingIDs     atomic.Pointer[[]kv.NodeID] // Of the last round, unless an entry has been witnessed since.
 }
 
 // requireWitnesses is requireLeader for a request whose effect must survive an old disk.
@@ -72,6 +52,7 @@ func (l *leader) waitForWitnesses(ctx context.Context) error {
 		if err != nil {
 			return multiraft.ErrOutcomeUnknown
 		} else if replicatedIndex >= index {
+			l.witnesses.missingIDs.Store(nil)
 			return nil
 		}
 		if time.Since(startTime) >= voterWaitDuration && !l.witnesses.isRoundActive.Swap(true) {
@@ -89,27 +70,46 @@ func (l *leader) runWitnessRound() {
 	defer l.witnesses.isRoundActive.Store(false)
 	current := l.getState()
 	positions := l.listMemberPositions() // They cover the acknowledgements of every entry of current.
-	witnesses := listWitnesses(current)
-	results, pendingCount := make(chan error, len(witnesses)), 0
-	for _, store := range witnesses {
-		if current.FindDownStore(store.NodeId) != nil {
-			continue
-		}
-		if pendingCount++; !l.host.StartGoroutine(func() { results <- l.savePositions(store, positions) }) {
+	witnessIDs := current.ListWitnesses()
+	results := make(chan kv.NodeID, len(witnessIDs)) // 0 for a failed call.
+	for _, nodeID := range witnessIDs {
+		// A store that counts as down may be waiting for this round to acknowledge its registration.
+		if !l.host.StartGoroutine(func() {
+			if l.savePositions(current.GetNode(nodeID), positions) != nil {
+				nodeID = 0
+			}
+			results <- nodeID
+		}) {
 			return
 		}
 	}
-	missingCount := (len(witnesses) + 1) / 2
-	for ; missingCount > 0 && pendingCount > 0; pendingCount-- {
-		if <-results == nil {
-			missingCount--
+	for savedIDs := []kv.NodeID(nil); current.ListMissingWitnesses(savedIDs) != nil; savedIDs = append(savedIDs, <-results) {
+		if len(savedIDs) == len(witnessIDs) {
+			l.witnesses.missingIDs.Store(new(current.ListMissingWitnesses(savedIDs)))
+			return
 		}
 	}
-	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. This commit also proves
-	// that a quorum still holds the entries.
-	command := &pb.MetaCommand_SetLacksWitnesses{SetLacksWitnesses: missingCount > 0}
-	if l.proposeCommand(l.ctx, &pb.MetaCommand{Command: command}) == nil {
+	l.witnesses.missingIDs.Store(nil)
+	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. This commit proves that a
+	// quorum still holds the entries.
+	if l.commitBarrier(l.ctx) == nil {
 		l.witnesses.witnessedIndex.Store(current.AppliedIndex)
+	}
+}
+
+func (l *leader) commitBarrier(ctx context.Context) error {
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Barrier{}})
+}
+
+// addMissingWitnesses reports the witnesses for which the leader's requests wait.
+func (b statusBuilder) addMissingWitnesses(witnesses *witnessState) {
+	missingIDs := witnesses.missingIDs.Load()
+	for _, nodeID := range b.current.ListWitnesses() {
+		if missingIDs != nil && slices.Contains(*missingIDs, nodeID) {
+			b.addProblem("no transaction can start, because a meta member lags and store %d at %s does not save meta's log "+
+				"positions: restore either node; if the store's disk is lost for good, run `perkv node declare-lost %[1]d`",
+				nodeID, b.current.GetNode(nodeID).GetAddress())
+		}
 	}
 }
 

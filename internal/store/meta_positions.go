@@ -22,6 +22,9 @@ const (
 	metaPositionsFile           = "meta-positions"
 	metaPositionsReportInterval = 500 * time.Millisecond
 	metaPositionsSaveInterval   = time.Second
+	// metaPositionsFileSize is constant, so that a full disk can overwrite the file. It exceeds 32 positions by over 127 bytes.
+	metaPositionsFileSize = 2048
+	paddingHeaderSize     = 1 + 2 // The tag and the length of LogPositions.padding.
 )
 
 // metaPositions holds the highest log position that the store has seen of each meta member. The store sends them back
@@ -32,6 +35,8 @@ type metaPositions struct {
 	current    atomic.Pointer[pb.LogPositions]
 	saveMutex  sync.Mutex // Guards saved and the file. No goroutine waits for it.
 	saved      *pb.LogPositions
+
+	isRegistered atomic.Bool
 }
 
 // loadMetaPositions starts without positions if the file is absent or damaged: other nodes hold copies.
@@ -47,7 +52,9 @@ func loadMetaPositions(directory *datadir.Directory) (*metaPositions, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return m, m.saved.UnmarshalVT(content)
+	err = m.saved.UnmarshalVT(content)
+	m.saved.Padding = nil
+	return m, err
 }
 
 func (m *metaPositions) listPositions() []*pb.LogPosition { return m.current.Load().Positions }
@@ -58,6 +65,7 @@ func (m *metaPositions) servePositions(
 	if nodeID := m.directory.GetIdentity().NodeID; request.NodeId != nodeID {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "address serves node_id=%d: expected node_id=%d", nodeID, request.NodeId)
 	}
+	response.IsRegistered = m.isRegistered.Load()
 	m.mergePositions(request.CloneVT().Positions)
 	if response.Positions = m.listPositions(); len(request.Positions) == 0 {
 		return nil
@@ -126,9 +134,14 @@ func (m *metaPositions) writePositions() error {
 	if current.EqualVT(m.saved) {
 		return nil
 	}
-	content, err := current.MarshalVT()
+	padded := current.CloneVT()
+	padded.Padding = make([]byte, metaPositionsFileSize-paddingHeaderSize-current.SizeVT())
+	content, err := padded.MarshalVT()
 	if err == nil {
-		err = m.directory.WriteFile(metaPositionsFile, content)
+		err = m.directory.OverwriteFile(metaPositionsFile, content)
+	}
+	if err == nil && m.directory.GetSpareCapacity(metaPositionsFile) < len(content) {
+		err = m.directory.OverwriteFile(metaPositionsFile, content) // The spare is the previous version.
 	}
 	if err == nil {
 		m.saved = current

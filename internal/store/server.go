@@ -153,6 +153,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	positions.isRegistered.Store(true)
 	s.listener.SetClusterID(meta.GetCluster().ClusterId)
 	pool.SetLocalServer(s.config.AdvertiseAddress, s.listener)
 

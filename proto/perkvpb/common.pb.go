@@ -748,6 +748,8 @@ func (x *Error) GetIsQueueFull() bool {
 type LogPositions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Positions     []*LogPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	Padding       []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`                                // Only in a store's file, where it reserves disk space.
+	IsRegistered  bool                   `protobuf:"varint,3,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"` // Only in a reply. A meta leader has acknowledged the registration of the store's current process.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,20 @@ func (x *LogPositions) GetPositions() []*LogPosition {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *LogPositions) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *LogPositions) GetIsRegistered() bool {
+	if x != nil {
+		return x.IsRegistered
+	}
+	return false
 }
 
 // MetaPositionsRequest asks the store node_id for its record of the meta members' logs, after it has saved positions.
@@ -895,9 +911,11 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12*\n" +
 	"\x11has_newer_version\x18\a \x01(\bR\x0fhasNewerVersion\x12\"\n" +
 	"\ris_queue_full\x18\n" +
-	" \x01(\bR\visQueueFull\"H\n" +
+	" \x01(\bR\visQueueFull\"\x87\x01\n" +
 	"\fLogPositions\x128\n" +
-	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\"i\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\x12#\n" +
+	"\ris_registered\x18\x03 \x01(\bR\fisRegistered\"i\n" +
 	"\x14MetaPositionsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions*\xa1\x04\n" +

@@ -417,7 +417,6 @@ type DownStore struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	NodeId                uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	LastHeartbeatUptimeMs uint64                 `protobuf:"varint,2,opt,name=last_heartbeat_uptime_ms,json=lastHeartbeatUptimeMs,proto3" json:"last_heartbeat_uptime_ms,omitempty"`
-	IsUnused              bool                   `protobuf:"varint,3,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"` // No range has a replica on the store.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -464,13 +463,6 @@ func (x *DownStore) GetLastHeartbeatUptimeMs() uint64 {
 		return x.LastHeartbeatUptimeMs
 	}
 	return 0
-}
-
-func (x *DownStore) GetIsUnused() bool {
-	if x != nil {
-		return x.IsUnused
-	}
-	return false
 }
 
 // PlacementGroup is a set of stores that may share ranges.
@@ -633,8 +625,8 @@ type MetaState struct {
 	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`                    // Ascending by node_id.
 	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`             // Stores for which no restarted store waits.
 	AbsentMemberIds      []uint32               `protobuf:"varint,32,rep,packed,name=absent_member_ids,json=absentMemberIds,proto3" json:"absent_member_ids,omitempty"` // Meta members that the leader did not reach at the last tick.
-	LacksWitnesses       bool                   `protobuf:"varint,33,opt,name=lacks_witnesses,json=lacksWitnesses,proto3" json:"lacks_witnesses,omitempty"`             // The leader acknowledges entries that too few stores have witnessed.
-	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                                  // Only in the state file, where it reserves disk space.
+	Witnesses            *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"` // Only in the state file, where it reserves disk space.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -830,16 +822,69 @@ func (x *MetaState) GetAbsentMemberIds() []uint32 {
 	return nil
 }
 
-func (x *MetaState) GetLacksWitnesses() bool {
+func (x *MetaState) GetWitnesses() *WitnessSets {
 	if x != nil {
-		return x.LacksWitnesses
+		return x.Witnesses
 	}
-	return false
+	return nil
 }
 
 func (x *MetaState) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
+	}
+	return nil
+}
+
+// WitnessSets lists the stores that save the meta members' log positions while a voter lags. The ids are ascending.
+type WitnessSets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	NextNodeIds   []uint32               `protobuf:"varint,2,rep,packed,name=next_node_ids,json=nextNodeIds,proto3" json:"next_node_ids,omitempty"` // Empty except during a change.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessSets) Reset() {
+	*x = WitnessSets{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessSets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessSets) ProtoMessage() {}
+
+func (x *WitnessSets) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessSets.ProtoReflect.Descriptor instead.
+func (*WitnessSets) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WitnessSets) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *WitnessSets) GetNextNodeIds() []uint32 {
+	if x != nil {
+		return x.NextNodeIds
 	}
 	return nil
 }
@@ -860,7 +905,7 @@ type MetaTick struct {
 
 func (x *MetaTick) Reset() {
 	*x = MetaTick{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +917,7 @@ func (x *MetaTick) String() string {
 func (*MetaTick) ProtoMessage() {}
 
 func (x *MetaTick) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[10]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +930,7 @@ func (x *MetaTick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaTick.ProtoReflect.Descriptor instead.
 func (*MetaTick) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MetaTick) GetSample() *TimestampSample {
@@ -948,7 +993,7 @@ type NodeRegistration struct {
 
 func (x *NodeRegistration) Reset() {
 	*x = NodeRegistration{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1005,7 @@ func (x *NodeRegistration) String() string {
 func (*NodeRegistration) ProtoMessage() {}
 
 func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[11]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1018,7 @@ func (x *NodeRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRegistration.ProtoReflect.Descriptor instead.
 func (*NodeRegistration) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeRegistration) GetNode() *NodeRecord {
@@ -1012,7 +1057,8 @@ type MetaCommand struct {
 	//	*MetaCommand_RequestRemoval
 	//	*MetaCommand_UpdateFences
 	//	*MetaCommand_DeclareNodeLost
-	//	*MetaCommand_SetLacksWitnesses
+	//	*MetaCommand_Barrier
+	//	*MetaCommand_SetWitnesses
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1020,7 +1066,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1078,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[12]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1091,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetaCommand) GetCommand() isMetaCommand_Command {
@@ -1217,13 +1263,22 @@ func (x *MetaCommand) GetDeclareNodeLost() uint32 {
 	return 0
 }
 
-func (x *MetaCommand) GetSetLacksWitnesses() bool {
+func (x *MetaCommand) GetBarrier() bool {
 	if x != nil {
-		if x, ok := x.Command.(*MetaCommand_SetLacksWitnesses); ok {
-			return x.SetLacksWitnesses
+		if x, ok := x.Command.(*MetaCommand_Barrier); ok {
+			return x.Barrier
 		}
 	}
 	return false
+}
+
+func (x *MetaCommand) GetSetWitnesses() *WitnessSets {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_SetWitnesses); ok {
+			return x.SetWitnesses
+		}
+	}
+	return nil
 }
 
 type isMetaCommand_Command interface {
@@ -1302,8 +1357,12 @@ type MetaCommand_DeclareNodeLost struct {
 	DeclareNodeLost uint32 `protobuf:"varint,31,opt,name=declare_node_lost,json=declareNodeLost,proto3,oneof"`
 }
 
-type MetaCommand_SetLacksWitnesses struct {
-	SetLacksWitnesses bool `protobuf:"varint,32,opt,name=set_lacks_witnesses,json=setLacksWitnesses,proto3,oneof"`
+type MetaCommand_Barrier struct {
+	Barrier bool `protobuf:"varint,32,opt,name=barrier,proto3,oneof"` // Changes nothing.
+}
+
+type MetaCommand_SetWitnesses struct {
+	SetWitnesses *WitnessSets `protobuf:"bytes,33,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
 }
 
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
@@ -1342,7 +1401,9 @@ func (*MetaCommand_UpdateFences) isMetaCommand_Command() {}
 
 func (*MetaCommand_DeclareNodeLost) isMetaCommand_Command() {}
 
-func (*MetaCommand_SetLacksWitnesses) isMetaCommand_Command() {}
+func (*MetaCommand_Barrier) isMetaCommand_Command() {}
+
+func (*MetaCommand_SetWitnesses) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1354,7 +1415,7 @@ type ProbeMemberRequest struct {
 
 func (x *ProbeMemberRequest) Reset() {
 	*x = ProbeMemberRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1427,7 @@ func (x *ProbeMemberRequest) String() string {
 func (*ProbeMemberRequest) ProtoMessage() {}
 
 func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1440,7 @@ func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMemberRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProbeMemberRequest) GetNodeId() uint32 {
@@ -1419,7 +1480,7 @@ type ProbeMemberResponse struct {
 
 func (x *ProbeMemberResponse) Reset() {
 	*x = ProbeMemberResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1492,7 @@ func (x *ProbeMemberResponse) String() string {
 func (*ProbeMemberResponse) ProtoMessage() {}
 
 func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1505,7 @@ func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMemberResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeMemberResponse) GetMember() *NodeRecord {
@@ -1563,7 +1624,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1636,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1649,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinClusterResponse) GetNodeId() uint32 {
@@ -1646,17 +1707,16 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x04hold\x18\x03 \x01(\v2\x19.perkv.cluster.HoldRecordR\x04hold\"L\n" +
 	"\x0fTimestampSample\x12\x1b\n" +
 	"\tuptime_ms\x18\x01 \x01(\x04R\buptimeMs\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"z\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"c\n" +
 	"\tDownStore\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x127\n" +
-	"\x18last_heartbeat_uptime_ms\x18\x02 \x01(\x04R\x15lastHeartbeatUptimeMs\x12\x1b\n" +
-	"\tis_unused\x18\x03 \x01(\bR\bisUnused\"+\n" +
+	"\x18last_heartbeat_uptime_ms\x18\x02 \x01(\x04R\x15lastHeartbeatUptimeMsJ\x04\b\x03\x10\x04\"+\n" +
 	"\x0ePlacementGroup\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"G\n" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x9c\t\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xb3\t\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1685,9 +1745,12 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
 	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x12*\n" +
-	"\x11absent_member_ids\x18  \x03(\rR\x0fabsentMemberIds\x12'\n" +
-	"\x0flacks_witnesses\x18! \x01(\bR\x0elacksWitnesses\x12\x18\n" +
-	"\apadding\x18F \x01(\fR\apadding\"\xe4\x02\n" +
+	"\x11absent_member_ids\x18  \x03(\rR\x0fabsentMemberIds\x128\n" +
+	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12\x18\n" +
+	"\apadding\x18F \x01(\fR\apaddingJ\x04\b!\x10\"\"L\n" +
+	"\vWitnessSets\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
+	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xe4\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1700,7 +1763,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\x95\b\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xc2\b\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1724,8 +1787,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12)\n" +
 	"\x0frequest_removal\x184 \x01(\rH\x00R\x0erequestRemoval\x12I\n" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
-	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x120\n" +
-	"\x13set_lacks_witnesses\x18  \x01(\bH\x00R\x11setLacksWitnessesB\t\n" +
+	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x12\x1a\n" +
+	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
+	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnessesB\t\n" +
 	"\acommand\"[\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
@@ -1774,7 +1838,7 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_perkvpb_meta_state_proto_goTypes = []any{
 	(NodePhase)(0),              // 0: perkv.cluster.NodePhase
 	(*NodeRecord)(nil),          // 1: perkv.cluster.NodeRecord
@@ -1787,62 +1851,65 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*PlacementLayer)(nil),      // 8: perkv.cluster.PlacementLayer
 	(*PlacementLayout)(nil),     // 9: perkv.cluster.PlacementLayout
 	(*MetaState)(nil),           // 10: perkv.cluster.MetaState
-	(*MetaTick)(nil),            // 11: perkv.cluster.MetaTick
-	(*NodeRegistration)(nil),    // 12: perkv.cluster.NodeRegistration
-	(*MetaCommand)(nil),         // 13: perkv.cluster.MetaCommand
-	(*ProbeMemberRequest)(nil),  // 14: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil), // 15: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil), // 16: perkv.cluster.JoinClusterResponse
-	(*ClusterSettings)(nil),     // 17: perkv.cluster.ClusterSettings
-	(*Membership)(nil),          // 18: perkv.cluster.Membership
-	(*LogPosition)(nil),         // 19: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),     // 20: perkv.cluster.RangeDescriptor
-	(*FenceRecord)(nil),         // 21: perkv.cluster.FenceRecord
-	(*UpdateFencesRequest)(nil), // 22: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),  // 23: perkv.cluster.GetClusterResponse
+	(*WitnessSets)(nil),         // 11: perkv.cluster.WitnessSets
+	(*MetaTick)(nil),            // 12: perkv.cluster.MetaTick
+	(*NodeRegistration)(nil),    // 13: perkv.cluster.NodeRegistration
+	(*MetaCommand)(nil),         // 14: perkv.cluster.MetaCommand
+	(*ProbeMemberRequest)(nil),  // 15: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil), // 16: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil), // 17: perkv.cluster.JoinClusterResponse
+	(*ClusterSettings)(nil),     // 18: perkv.cluster.ClusterSettings
+	(*Membership)(nil),          // 19: perkv.cluster.Membership
+	(*LogPosition)(nil),         // 20: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),     // 21: perkv.cluster.RangeDescriptor
+	(*FenceRecord)(nil),         // 22: perkv.cluster.FenceRecord
+	(*UpdateFencesRequest)(nil), // 23: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),  // 24: perkv.cluster.GetClusterResponse
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	17, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	18, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
 	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
 	7,  // 4: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
 	8,  // 5: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	18, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	19, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
 	2,  // 7: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
 	1,  // 8: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	19, // 9: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	20, // 9: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
 	6,  // 10: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
 	5,  // 11: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
 	3,  // 12: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	20, // 13: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	21, // 13: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
 	9,  // 14: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
 	4,  // 15: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	21, // 16: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	5,  // 17: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	19, // 18: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 19: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 20: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	11, // 21: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	12, // 22: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 23: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	20, // 24: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 25: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	1,  // 26: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 27: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	22, // 28: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	1,  // 29: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 30: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	23, // 31: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 32: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	19, // 33: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	10, // 34: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	2,  // 35: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 16: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	11, // 17: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
+	5,  // 18: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	20, // 19: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 20: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 21: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	12, // 22: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 23: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 24: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	21, // 25: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 26: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	1,  // 27: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 28: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	23, // 29: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 30: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	1,  // 31: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 32: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	24, // 33: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 34: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	20, // 35: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	10, // 36: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	2,  // 37: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -1853,7 +1920,7 @@ func file_perkvpb_meta_state_proto_init() {
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
 	file_perkvpb_meta_proto_init()
-	file_perkvpb_meta_state_proto_msgTypes[12].OneofWrappers = []any{
+	file_perkvpb_meta_state_proto_msgTypes[13].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),
 		(*MetaCommand_RaiseNextRangeId)(nil),
@@ -1872,7 +1939,8 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_RequestRemoval)(nil),
 		(*MetaCommand_UpdateFences)(nil),
 		(*MetaCommand_DeclareNodeLost)(nil),
-		(*MetaCommand_SetLacksWitnesses)(nil),
+		(*MetaCommand_Barrier)(nil),
+		(*MetaCommand_SetWitnesses)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1880,7 +1948,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

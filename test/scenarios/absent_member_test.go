@@ -10,7 +10,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
-	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -103,7 +103,8 @@ func TestTimestampsContinueWithoutAMemberWhileStoreDisksAreExhausted(t *testing.
 	})
 }
 
-// TestRestartedMembersHearFromStoresThatTheyCannotCall drops the members' calls, as a change of the stores' addresses would.
+// TestRestartedMembersHearFromStoresThatTheyCannotCall drops the members' calls, as a change of the stores' addresses would
+// until a leader has registered the new ones.
 func TestRestartedMembersHearFromStoresThatTheyCannotCall(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -111,30 +112,106 @@ func TestRestartedMembersHearFromStoresThatTheyCannotCall(t *testing.T) {
 		lost.CutPower(0)
 		dropMethod(s, transport.MethodGetMetaPositions)
 		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), lost)...)
-		s.RequireDuration(15*time.Second, s.CheckValues)
+		s.RequireDuration(15*time.Second, func() {
+			s.Require(retry.WaitUntil(s.Context, s.ListMetaMembers()[1].CheckHealth))
+			s.Network.SetFilter(nil)
+			s.CheckValues()
+		})
 		s.Require(lost.Start())
+	})
+}
+
+func createReportHold(s *scenario.Scenario) {
+	s.Require(s.Client.CreateHold(s.Context, "report", client.Timestamp(s.GetTimestamp()), time.Hour))
+}
+
+// requireWaitForHolder checks that meta waits for holder, starts it and stores, and checks the hold of createReportHold.
+func requireWaitForHolder(s *scenario.Scenario, holder *testcluster.Node, stores ...*testcluster.Node) {
+	s.T.Helper()
+	if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil {
+		s.T.Fatalf("meta has a leader with holds=%v: expected none without the holder", status.Holds)
+	}
+	if err := scenario.ExcludeNodes(s.ListMetaMembers(), holder)[0].CheckHealth(); !strings.Contains(fmt.Sprint(err), "declare-lost") {
+		s.T.Errorf("error=%v: expected the command that ends the wait", err)
+	}
+	s.RestartNodes(append(stores, holder)...)
+	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+		return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
 	})
 }
 
 // TestMetaDiskFromJustBeforeAStoreOutageIsDetected takes the image in the moment in which most stores crash.
 func TestMetaDiskFromJustBeforeAStoreOutageIsDetected(t *testing.T) {
-	var violation error
-	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		stores := s.ListStores()
-		_, followers := rollBackMetaFollower(s, func() {
-			stores[0].Kill()
-			stores[1].Kill()
-			s.Require(s.Client.CreateHold(s.WithTimeout(time.Minute), "report", client.Timestamp(s.GetTimestamp()), time.Hour))
+		leader, followers := rollBackMetaFollower(s, func() {
+			for _, store := range stores[:3] {
+				store.Kill()
+			}
+			createReportHold(s)
 		})
-		stores[2].Kill()
-		s.RestartNodes(append(followers, stores[:2]...)...)
-		if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil &&
-			!slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" }) {
-			violation = errors.New("the status lacks the acknowledged hold")
-		}
+		stores[3].Kill()
+		stores[4].Kill()
+		s.RestartNodes(append(followers, stores[:3]...)...)
+		requireWaitForHolder(s, leader, stores[3:]...)
 	})
-	knownbug.ExpectFailure(t, "stores that were down cannot reveal a meta disk from the moment of their crash", violation)
+}
+
+func TestOneStoreIsNoQuorumOfWitnesses(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		member, stores := s.ListMetaMembers()[0], s.ListStores()[:2]
+		storeIDs := []uint32{s.FindNodeID(stores[0]), s.FindNodeID(stores[1])}
+		member.Kill()
+		ts := client.Timestamp(s.GetTimestamp())
+		stores[0].Kill()
+		stores[1].Kill()
+		if s.Client.CreateHold(s.WithTimeout(10*time.Second), "report", ts, time.Hour) == nil {
+			t.Fatal("meta acknowledged a hold with one of three witnesses: expected a timeout")
+		}
+		for _, nodeID := range storeIDs {
+			s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", nodeID))
+			s.Require(declareNodeLost(s, nodeID))
+		}
+		createReportHold(s)
+		s.RestartNodes(stores[0], stores[1], member)
+	})
+}
+
+func TestReturningStoresReplaceWitnessesOnlyWithTheirQuorum(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+		member, stores, ts := s.ListMetaMembers()[0], s.ListStores(), client.Timestamp(s.GetTimestamp())
+		for _, nodes := range [][]*testcluster.Node{{member, stores[3], stores[4]}, stores[:3]} {
+			for _, n := range nodes {
+				n.Kill()
+			}
+			s.WaitForProblem(nodes[len(nodes)-1].Address)
+			time.Sleep(5 * time.Second) // Stores that count as down cease to be witnesses.
+		}
+		s.RestartNodes(stores[3:]...)
+		if s.Client.CreateHold(s.WithTimeout(10*time.Second), "report", ts, time.Hour) == nil {
+			t.Fatal("meta acknowledged a hold without a witness that an old disk lists: expected a timeout")
+		}
+		s.RestartNodes(stores[:2]...)
+		createReportHold(s)
+		s.RestartNodes(stores[2], member)
+	})
+}
+
+// TestStoreInTheImageOfAMemberIsNoWitness puts one member and one store on each machine, and rolls one machine back.
+func TestStoreInTheImageOfAMemberIsNoWitness(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		stores := s.ListStores()
+		leader, followers := rollBackMetaFollower(s, func() {
+			stores[2].Kill()
+			oldDisk := stores[1].CopyDisk()
+			createReportHold(s)
+			s.SetValues("new", "a")
+			stores[0].Kill()
+			stores[1].RestoreDisk(oldDisk)
+		})
+		s.RestartNodes(append(followers, stores[1:]...)...)
+		requireWaitForHolder(s, leader, stores[0])
+	})
 }
 
 // TestMetaImageFromAMembersAbsenceNeedsMostStores takes the image while one member is absent and the other has crashed

@@ -59,7 +59,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
 		FenceRecords: s.FenceRecords, LostNodeIds: s.LostNodeIds,
-		AbsentMemberIds: s.AbsentMemberIds, LacksWitnesses: s.LacksWitnesses,
+		AbsentMemberIds: s.AbsentMemberIds, Witnesses: s.Witnesses,
 	}}}
 }
 
@@ -100,8 +100,9 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.updateFences(command.UpdateFences)
 	case *pb.MetaCommand_DeclareNodeLost:
 		return d.declareNodeLost(command.DeclareNodeLost)
-	case *pb.MetaCommand_SetLacksWitnesses:
-		d.LacksWitnesses = command.SetLacksWitnesses
+	case *pb.MetaCommand_Barrier:
+	case *pb.MetaCommand_SetWitnesses:
+		d.Witnesses = command.SetWitnesses
 	case *pb.MetaCommand_SetLayout:
 		d.Layout = command.SetLayout
 	default:
@@ -117,7 +118,6 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 	}
 	d.UptimeMs = uptimeMs
 	d.DownStores, d.AbsentMemberIds = tick.DownStores, tick.AbsentMemberIds
-	d.LacksWitnesses = d.LacksWitnesses && len(d.AbsentMemberIds) > 0 // No round clears it while all voters keep up.
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
 	d.raisePositions(tick.Positions)
 	d.clearReturnedNodes()

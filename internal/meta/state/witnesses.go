@@ -1,0 +1,52 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// ListWitnessSets returns the current and the next set of witnesses, without the stores that are lost or removed.
+func (s State) ListWitnessSets() (currentIDs, nextIDs []kv.NodeID) {
+	isExcluded := func(nodeID kv.NodeID) bool {
+		return s.IsNodeLost(nodeID) || s.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED
+	}
+	return slices.DeleteFunc(slices.Clone(s.Witnesses.GetNodeIds()), isExcluded),
+		slices.DeleteFunc(slices.Clone(s.Witnesses.GetNextNodeIds()), isExcluded)
+}
+
+// ListWitnesses returns the union of ListWitnessSets, in ascending order.
+func (s State) ListWitnesses() []kv.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.ListWitnessSets()))))
+}
+
+// GetWitnessQuorum returns how many stores of a set with witnessCount witnesses must save the positions. That is more than
+// one of three equal zones, and at least the quorum of a range, so the rollback of a machine or a zone leaves one intact.
+func (s State) GetWitnessQuorum(witnessCount int) int {
+	return min(max(int(s.GetSettings().GetReplicaCount())/2, witnessCount/3)+1, witnessCount)
+}
+
+// IntersectsWitnessQuorums reports whether isSelected holds for a store of every quorum of either set.
+func (s State) IntersectsWitnessQuorums(isSelected func(kv.NodeID) bool) bool {
+	currentIDs, nextIDs := s.ListWitnessSets()
+	for _, nodeIDs := range [][]kv.NodeID{currentIDs, nextIDs} {
+		if len(nodeIDs) > 0 && len(slices.DeleteFunc(nodeIDs, isSelected)) >= s.GetWitnessQuorum(len(nodeIDs)) {
+			return false
+		}
+	}
+	return true
+}
+
+// ListMissingWitnesses returns nil if availableIDs include a quorum of both sets, and otherwise the other witnesses of a
+// set that has no quorum.
+func (s State) ListMissingWitnesses(availableIDs []kv.NodeID) []kv.NodeID {
+	currentIDs, nextIDs := s.ListWitnessSets()
+	for _, nodeIDs := range [][]kv.NodeID{currentIDs, nextIDs} {
+		missingIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(id kv.NodeID) bool { return slices.Contains(availableIDs, id) })
+		if len(nodeIDs)-len(missingIDs) < s.GetWitnessQuorum(len(nodeIDs)) {
+			return missingIDs
+		}
+	}
+	return nil
+}

@@ -5,6 +5,5 @@
   C served the previous value for good, although A ran with the commit in its log. With a missing table, A then retired its id.
 - **Cause:** a quarantined replica does not know its voters, so it reported no log end. A store without an engine reported none at all.
 - **Fix:** both report the ends of their logs. A peer that lacks those entries waits, until the quarantined replica has
-  [got a snapshot](bug-quarantined-replica-blocks-election.md), the missing file is back, or the operator declares the store lost.
-- **Cost:** after a crash of all stores under load, one unusable engine makes its ranges wait for the operator, like a lost machine.
+  [got a snapshot](bug-quarantined-replica-blocks-election.md), or until it has [copied the entries](bug-damaged-manifest-blocks-election.md).
 - **Test:** `TestQuarantinedReplicaWithTheLongestLogIsElected`, `TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds`.

@@ -20,6 +20,7 @@ const (
 	methodConfirmReply                                      // A frame: nonce, sequence, then the rejected indexes.
 	methodGetPosition                                       // RaftPositionRequest, RaftPositionResponse.
 	methodSnapshot                                          // RaftSnapshotRequest, RaftSnapshotResponse.
+	methodGetEntries                                        // A frame with a msgEntryQuery, and one with an append.
 	methodUpdateFences                                      // UpdateFencesRequest, UpdateFencesResponse.
 )
 

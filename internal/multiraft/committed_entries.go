@@ -19,37 +19,46 @@ func (g *Group) sendCommittedEntries(query *message) {
 		return
 	}
 	reply := g.newMessage(msgCommittedEntries, query.from)
-	reply.index, reply.logTerm = query.index, logTerm
+	reply.index, reply.logTerm, reply.commit = query.index, logTerm, g.commit
 	if reply.entries, err = g.log.Entries(query.index+1, g.commit+1, maxAppendSize); g.checkError(err) {
 		g.loop.sendMessage(&reply)
 	}
 }
 
-// appendCommittedEntries replaces only entries that conflict with those of m, and so can never be committed. The replica
-// first takes the sender's term, because a leader of an earlier one may lack the entries.
 func (g *Group) appendCommittedEntries(m *message) {
+	if senderID := m.from; m.index == g.commit && g.appendPeerEntries(m) {
+		g.loop.runAfterSync(func() { g.requestCommittedEntries(senderID) })
+	}
+}
+
+// appendPeerEntries takes the append m, from a replica that does not lead, and reports whether the log now has its entries.
+// The log stays a prefix of some leader's and never gets less recent, so it keeps every entry that its acknowledgement
+// has committed. The replica takes the sender's term, because a leader of an earlier one may lack committed entries.
+func (g *Group) appendPeerEntries(m *message) bool {
 	g.handleReady()
-	commit := m.index + uint64(len(m.entries))
-	if g.leaderID != 0 || g.hasDiverged || m.index != g.commit || commit == g.commit ||
-		!g.containsEntry(m.index, m.logTerm) || !g.admitEntries(m) {
-		return
+	if g.leaderID != 0 || g.hasDiverged || len(m.entries) == 0 || m.index < g.commit || !g.containsEntry(m.index, m.logTerm) {
+		return false
 	}
-	term, vote, entries := g.term, g.vote, m.entries
-	if m.term > term {
-		term, vote = m.term, 0
-	}
+	term, vote, entries, endIndex := max(g.term, m.term), g.vote, m.entries, m.index+uint64(len(m.entries))
 	for len(entries) > 0 && g.containsEntry(entries[0].GetIndex(), entries[0].GetTerm()) {
 		entries = entries[1:]
 	}
-	if count := len(entries); count > 0 && g.log.IsMoreRecent(entries[count-1].GetTerm(), commit) {
-		return // Only a leader may make a log less recent, because the sender may have diverged.
+	if count := len(entries); count > 0 {
+		if g.log.IsMoreRecent(entries[count-1].GetTerm(), endIndex) || !g.admitEntries(m) {
+			return false
+		}
+		if entries[0].GetIndex() <= g.lastIndex { // A leader of the current term may count on the replaced entries.
+			term = max(term, g.term+1)
+		}
+	}
+	if term > g.term {
+		vote = 0
 	}
 	g.log.SetHardState(term, vote, g.commit)
-	g.log.SetHardState(term, vote, commit) // Append writes it.
+	g.log.SetHardState(term, vote, max(g.commit, min(m.commit, endIndex))) // Append writes it.
 	g.log.Append(entries)
 	g.restartAfterAppend()
-	senderID := m.from
-	g.loop.runAfterSync(func() { g.requestCommittedEntries(senderID) })
+	return true
 }
 
 // restartAfterAppend follows an append that package raft did not request. The entries are applied once they are synced.

@@ -130,7 +130,9 @@ func (g *Group) startCampaign() {
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
 		g.isSuspended(g.voters) || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
-		g.queryMembers()
+		if g.queryMembers(); g.entryCopyCount == 0 {
+			g.copyFloorEntries()
+		}
 		return
 	}
 	if g.election.attemptCount >= queryAttemptCount {

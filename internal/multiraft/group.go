@@ -69,6 +69,7 @@ type Group struct {
 	receivedIndex             uint64 // The end of the last append that was stepped.
 	appliedIndex, appliedTerm uint64
 	checkpointIndex           uint64 // Written, but not necessarily flushed.
+	entryCopyCount            int    // Calls of copyEntries in flight.
 	isOffering                bool   // See offerSnapshot.
 	isWaitingForSlot          bool   // The group is in snapshotTransfers.waiting.
 

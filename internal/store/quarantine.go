@@ -30,10 +30,11 @@ func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Time
 	if !errors.Is(damage, mvcc.ErrCorrupt) {
 		return damage
 	}
-	// The host never starts. It tells restarted peers whether the log holds entries that they lack.
+	// The host never starts. It tells restarted peers whether the log holds entries that they lack, and sends those.
 	if err := s.openHost(nil); err != nil {
 		return err
 	}
+	s.host.ServeLog()
 	return s.awaitRetirement(ctx, damage)
 }
 

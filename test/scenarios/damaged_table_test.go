@@ -225,6 +225,7 @@ func TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds(t *testing.T)
 				holder, follower, lagging := commitOnLeaderAndOneFollower(s, true)
 				holderID, intactDisk := s.FindNodeID(holder), holder.CopyDisk()
 				damageFiles(s, holder, ".sst", fileDamage{isRemoval: true})
+				dropMethod(s, methodGetRaftEntries)
 				s.Require(errors.Join(holder.Start(), follower.Start(), lagging.Start()))
 				requireUnavailableKey(s, "a")
 				if s.WaitForProblem("declare-lost"); isDeclaredLost {
@@ -238,4 +239,34 @@ func TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds(t *testing.T)
 			})
 		})
 	}
+}
+
+const methodGetRaftEntries = transport.FirstRaftMethod + 6
+
+func TestStoreWithAMissingTableSendsTheCommitThatOnlyItsLogHolds(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		holder, follower, lagging := commitOnLeaderAndOneFollower(s, true)
+		damageFiles(s, holder, ".sst", fileDamage{isRemoval: true})
+		s.Require(errors.Join(holder.Start(), follower.Start(), lagging.Start()))
+		s.Require(checkKeyIsReadable(s, "a", "new"))
+		waitForConsistentRanges(s)
+	})
+}
+
+// The uncommitted entries exceed one message.
+func TestUncommittedEntriesOfAStoreWithoutAManifestBlockNoElection(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		damaged, first, second := findReplicaStores(s)
+		first.Kill()
+		second.Kill()
+		for _, key := range []string{"b", "c", "d"} {
+			_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), strings.Repeat(key, 400_000), key)
+		}
+		damaged.Kill()
+		damageFiles(s, damaged, "MANIFEST", fileDamage{isRemoval: true})
+		s.RestartNodes(damaged, first, second)
+		s.Require(checkKeyIsReadable(s, "a", "old"))
+		waitForConsistentRanges(s)
+	})
 }

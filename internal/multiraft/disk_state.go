@@ -97,7 +97,8 @@ func (f *follower) isSpared() bool {
 	return g.hasFollowerQuorum(g.voters, func(other *follower) bool {
 		// A follower has no match index until its first answer in a term.
 		canAppend := other.match+1 >= firstIndex || other.match == 0 && !slices.Contains(g.listPausedFollowers(), other.replicaID)
-		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && canAppend
+		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && canAppend &&
+			!other.losesEntries(maxStuckSampleCount)
 	})
 }
 

@@ -53,6 +53,7 @@ type progressWatch struct {
 	match            uint64
 	copiedSize       int64
 	stuckSampleCount int
+	lostSampleCount  int // Those since the leader last withheld entries.
 }
 
 // sampleProgress counts only samples in which nothing else explains the lag.
@@ -62,10 +63,18 @@ func (f *follower) sampleProgress() {
 		f.watch = progressWatch{match: f.match, copiedSize: copiedSize}
 	} else if f.peer.isReachable() && !f.peer.isReceivingSlowly.Load() && f.snapshotIndex == 0 && !g.isQueuedForSlot() {
 		f.watch.stuckSampleCount++
+		if f.watch.lostSampleCount++; f.isSpared() {
+			f.watch.lostSampleCount = 0
+		}
 	}
 }
 
 func (f *follower) isStuck() bool { return f.watch.stuckSampleCount >= maxStuckSampleCount }
+
+// losesEntries reports whether f has acknowledged none of the entries sent during the last sampleCount samples.
+func (f *follower) losesEntries(sampleCount int) bool {
+	return f.watch.lostSampleCount >= sampleCount && f.match == f.watch.match
+}
 
 // ListServingGroups returns the groups that this node leads with a quorum that can commit now, and the reachable nodes
 // with a stuck voter. Each call takes one sample of the followers' progress, so calls must be about a second apart.

@@ -21,14 +21,12 @@ const (
 )
 
 func (f *follower) isRetransmissionPaused() bool {
-	return f.isStuck() && f.match == f.watch.match && f.group.loop.tickCount%retransmissionPeriodTicks >= retransmissionTicks
+	return f.losesEntries(maxStuckSampleCount) && f.group.loop.tickCount%retransmissionPeriodTicks >= retransmissionTicks
 }
 
 // isStuckLeader reports whether stuck followers block every commit, and the other voters can elect a leader.
 func (g *Group) isStuckLeader() bool {
-	isBlocking := func(f *follower) bool {
-		return f.watch.stuckSampleCount >= stepDownSampleCount && f.match == f.watch.match
-	}
+	isBlocking := func(f *follower) bool { return f.losesEntries(stepDownSampleCount) }
 	if !slices.ContainsFunc(g.leader.followers, isBlocking) ||
 		g.hasFollowerQuorum(g.voters, func(f *follower) bool { return f.isResponsive() && !isBlocking(f) }) {
 		return false

@@ -138,3 +138,33 @@ func TestFormerStuckLeadersSucceedALeaderWithoutMeta(t *testing.T) {
 		s.Network.HealPartitions()
 	})
 }
+
+func TestFullFollowerGetsEntriesOnceTheQuorumNeedsIt(t *testing.T) {
+	// The delays cover one period of the retransmissions to a stuck follower.
+	for _, delay := range []time.Duration{7 * time.Second, 9 * time.Second} {
+		for _, isKilled := range []bool{true, false} {
+			t.Run(fmt.Sprint(delay, ",is_killed=", isKilled), func(t *testing.T) {
+				scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+					_, full, failed := findReplicaStores(s)
+					full.SetDiskFull(true)
+					s.WaitForProblem(full.Address + " is full")
+					s.SetValues("old", "a")
+					time.Sleep(delay)
+					limit := 2 * time.Second
+					if isKilled {
+						failed.Kill()
+					} else {
+						limit = 8 * time.Second
+						s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+							return simnet.Action{Drop: to == failed.Name && len(frame.Payload) > 1400}
+						})
+					}
+					s.RequireDuration(limit, func() { s.SetValues(strings.Repeat("v", 3000), "a") })
+					s.Network.SetFilter(nil)
+					full.SetDiskFull(false)
+					s.RestartNodes(failed)
+				})
+			})
+		}
+	}
+}

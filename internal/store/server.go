@@ -67,11 +67,14 @@ func NewServer(config node.Config) (*Server, error) {
 	return server, nil
 }
 
-func (s *Server) openListener() (err error) {
-	s.listener, err = transport.NewServer(transport.ServerConfig{
+func (s *Server) openListener() error {
+	listener, err := transport.NewServer(transport.ServerConfig{
 		Network: s.config.Network, Address: s.config.ListenAddress, TLS: s.config.ServerTLS, Logger: s.config.Logger,
 		MemoryLimit: s.config.MemoryLimit, MaxConnectionCount: s.config.MaxConnectionCount,
 	})
+	if err == nil { // Run closes s.listener after a failure too.
+		s.listener = listener
+	}
 	return err
 }
 

@@ -20,6 +20,9 @@ type ReadBudget struct {
 	usedSize atomic.Int64
 }
 
+// GetUsedSize returns the sum of all charges.
+func (b *ReadBudget) GetUsedSize() int64 { return b.usedSize.Load() }
+
 // ReadCharge is the part of a ReadBudget that one call uses.
 type ReadCharge struct {
 	budget *ReadBudget
@@ -84,6 +87,13 @@ func (c *ReadCharge) Release() {
 	defer c.mutex.Unlock()
 	c.budget.usedSize.Add(-c.size)
 	c.size, c.isReleased = 0, true
+}
+
+// IsReleased reports whether Release has been called.
+func (c *ReadCharge) IsReleased() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isReleased
 }
 
 // releasePassedPages wraps the consumer of a scan, which holds rows of at most the current and the previous page.

@@ -67,7 +67,7 @@ func (o encodingObserver) HandleRPC(_ context.Context, event stats.RPCStats) {
 		return
 	}
 	if finder := o.service.newTransactionFinder(header.FullMethod); finder != nil {
-		if o.service.checkPermission(header.FullMethod, header.LocalAddr.(roleAddress).role, header.Header["origin"]) == nil {
+		if o.service.checkPermission(header.FullMethod, getGRPCRole(header.LocalAddr), header.Header["origin"]) == nil {
 			finder.unreadableEncoding = header.Compression
 			finder.abortTransactions()
 		}

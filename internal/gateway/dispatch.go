@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/security"
 )
 
@@ -72,7 +73,7 @@ func (d dispatcher) dispatchConnection(connection net.Conn, prefix []byte, role 
 	closed, markClosed := context.WithCancel(context.Background())
 	defer markClosed()
 	replayed := &replayedConnection{connection, append(inspected, unread.Bytes()...), role, markClosed}
-	listener, accepted := d.grpcListener, net.Conn(replayed)
+	listener, accepted := d.grpcListener, net.Conn(&grpcreply.Connection{Conn: replayed})
 	if !isGRPCOnly {
 		listener, accepted = d.httpListener, newSocket(replayed)
 	}
@@ -171,6 +172,11 @@ type roleAddress struct {
 }
 
 func (c *replayedConnection) LocalAddr() net.Addr { return roleAddress{c.Conn.LocalAddr(), c.role} }
+
+// getGRPCRole returns the role of the caller on the connection of grpc-go with localAddress.
+func getGRPCRole(localAddress net.Addr) security.Role {
+	return localAddress.(grpcreply.Address).Addr.(roleAddress).role
+}
 
 // channelListener accepts the connections that the dispatcher sends.
 type channelListener struct {

@@ -93,7 +93,7 @@ func describeUnaryMethod[Request, Response any](
 		if err != nil {
 			return convertToStatus(err)
 		}
-		return stream.SendMsg(response) // It queues a stream's first message without waiting.
+		return stream.SendMsg(grpcreply.NewReply(ctx, response)) // It queues a stream's first message without waiting.
 	})
 }
 
@@ -105,7 +105,7 @@ func (s *service) serveScanStream(_ any, stream grpc.ServerStream) error {
 	}
 	return s.streamPages(ctx, request, convertToStatus, func(page *pb.ScanResponse) error {
 		defer time.AfterFunc(transferTimeout, ctx.Value(cancelKey{}).(context.CancelFunc)).Stop()
-		return stream.SendMsg(page)
+		return stream.SendMsg(grpcreply.NewReply(ctx, page))
 	})
 }
 
@@ -116,7 +116,7 @@ func (s *service) admitStream(
 	metered := &meteredStream{ServerStream: stream, requestCharge: requestCharge{inFlightSize: &s.inFlightSize}}
 	defer metered.releaseBytes()
 	caller, _ := peer.FromContext(ctx) // gRPC sets it for every call.
-	role, origins := caller.LocalAddr.(roleAddress).role, metadata.ValueFromIncomingContext(ctx, "origin")
+	role, origins := getGRPCRole(caller.LocalAddr), metadata.ValueFromIncomingContext(ctx, "origin")
 	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
 	metered.finder = s.newTransactionFinder(info.FullMethod)
 	if err := s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge); err != nil {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,5 +95,32 @@ func TestLargeTransactionsLeaveMemoryForSmallOnes(t *testing.T) {
 		requireSuccess(t, h.commitWithMutations(h.beginWithMutations(newSetMutation("small", "1")).TransactionId))
 		large := newSetMutation("large", strings.Repeat("v", maxBufferedSize/10))
 		requireReason(t, h.commitWithMutations(h.beginWithMutations().TransactionId, large), pb.Reason_REASON_OVERLOADED)
+	})
+}
+
+func TestCallerThatNeverReadsLosesItsReadBudget(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		value := strings.Repeat("v", kv.MaxValueSize)
+		_, err := h.executeOperations(newSetOperation("a", value))
+		requireSuccess(t, err)
+		connection := h.dialGRPCGo(grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32 << 20)))
+		defer connection.Close()
+		request := &pb.GetValuesRequest{Keys: slices.Repeat([][]byte{[]byte("a")}, 4)}
+		startRead := func() grpc.ClientStream {
+			stream := openStream(t, connection, pb.GatewayGetValuesProcedure)
+			requireSuccess(t, errors.Join(stream.SendMsg(request), stream.CloseSend()))
+			time.Sleep(100 * time.Millisecond)
+			return stream
+		}
+		stream := startRead()
+		time.Sleep(90 * time.Second) // One late reply harms no other caller.
+		requireSuccess(t, stream.RecvMsg(&pb.GetValuesResponse{}))
+		for range 17 {
+			startRead()
+		}
+		_, err = h.GetValues(t.Context(), request)
+		requireReason(t, err, pb.Reason_REASON_OVERLOADED)
+		time.Sleep(90 * time.Second)
+		h.requireValue(&pb.GetValuesRequest{}, "a", value)
 	})
 }

@@ -2,7 +2,6 @@
 package grpcreply
 
 import (
-	"context"
 	"runtime"
 
 	"google.golang.org/grpc/encoding"
@@ -14,7 +13,7 @@ import (
 // markerCapacity exceeds the size below which package mem ignores a buffer's pool.
 const markerCapacity = 2 << 10
 
-// Codec is an encoding.CodecV2 whose large messages count against Budget until they are written or discarded.
+// Codec is an encoding.CodecV2. A large *Reply counts against Budget until it is written or discarded.
 type Codec struct {
 	encoding.CodecV2
 	Budget *coordinator.ReadBudget
@@ -22,21 +21,25 @@ type Codec struct {
 
 // Marshal appends an empty buffer, which grpc-go frees after the others.
 func (c Codec) Marshal(message any) (mem.BufferSlice, error) {
-	data, err := c.CodecV2.Marshal(message)
+	reply, isReply := message.(*Reply)
+	if !isReply {
+		return c.CodecV2.Marshal(message)
+	}
+	data, err := c.CodecV2.Marshal(reply.message)
 	if err != nil || data.Len() <= coordinator.UnchargedReplySize {
 		return data, err
 	}
-	_, charge := c.Budget.StartCharge(context.Background())
-	_ = charge.AddBytes(data.Len()) // Later reads get the refusal.
+	pool := releasingPool{connection: reply.connection, charge: reply.connection.addCharge(c.Budget, data.Len())}
 	marker := make([]byte, 0, markerCapacity)
-	runtime.AddCleanup(&marker, (*coordinator.ReadCharge).Release, charge) // A closed connection may not free it.
-	return append(data, mem.NewBuffer(&marker, releasingPool{charge: charge})), nil
+	runtime.AddCleanup(&marker, (*coordinator.ReadCharge).Release, pool.charge) // A stream that was just reset may not free it.
+	return append(data, mem.NewBuffer(&marker, pool)), nil
 }
 
 // releasingPool owns one marker.
 type releasingPool struct {
 	mem.NopBufferPool
-	charge *coordinator.ReadCharge
+	connection *Connection
+	charge     *coordinator.ReadCharge
 }
 
-func (p releasingPool) Put(*[]byte) { p.charge.Release() }
+func (p releasingPool) Put(*[]byte) { p.connection.releaseCharge(p.charge) }

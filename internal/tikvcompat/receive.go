@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/grpcrequest"
 )
 
@@ -59,7 +60,7 @@ func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
 		}
 		results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
 		err, _ := reflect.TypeAssert[error](results[1])
-		return results[0].Interface(), err
+		return grpcreply.NewReply(ctx, results[0].Interface()), err
 	}
 	return grpc.MethodDesc{MethodName: name, Handler: serveCall}
 }

@@ -74,6 +74,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceTimeout / 2, Timeout: silenceTimeout / 2}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
+	listener = grpcreply.Listener{Listener: listener}
 	if config.TLS != nil {
 		var tlsConfig *tls.Config
 		listener, tlsConfig = security.WatchListener(listener, config.TLS, func(err error) {

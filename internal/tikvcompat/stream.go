@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/grpcrequest"
 )
 
@@ -203,7 +204,7 @@ func (c *commandStream) sendResponses() error {
 				break
 			}
 		}
-		err := c.stream.Send(message)
+		err := c.stream.SendMsg(grpcreply.NewReply(c.ctx, message))
 		for _, charge := range charges {
 			charge.Release()
 		}

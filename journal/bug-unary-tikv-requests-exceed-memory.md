@@ -6,6 +6,8 @@
 - **Fix:** the store's unary methods read from grpc-go's transport, and charge the message, its decompression and its decoding to a budget
   of 384 MiB before each allocation. Requests of up to 16 KiB are exempt. `BatchCommands` streams charge likewise, but wait for a budget of
   their own. The first 4 MiB of each stream are exempt, so a client with small requests never waits for another.
+- **A flaky first test:** on a busy machine, a small transaction beside those requests outlasted its TTL in 2 of 20 runs. The front end now
+  estimates large requests one at a time, and the test encodes its request once.
 - **Not changed:** requests to the PD and etcd services, which carry no rows, are bounded only singly.
 - **Cost:** a large unary request can get `ResourceExhausted`. Large writes of different clients wait for each other, also for those
   to an unavailable range, until these reach `--timeout`.

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -23,12 +24,13 @@ type (
 type storeService struct {
 	tikvpb.UnimplementedTikvServer
 	Config
-	epochRefusals epochRefusalTable
-	deletionTurns [deletionTurnCount]deletionTurn // By the hash of the span.
-	readBudget    coordinator.ReadBudget
-	unaryBudget   coordinator.ReadBudget // Of the requests that are read from callers.
-	streamBudget  streamBudget           // Without an allowance.
-	probes        probeLimiter
+	epochRefusals  epochRefusalTable
+	deletionTurns  [deletionTurnCount]deletionTurn // By the hash of the span.
+	readBudget     coordinator.ReadBudget
+	unaryBudget    coordinator.ReadBudget // Of the requests that are read from callers.
+	streamBudget   streamBudget           // Without an allowance.
+	inspectionSlot *semaphore.Weighted
+	probes         probeLimiter
 }
 
 // executeCommand answers request. An error must fail the call or the stream that carried it.

@@ -21,7 +21,11 @@ import (
 
 // This file charges the requests to the store before it allocates them. The generated handlers cannot.
 
-const receiveChunkSize = 64 << 10
+const (
+	receiveChunkSize = 64 << 10
+	// Requests of minSerialSize bytes are inspected one at a time, so that they leave processors to the others.
+	minSerialSize = 1 << 20
+)
 
 var errRequestTooLarge = status.Errorf(codes.ResourceExhausted, "the request exceeds %d bytes", maxMessageSize)
 
@@ -55,7 +59,7 @@ func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
 		_, charge := s.unaryBudget.StartCharge(ctx)
 		defer charge.Release()
 		request := reflect.New(requestType)
-		if err := receiveRequest(ctx, unaryCharge{charge}, request.Interface()); err != nil {
+		if err := s.receiveRequest(ctx, unaryCharge{charge}, request.Interface()); err != nil {
 			return nil, err
 		}
 		results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
@@ -66,7 +70,7 @@ func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
 }
 
 // receiveRequest is RecvMsg for the grpc-go stream of ctx.
-func receiveRequest(ctx context.Context, charge requestCharge, request any) error {
+func (s *storeService) receiveRequest(ctx context.Context, charge requestCharge, request any) error {
 	message, err := grpcrequest.OpenMessage(ctx)
 	if err != nil {
 		return err
@@ -86,7 +90,7 @@ func receiveRequest(ctx context.Context, charge requestCharge, request any) erro
 	if err != nil {
 		return err
 	}
-	overhead, err := estimateDecodingOverhead(data, request)
+	overhead, err := s.inspectRequest(ctx, data, request)
 	if err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
@@ -97,6 +101,16 @@ func receiveRequest(ctx context.Context, charge requestCharge, request any) erro
 		return status.Errorf(codes.InvalidArgument, "decode the request: %v", err)
 	}
 	return nil
+}
+
+func (s *storeService) inspectRequest(ctx context.Context, data []byte, request any) (overhead int64, err error) {
+	if len(data) >= minSerialSize {
+		if err := s.inspectionSlot.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer s.inspectionSlot.Release(1)
+	}
+	return estimateDecodingOverhead(data, request)
 }
 
 // decompressRequest starts with a chunk that is too small to be charged, so that small requests are never refused.

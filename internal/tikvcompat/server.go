@@ -60,7 +60,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
 	store := &storeService{
-		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()},
+		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()}, inspectionSlot: semaphore.NewWeighted(1),
 		readBudget: coordinator.ReadBudget{Limit: maxReadSize}, unaryBudget: coordinator.ReadBudget{Limit: maxUnarySize},
 		streamBudget: streamBudget{content: semaphore.NewWeighted(maxStreamedSize), decoding: semaphore.NewWeighted(maxMessageSize)},
 	}

@@ -102,7 +102,7 @@ func (c *commandStream) receiveCommands() error {
 func (c *commandStream) receiveMessage(charge *streamCharge) error {
 	defer charge.releaseReference()
 	message := &tikvpb.BatchCommandsRequest{}
-	if err := receiveRequest(c.ctx, charge, message); err != nil {
+	if err := c.service.receiveRequest(c.ctx, charge, message); err != nil {
 		return err
 	}
 	if len(message.Requests) != len(message.RequestIds) {

@@ -21,6 +21,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -169,20 +170,31 @@ func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
 	store := tikvpb.NewTikvClient(connection)
 	readTS, err := tikv.GetTimestamp(ctx)
 	requireSuccess(t, err)
+	// Encoding the request in each call would take the CPU time of writeSmall.
+	encodeRequest := func(request interface{ Marshal() ([]byte, error) }) *emptypb.Empty {
+		data, err := request.Marshal()
+		requireSuccess(t, err)
+		encoded := &emptypb.Empty{}
+		encoded.ProtoReflect().SetUnknown(data)
+		return encoded
+	}
 	// The mutations have no key, so the response has a key error.
 	sendPrewrite := func(mutationCount int, mutation *kvrpcpb.Mutation) func(int) error {
-		request := &kvrpcpb.PrewriteRequest{Mutations: slices.Repeat([]*kvrpcpb.Mutation{mutation}, mutationCount)}
-		return func(int) error { return getError(store.KvPrewrite(ctx, request)) }
+		request := encodeRequest(&kvrpcpb.PrewriteRequest{Mutations: slices.Repeat([]*kvrpcpb.Mutation{mutation}, mutationCount)})
+		return func(int) error {
+			return connection.Invoke(ctx, "/tikvpb.Tikv/KvPrewrite", request, &kvrpcpb.PrewriteResponse{})
+		}
 	}
 	prewrite := &kvrpcpb.PrewriteRequest{Mutations: slices.Repeat([]*kvrpcpb.Mutation{{}}, 1_500_000)}
+	message := encodeRequest(&tikvpb.BatchCommandsRequest{RequestIds: []uint64{1}, Requests: []*tikvpb.BatchCommandsRequest_Request{
+		{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: prewrite}},
+	}})
 	sendStreamMessage := func(int) error {
 		stream, err := store.BatchCommands(ctx)
 		if err != nil {
 			return err
 		}
-		_ = stream.Send(&tikvpb.BatchCommandsRequest{RequestIds: []uint64{1}, Requests: []*tikvpb.BatchCommandsRequest_Request{
-			{Cmd: &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: prewrite}},
-		}}) // Recv reports its failure.
+		_ = stream.SendMsg(message) // Recv reports its failure.
 		return getError(stream.Recv())
 	}
 	writeSmall := func() error {

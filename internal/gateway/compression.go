@@ -66,10 +66,9 @@ func (o encodingObserver) HandleRPC(_ context.Context, event stats.RPCStats) {
 	if !isHeader || !isCompression(header.Compression) || header.Compression == gzipEncoding {
 		return
 	}
-	if finder := o.service.newTransactionFinder(header.FullMethod); finder != nil {
-		if o.service.checkPermission(header.FullMethod, getGRPCRole(header.LocalAddr), header.Header["origin"]) == nil {
-			finder.unreadableEncoding = header.Compression
-			finder.abortTransactions()
-		}
+	finder := o.service.newTransactionFinder(header.FullMethod, getGRPCRole(header.LocalAddr))
+	if finder != nil && len(header.Header["origin"]) == 0 {
+		finder.unreadableEncoding = header.Compression
+		finder.abortTransactions()
 	}
 }

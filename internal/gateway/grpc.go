@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"path"
 	"strings"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -118,9 +116,9 @@ func (s *service) admitStream(
 	caller, _ := peer.FromContext(ctx) // gRPC sets it for every call.
 	role, origins := getGRPCRole(caller.LocalAddr), metadata.ValueFromIncomingContext(ctx, "origin")
 	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
-	metered.finder = s.newTransactionFinder(info.FullMethod)
+	metered.finder = s.newTransactionFinder(info.FullMethod, role)
 	if err := s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge); err != nil {
-		if metered.finder != nil && errors.Is(err, client.ErrOverloaded) {
+		if metered.finder != nil {
 			metered.releaseBytes()
 			defer time.AfterFunc(transferTimeout, ctx.Value(cancelKey{}).(context.CancelFunc)).Stop()
 			_ = metered.finder.receiveMessage(ctx, nil) // The ids in a part of the message count too.

@@ -62,14 +62,16 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 		}
 		body := &meteredBody{Closer: request.Body, reader: request.Body, requestCharge: requestCharge{inFlightSize: &s.inFlightSize}}
 		defer body.releaseBytes()
-		err := s.admitRequest(request.URL.Path, getCallerRole(request), request.Header["Origin"], &body.requestCharge)
+		role := getCallerRole(request)
+		err := s.admitRequest(request.URL.Path, role, request.Header["Origin"], &body.requestCharge)
 		ctx := context.WithValue(request.Context(), requestChargeKey{}, &body.requestCharge)
-		if finder := s.newTransactionFinder(request.URL.Path); finder != nil && !errors.Is(err, client.ErrPermissionDenied) {
+		if finder := s.newTransactionFinder(request.URL.Path, role); finder != nil {
 			body.reader = io.TeeReader(request.Body, finder)
 			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}
 			defer refusal.abortIfRefused() // A gRPC error may consist of headers alone.
 			writer, ctx = refusal, context.WithValue(ctx, refusalWriterKey{}, refusal)
-			if finder.searchCompressedBody(request) {
+			// A web page may end only a transaction whose id it knows.
+			if !errors.Is(err, client.ErrPermissionDenied) && finder.searchCompressedBody(request) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnimplemented, errCompressed))
 				return
 			}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/internal/grpcrequest"
+	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -30,8 +31,11 @@ type transactionFinder struct {
 	unreadableEncoding string
 }
 
-// newTransactionFinder returns nil for a procedure that changes no open transaction.
-func (s *service) newTransactionFinder(procedure string) *transactionFinder {
+// newTransactionFinder returns nil for a procedure that changes no open transaction, or that role may not call.
+func (s *service) newTransactionFinder(procedure string, role security.Role) *transactionFinder {
+	if s.checkPermission(procedure, role, nil) != nil {
+		return nil
+	}
 	switch procedure {
 	case pb.GatewayBufferMutationsProcedure, pb.GatewayCommitTransactionProcedure,
 		pb.GatewayRollbackTransactionProcedure, pb.GatewayExecuteCallsProcedure:

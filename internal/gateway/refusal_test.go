@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -223,5 +224,30 @@ func TestLargeMutationsCommitOverEveryProtocol(t *testing.T) {
 			requireSuccess(t, invoke(&pb.CommitTransactionRequest{TransactionId: id}))
 			h.requireValue(&pb.GetValuesRequest{}, "a", value)
 		}
+	})
+}
+
+func TestRequestWithOriginRollsBackOnlyItsTransaction(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		unrelated := h.beginWithMutations()
+		id := h.beginWithMutations(newSetMutation("a", "1")).TransactionId
+		for _, encoding := range []string{"br", "identity"} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+				"http://"+gatewayAddress+pb.GatewayBufferMutationsProcedure, strings.NewReader(fmt.Sprintf(`{"transactionId": %q}`, id)))
+			requireSuccess(t, err)
+			request.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {encoding}, "Origin": {"http://page.example"}}
+			response, err := h.httpClient.Do(request)
+			requireSuccess(t, err)
+			response.Body.Close()
+		}
+		h.requireRolledBack("an Origin header over JSON", id)
+
+		connection := h.dialGRPCGo()
+		defer connection.Close()
+		request := &pb.BufferMutationsRequest{TransactionId: h.beginWithMutations(newSetMutation("b", "1")).TransactionId}
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "origin", "http://page.example")
+		requireStatusReason(t, connection.Invoke(ctx, pb.GatewayBufferMutationsProcedure, request, &pb.Empty{}), pb.Reason_REASON_PERMISSION_DENIED)
+		h.requireRolledBack("an Origin header over grpc-go", request.TransactionId)
+		requireSuccess(t, h.commitWithMutations(unrelated.TransactionId))
 	})
 }

@@ -21,7 +21,7 @@ func (strictJSONCodec) Unmarshal(data []byte, message any) error {
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return err
 	}
-	return checkBase64Fields(data)
+	return checkJSONFields(data)
 }
 
 // messageWithDefaults is a proto.Message whose scalar fields are encoded even if they are zero, such as "index": 0.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -26,9 +27,9 @@ var getBytesFieldNames = sync.OnceValue(func() map[string]bool {
 	return names
 })
 
-// checkBase64Fields refuses a bytes field with trailing bits, which protojson discards: "user01" and "user02" would be
-// one key. data is valid JSON.
-func checkBase64Fields(data []byte) error {
+// checkJSONFields refuses what protojson would discard: a null minimum, and the trailing bits of a bytes field, without
+// which "user01" and "user02" are one key. data is valid JSON.
+func checkJSONFields(data []byte) error {
 	var fieldName []byte
 	for {
 		text, remainder, isFound := cutJSONString(data)
@@ -36,7 +37,9 @@ func checkBase64Fields(data []byte) error {
 		case !isFound:
 			return nil
 		case len(data) > 0 && data[0] == ':':
-			fieldName = text
+			if fieldName = text; string(text) == "minimum" && bytes.HasPrefix(bytes.TrimSpace(data[1:]), []byte("null")) {
+				return errors.New("minimum is null: expected an integer, or no such field")
+			}
 		case getBytesFieldNames()[string(fieldName)] && hasTrailingBits(text):
 			return fmt.Errorf("%s=%.64q has trailing bits that are not zero: expected base64", fieldName, text)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -128,6 +129,9 @@ func classifyError(err error) error {
 		return ErrPermissionDenied
 	case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_NOT_SENT, pb.Code_CODE_OUTCOME_UNKNOWN, pb.Code_CODE_NOT_LEADER,
 		pb.Code_CODE_RANGE_MISMATCH, pb.Code_CODE_NOT_INITIALIZED, pb.Code_CODE_WRONG_CLUSTER:
+		return ErrUnavailable
+	}
+	if errors.Is(err, context.DeadlineExceeded) { // The deadline has passed between two steps of the call.
 		return ErrUnavailable
 	}
 	return nil

@@ -1,0 +1,9 @@
+# Open: two measured tests miss their targets
+
+- **Found by:** the measurements in [overload.md](overload.md). Both tests need `-measure`, and keep their limits.
+- **Symptom:** `TestOP5OverloadKeepsThroughputAndRecovers` missed a target in 2 of 15 runs. `TestOrphanedLocksBarelyDelayReadsOrTransfers`
+  exceeds its 100 ms for the slowest read with 5 stores at 4,000 transfers/s.
+- **Repeated** once each, on 12 vCPUs that other jobs saturated. The overload committed 77% of the peak. The slowest reads took 208 and 239 ms
+  with orphaned locks, and 194 and 244 ms without. The closed loop also failed, at 55% of its rate.
+- **Cause:** the slow reads do not come from orphaned locks. The other misses are unexplained; those runs cannot separate them from the other jobs.
+- **Fix:** not attempted.

@@ -119,11 +119,36 @@ func (s *Session) MoveReplica(ctx context.Context, key []byte, fromNodeID, toNod
 		return fmt.Errorf("range %d already has a replica on store %d: see `perkv range list`",
 			before.Range.RangeId, toNodeID)
 	}
+	if kv.FindReplica(before.Range.Membership, toNodeID) == 0 {
+		if err := s.checkCopySpace(ctx, key, toNodeID); err != nil {
+			return err
+		}
+	}
 	request := &pb.ChangeReplicasRequest{Key: key, AddNodeId: toNodeID, RemoveNodeId: fromNodeID}
 	formerReplicaID := kv.FindReplica(before.Range.Membership, fromNodeID)
 	return s.changeRange(ctx, key, transport.MethodChangeReplicas, request, func(route *pb.RangeRoute) bool {
 		return kv.FindReplica(route.Range.Membership, fromNodeID) != formerReplicaID
 	})
+}
+
+// checkCopySpace returns an error if a copy of the range that holds key would take space that nodeID reserves for writes.
+func (s *Session) checkCopySpace(ctx context.Context, key []byte, nodeID kv.NodeID) error {
+	status, listed := &pb.GetStatusResponse{}, &pb.ListRangesResponse{}
+	err := s.Meta.Call(ctx, transport.MethodListRanges, &pb.ListRangesRequest{StartKey: key, Limit: 1}, listed)
+	if err != nil || len(listed.Ranges) == 0 {
+		return err
+	}
+	if err := s.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, status); err != nil {
+		return err
+	}
+	for _, store := range status.Stores {
+		size, available, reserved := listed.Ranges[0].SizeBytes, store.Statistics.GetAvailableBytes(), store.Statistics.GetReservedBytes()
+		if store.NodeId == nodeID && reserved > 0 && size+reserved >= available {
+			return fmt.Errorf("the range has %d bytes, and store %d has %d available, of which it reserves %d for writes: "+
+				"free disk space, or choose another store", size, nodeID, available, reserved)
+		}
+	}
+	return nil
 }
 
 // TransferLeader makes the replica on nodeID the leader of the range that holds key. Balancing, an election or a

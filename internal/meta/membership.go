@@ -69,8 +69,12 @@ func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, 
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: request.NodeId}})
 }
 
-func (l *leader) checkStoreRemoval(_ context.Context, current state.State, nodeID kv.NodeID) error {
-	return current.CheckRemainingStores(nodeID, countUsableStores(l.listStores(current), nodeID))
+func (l *leader) checkStoreRemoval(ctx context.Context, current state.State, nodeID kv.NodeID) error {
+	if err := l.waitForDirectory(ctx); err != nil {
+		return err
+	}
+	stores := l.listStores(current)
+	return cmp.Or(current.CheckRemainingStores(nodeID, countUsableStores(stores, nodeID)), l.checkRemovalSpace(current, stores, nodeID))
 }
 
 // countUsableStores returns the number of stores that can take over the replicas of nodeID.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -147,6 +148,8 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.Nod
 }
 
 func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView) {
+	blockedMoves := findBlockedMoves(b.current, ranges, stores, func(store storeView) bool { return store.IsLeaving })
+	blockedRepairs := findBlockedMoves(b.current, ranges, stores, func(store storeView) bool { return !store.IsUp })
 	for _, store := range stores {
 		status := newNodeStatus(store.record, store.IsUp)
 		b.Stores = append(b.Stores, status)
@@ -163,7 +166,7 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 		}
 		b.LockCount += status.Statistics.LockCount
 		b.HottestKeys, status.Statistics.HotKeys = append(b.HottestKeys, status.Statistics.HotKeys...), nil
-		b.addStoreProblem(store, stores)
+		b.addStoreProblem(store, stores, blockedMoves[store.NodeID], blockedRepairs[store.NodeID])
 	}
 	b.addBrokenLinks(stores)
 	slices.SortFunc(
@@ -173,8 +176,8 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 	b.HottestKeys = b.HottestKeys[:min(len(b.HottestKeys), hottestCount)]
 }
 
-// addStoreProblem adds the most important problem of store, if it has one.
-func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
+// addStoreProblem adds the most important problem of store, if it has one. blockedRepairs anticipates the repair delay.
+func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, blockedMoves, blockedRepairs placement.BlockedMoves) {
 	nodeID, address := store.NodeID, store.record.Address
 	repairDelay := time.Duration(b.Settings.StoreRepairDelayMs) * time.Millisecond
 	isDraining := store.record.Phase == pb.NodePhase_NODE_PHASE_DRAINING
@@ -207,6 +210,9 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
 	case !store.IsUp && !hasSuccessors:
 		b.addProblem("store %d at %s is down: restart it, or add a store, since too few are left to rebuild its replicas",
 			nodeID, address)
+	case !store.IsUp && len(blockedRepairs.FullNodeIDs) > 0:
+		b.addProblem("store %d at %s is down: restart it, or add a store, since the others lack the disk space to rebuild "+
+			"its replicas", nodeID, address)
 	case !store.IsUp:
 		b.addProblem("store %d at %s is down: restart it, or run `perkv node remove %[1]d`; its replicas are rebuilt "+
 			"after %[3]s", nodeID, address, repairDelay)
@@ -234,6 +240,8 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView) {
 	case isDraining && !hasSuccessors:
 		b.addProblem("the removal of store %d cannot finish with fewer than replica_count=%d other usable stores: "+
 			"keep it running, and repair or add a store", nodeID, b.Settings.ReplicaCount)
+	default:
+		b.addBlockedMoves(store, blockedMoves)
 	}
 }
 

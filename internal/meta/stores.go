@@ -244,6 +244,8 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.stallUptimeMs))
 	}
 	v.IsFaulty = v.isInCrashLoop() || statistics.GetIsStalled() || v.hasStuckVoter
+	v.IsSpaceKnown, v.UsedBytes = statistics.GetReservedBytes() > 0, statistics.GetUsedBytes()
+	v.SpareBytes = int64(statistics.GetAvailableBytes()) - int64(statistics.GetReservedBytes())
 	v.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
 	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs)
 	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping()

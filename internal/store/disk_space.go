@@ -34,6 +34,7 @@ type spaceBudget struct {
 	uncheckedSize atomic.Int64  // Recent entries, which may be unwritten or unapplied. Each check halves it.
 	requestSize   atomic.Int64  // Of the running prewrites and loads.
 	isLow         atomic.Bool   // Less than twice the reserve is left.
+	lowThreshold  atomic.Uint64 // The available bytes below which isLow is set. Meta plans no copy into them.
 	collectedTS   atomic.Uint64 // Every replica has attempted to collect its garbage at this safe point.
 
 	// Only checkDiskSpace uses these.
@@ -86,7 +87,8 @@ func (s *store) checkDiskSpace() {
 	availableBytes, isFull := s.directory.CheckSpace()
 	s.availableBytes.Store(availableBytes)
 	b.spendableSize.Store(s.directory.GetSpendableSize())
-	b.isLow.Store(int64(availableBytes) < 2*s.directory.GetReserveSize()+pendingSize)
+	b.lowThreshold.Store(uint64(2*s.directory.GetReserveSize() + pendingSize))
+	b.isLow.Store(availableBytes < b.lowThreshold.Load())
 	switch {
 	case !s.isDiskFull.Load() || b.exhaustedTS != 0 && s.mayRenewBudget():
 		b.spentSize.Store(0)

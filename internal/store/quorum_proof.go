@@ -79,7 +79,8 @@ func (s *store) verifyQuorum(ctx context.Context, route *pb.RangeRoute) error {
 func (s *store) releaseFormerNodes() {
 	formerIDs := s.directory.GetIdentity().FormerNodeIDs
 	// Concurrent snapshots can exhaust a disk that is not full, and return the space when they fail.
-	if len(formerIDs) == 0 || !s.isDiskFull.Load() && s.availableBytes.Load()/8 > s.settings.RangeSizeBytes {
+	spareSize := int64(s.availableBytes.Load()) - int64(s.budget.lowThreshold.Load())
+	if len(formerIDs) == 0 || !s.isDiskFull.Load() && spareSize/8 > int64(s.settings.RangeSizeBytes) {
 		return
 	}
 	if err := s.verifyQuorums(s.ctx, formerIDs...); err != nil {

@@ -1075,6 +1075,7 @@ type StoreStatistics struct {
 	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Monitored stores that exchange no frames with this one.
 	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
 	IsStalled            bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync or an event loop has been blocked for seconds.
+	ReservedBytes        uint64                 `protobuf:"varint,40,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`                         // The part of available_bytes that new replicas must leave for writes.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1240,6 +1241,13 @@ func (x *StoreStatistics) GetIsStalled() bool {
 		return x.IsStalled
 	}
 	return false
+}
+
+func (x *StoreStatistics) GetReservedBytes() uint64 {
+	if x != nil {
+		return x.ReservedBytes
+	}
+	return 0
 }
 
 // StoreHeartbeatRequest is sent several times a second, and at once after an election, split or membership change.
@@ -2474,7 +2482,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xef\x05\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\x96\x06\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -2501,7 +2509,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x14unreachable_peer_ids\x18\x16 \x03(\rR\x12unreachablePeerIds\x120\n" +
 	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x1e \x01(\bR\tisStalled\"\x83\a\n" +
+	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
+	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\"\x83\a\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +

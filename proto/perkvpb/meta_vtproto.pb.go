@@ -401,6 +401,7 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.IsCatchingUp = m.IsCatchingUp
 	r.ReachablePeerCount = m.ReachablePeerCount
 	r.IsStalled = m.IsStalled
+	r.ReservedBytes = m.ReservedBytes
 	if rhs := m.HotKeys; rhs != nil {
 		tmpContainer := make([]*HotKey, len(rhs))
 		for k, v := range rhs {
@@ -1447,6 +1448,9 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 		return false
 	}
 	if this.IsStalled != that.IsStalled {
+		return false
+	}
+	if this.ReservedBytes != that.ReservedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3163,6 +3167,13 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsStalled {
 		i--
@@ -4952,6 +4963,9 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	}
 	if m.IsStalled {
 		n += 3
+	}
+	if m.ReservedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8018,6 +8032,25 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStalled = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
+			}
+			m.ReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13812,6 +13845,25 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStalled = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBytes", wireType)
+			}
+			m.ReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

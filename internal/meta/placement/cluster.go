@@ -9,6 +9,7 @@
 //     no target in any group leaves the layout.
 //  4. No action makes the quorum of a range depend on provisional stores, except a repair that has no other target
 //     while every range is available. No range then needs the return of a predecessor.
+//  5. The copies to a store never exceed its spare bytes.
 package placement
 
 import (
@@ -43,6 +44,10 @@ type Store struct {
 	// UnreachablePeers are the stores that exchange no frames with this one, so it cannot copy a range to them.
 	UnreachablePeers []kv.NodeID
 
+	IsSpaceKnown bool   // The store has reported SpareBytes and UsedBytes.
+	SpareBytes   int64  // What new replicas may take without endangering writes. It can be negative.
+	UsedBytes    uint64 // The disk space of its replicas.
+
 	ReplicationLatency time.Duration // Recent mean from a proposal to its application, or 0 if unknown.
 	// LeaderPenalty is added to the store's leader score, as a fraction of the mean score. Executor.RunRound sets it.
 	LeaderPenalty float64
@@ -70,6 +75,8 @@ type Cluster struct {
 	HasGap bool
 	// ScatterSpans suspends cluster-wide balancing. The ranges of each span are balanced among themselves instead.
 	ScatterSpans []*pb.KeySpan
+
+	endedActions []endedAction
 }
 
 // Reason is the purpose of an action. Lower values are planned first.

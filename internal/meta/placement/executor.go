@@ -52,6 +52,8 @@ type Executor struct {
 	inFlight map[kv.RangeID]runningAction
 	failures map[kv.RangeID]*failure
 	scatters []*scatter
+
+	endedActions []endedAction // Of the last spaceReportDelay. Guarded by mutex.
 }
 
 type runningAction struct {
@@ -100,6 +102,8 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 	for rangeID, failure := range e.failures {
 		cluster.Deferred[rangeID], cluster.FailedTargets[rangeID] = cluster.Now.Before(failure.retryTime), failure.targets
 	}
+	e.endedActions = slices.DeleteFunc(e.endedActions, func(a endedAction) bool { return cluster.Now.Sub(a.endTime) > spaceReportDelay })
+	cluster.endedActions = slices.Clone(e.endedActions)
 	scatters := e.listActiveScatters(cluster.Now)
 	e.mutex.Unlock()
 	for _, scatter := range scatters {
@@ -154,6 +158,7 @@ func (e *Executor) startAction(roundContext context.Context, action Action) {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		delete(e.inFlight, descriptor.RangeId)
+		e.endedActions = append(e.endedActions, endedAction{action, time.Now()})
 		if err == nil {
 			delete(e.failures, descriptor.RangeId)
 			return

@@ -71,8 +71,9 @@ type planner struct {
 	cluster                   *Cluster
 	stores                    []storeState // By node id. Index 0 stands for every unlisted store.
 	groups                    [][]kv.NodeID
-	groupScores               []float64 // The lowest sum of replica scores of a voter set in each group.
-	groupRangeCounts          []int     // While balancing: the ranges in each group.
+	groupScores               []float64        // The lowest sum of replica scores of a voter set in each group.
+	groupRangeCounts          []int            // While balancing: the ranges in each group.
+	largestRange              *directory.Range // The voter sets of groupScores have space for it.
 	groupRangeLimit           int
 	meanReplicaScore          float64
 	leaderTolerance           float64
@@ -134,6 +135,9 @@ func newPlanner(cluster *Cluster) *planner {
 	for _, action := range cluster.InFlight {
 		p.chargeBudgets(action)
 	}
+	for _, ended := range cluster.endedActions {
+		p.chargeSpace(ended.Action)
+	}
 	return p
 }
 
@@ -170,6 +174,9 @@ func (p *planner) computeScores(ranges []rangeState) {
 	for index := range ranges {
 		totalSize += float64(ranges[index].SizeBytes)
 		totalLoad += ranges[index].GetLoad(p.cluster.Now)
+		if p.largestRange == nil || ranges[index].SizeBytes > p.largestRange.SizeBytes {
+			p.largestRange = ranges[index].Range
+		}
 	}
 	rangeCount, storeCount := float64(max(len(ranges), 1)), float64(max(len(p.nodeIDs), 1))
 	sizeWeight := 1 / max(totalSize/rangeCount, minMeanRangeSize)
@@ -256,6 +263,7 @@ func (p *planner) chargeBudgets(action Action) {
 		return
 	}
 	p.copyCount++
+	p.chargeSpace(action)
 	p.getStore(action.Range.Leader).copyCost += getCopyCost(action.Range)
 	for _, step := range action.Steps {
 		if step.AddNodeID != 0 {

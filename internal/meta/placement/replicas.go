@@ -25,9 +25,10 @@ const (
 
 // voterQuery describes the voter set that selectVoters looks for.
 type voterQuery struct {
-	current   []kv.NodeID // Stores that need no copy. Their scores are lowered by discount.
-	discount  float64
-	zoneLimit int
+	current     []kv.NodeID // Stores that need no copy. Their scores are lowered by discount.
+	discount    float64
+	zoneLimit   int
+	copiedRange *directory.Range // A store needs space for it to be added to current.
 	// isOptional excludes the stores that cannot receive a snapshot now, and other groups that hold many ranges.
 	isOptional bool
 	// provisionalLimit is the number of provisional stores that may be added to current.
@@ -46,7 +47,7 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 		store := p.getStore(nodeID)
 		isAvailable := store.AcceptsReplicas && (!query.isOptional || p.hasCopyBudget(nodeID, ReasonBalance))
 		isAvailable = (isAvailable || query.includesDraining && store.AcceptsRepairs) &&
-			!slices.Contains(query.excluded, nodeID)
+			!slices.Contains(query.excluded, nodeID) && store.hasSpaceFor(query.copiedRange)
 		isAdmitted := !store.IsLeaving || query.includesDraining && store.AcceptsRepairs && !store.isLost()
 		if isAdmitted && (isAvailable || slices.Contains(query.current, nodeID)) {
 			p.candidates = append(p.candidates, nodeID)
@@ -78,7 +79,7 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 
 func (p *planner) updateGroupScore(groupIndex int) {
 	_, p.groupScores[groupIndex] = p.selectVoters(p.groups[groupIndex],
-		voterQuery{zoneLimit: p.zoneLimit, isOptional: true})
+		voterQuery{zoneLimit: p.zoneLimit, isOptional: true, copiedRange: p.largestRange})
 }
 
 // selectGroupVoters applies selectVoters to the groups of query.current and to the group with the lowest score, and
@@ -220,9 +221,10 @@ func (p *planner) hasLeftoverLearner(state *rangeState) bool {
 func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 	// The discount exceeds every score, so a group keeps as many of the current voters as it can.
 	query := voterQuery{
-		current:   state.voters,
-		discount:  p.meanReplicaScore * float64(len(p.stores)),
-		zoneLimit: p.zoneLimit,
+		current:     state.voters,
+		discount:    p.meanReplicaScore * float64(len(p.stores)),
+		zoneLimit:   p.zoneLimit,
+		copiedRange: state.Range,
 
 		provisionalLimit: (min(len(state.voters), p.replicaCount) - 1) / 2,
 	}
@@ -391,7 +393,7 @@ func (p *planner) moveRange(set *copyset, tolerance float64) bool {
 	discount := state.replicaWeight + tolerance*p.meanReplicaScore
 	voters, score := p.selectGroupVoters(voterQuery{
 		current: set.voters, discount: discount, zoneLimit: p.zoneLimit, isOptional: true,
-		excluded: p.getStore(state.leader).UnreachablePeers,
+		excluded: p.getStore(state.leader).UnreachablePeers, copiedRange: state.Range,
 	}, discount)
 	if score+minGain >= p.sumReplicaScores(set.voters)-discount*float64(len(set.voters)) {
 		return false

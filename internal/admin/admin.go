@@ -94,7 +94,8 @@ func FindNode(nodes []Node, name string) (Node, error) {
 		}
 	}
 	if len(matches) > 1 { // A replaced store shares its address with its successor.
-		matches = slices.DeleteFunc(matches, func(node Node) bool { return node.State == StateReplaced })
+		descriptions := convertSlice(matches, func(node Node) string { return fmt.Sprintf("%d (%s)", node.NodeID, node.State) })
+		return Node{}, fmt.Errorf("%q is the address of the nodes %s: expected one of these ids", name, strings.Join(descriptions, ", "))
 	}
 	if len(matches) != 1 {
 		return Node{}, fmt.Errorf("%q matches %d nodes: expected one id or address from `perkv status`", name, len(matches))

@@ -115,10 +115,13 @@ func runServer[Server server](
 	defer httpListener.Close()
 	config.HTTPAddress = getAdvertisedAddress(httpListener.Addr().(*net.TCPAddr), config.AdvertiseAddress)
 	registry := nodehttp.NewRegistry()
-	registry.MustRegister(newLogCollector())
+	registry.MustRegister(newLogCollector(), newExpiryCollector(config.ServerTLS, flags.CertsDirectory))
 	config.FS, config.Network, config.GetWallTime = vfs.Default, transport.TCPNetwork{}, time.Now
 	config.DataDirectory, config.Zone, config.Metrics = flags.DataDirectory, flags.Zone, registry
 	config.Logger = startServerLog(flags.LogLevel)
+	if config.ServerTLS != nil {
+		defer startExpiryWarnings(config.ServerTLS, flags.CertsDirectory, config.Logger)()
+	}
 	server, err := newServer(config)
 	if err != nil {
 		return err

@@ -53,6 +53,7 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 		if environment.serverTLS, environment.clientTLS, err = security.LoadServiceConfigs(f.CertsDirectory); err != nil {
 			return err
 		}
+		defer startExpiryWarnings(environment.serverTLS, f.CertsDirectory, environment.logger)()
 	}
 	descriptors, err := process.GetDescriptorBudget()
 	if err != nil {

@@ -75,11 +75,27 @@ func (c *backupCommand) Run(ctx context.Context) error {
 				return describeBulkError(err, "no backup was made")
 			}
 			defer snapshot.Close()
+			if err := c.checkTimestamp(openContext, session); err != nil {
+				return describeBulkError(err, "no backup was made")
+			}
 			summary, err = backup.CreateBackup(ctx, session, snapshot, options)
 			return describeBulkError(err, "no backup was made")
 		})
 		return summary, err
 	})
+}
+
+// checkTimestamp refuses an --at before the cluster's creation. The safe point does so only after the first GC round.
+func (c *backupCommand) checkTimestamp(ctx context.Context, session *admin.Session) error {
+	if !c.At.isSet {
+		return nil
+	}
+	status, err := session.GetStatus(ctx)
+	if err == nil && uint64(c.At.value) < status.CreationTS {
+		err = fmt.Errorf("--at is %s: expected a time after the cluster's creation at %s",
+			formatTimestamp(uint64(c.At.value)), formatTimestamp(status.CreationTS))
+	}
+	return err
 }
 
 type restoreCommand struct {

@@ -92,9 +92,17 @@ groups:
           description: "Reduce the write rate, or add disk bandwidth or stores."
 
       - alert: PerkvGarbageCollectionStalled
-        expr: time() - max by (job) (perkv_meta_gc_safe_point_seconds) > 26 * 3600
+        # A healthy safe point is up to 1.3 times the retention old.
+        expr: time() - max by (job) (perkv_meta_gc_safe_point_seconds + 1.3 * perkv_meta_gc_retention_seconds) > 26 * 3600
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The GC safe point is more than 26 hours old, so old versions accumulate."
+          summary: "The GC safe point is more than 26 hours overdue, so old versions accumulate."
           description: "The dashboard shows what limits it. Release that hold, or make every range available."
+
+      - alert: PerkvCertificateExpiring
+        expr: perkv_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days. Its connections then end."
+          description: "Run `perkv certs create` again and distribute the certificates, or replace the authority."

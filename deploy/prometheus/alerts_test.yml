@@ -1,5 +1,5 @@
 # Run with: promtool test rules alerts_test.yml
-# Every rule must fire for the cluster "perkv-faulty", and none may fire or be pending for "perkv-healthy".
+# Every rule must fire for the cluster "perkv-faulty", and none may fire or be pending for the others.
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
@@ -13,6 +13,13 @@ tests:
       - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-healthy",instance="leader"}', values: 0+60x1700}
       - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-healthy",instance="follower"}', values: 0+0x1700}
       - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-faulty"}', values: 60+0x1700}
+      - {series: 'perkv_meta_gc_retention_seconds{job="perkv-healthy",instance="leader"}', values: 600+0x1700}
+      - {series: 'perkv_meta_gc_retention_seconds{job="perkv-healthy",instance="follower"}', values: 0+0x1700}
+      - {series: 'perkv_meta_gc_retention_seconds{job="perkv-faulty"}', values: 600+0x1700}
+      - {series: 'perkv_meta_gc_safe_point_seconds{job="perkv-long-retention"}', values: 60+0x1700}
+      - {series: 'perkv_meta_gc_retention_seconds{job="perkv-long-retention"}', values: 86400+0x1700}
+      - {series: 'perkv_certificate_expiry_seconds{job="perkv-healthy"}', values: 2764800+0x1700}
+      - {series: 'perkv_certificate_expiry_seconds{job="perkv-faulty"}', values: 2678400+0x1700}
       - {series: 'perkv_meta_unavailable_ranges{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_unavailable_ranges{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_under_replicated_ranges{job="perkv-healthy"}', values: 0+0x1700}
@@ -56,4 +63,5 @@ tests:
           - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvSlowRequests",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCompactionsBehind",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvCertificateExpiring",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvGarbageCollectionStalled",alertstate="firing",job="perkv-faulty"}', value: 1}

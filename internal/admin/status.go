@@ -30,6 +30,7 @@ type Status struct {
 	LockCount                 uint64       `json:"lock_count"`
 	ReadSafePoint             kv.Timestamp `json:"read_safe_point,string"`
 	GCSafePoint               kv.Timestamp `json:"gc_safe_point,string"`
+	CreationTS                kv.Timestamp `json:"-"` // 0 if unknown.
 	Settings                  Settings     `json:"settings"`
 	MetaMembers               []Node       `json:"meta_members"`
 	Stores                    []Node       `json:"stores"`
@@ -96,6 +97,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		RangeCount: response.RangeCount, UnderReplicatedRangeCount: response.UnderReplicatedRangeCount,
 		UnavailableRangeCount: response.UnavailableRangeCount, IsDirectoryComplete: response.IsDirectoryComplete,
 		LockCount: response.LockCount, ReadSafePoint: response.ReadSafePoint, GCSafePoint: response.GcSafePoint,
+		CreationTS: response.CreationTs,
 		Settings: Settings{
 			ReplicaCount: settings.GetReplicaCount(), RangeSizeBytes: settings.GetRangeSizeBytes(),
 			GCRetentionMS: settings.GetGcRetentionMs(), StoreRepairDelayMS: settings.GetStoreRepairDelayMs(),

@@ -241,5 +241,8 @@ func (l *leader) finishRemoval(ctx context.Context, nodeID kv.NodeID) error {
 		}
 	}
 	l.server.logger.Info("removing a node that has no replicas", "node_id", nodeID)
+	if l.getState().IsReplacedStore(nodeID) {
+		return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishReplacement{FinishReplacement: nodeID}})
+	}
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_FinishNodeRemoval{FinishNodeRemoval: nodeID}})
 }

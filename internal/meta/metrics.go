@@ -1,12 +1,14 @@
 package meta
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/oracle"
 	"github.com/perkv/perkv/internal/meta/placement"
 )
 
@@ -47,8 +49,14 @@ func newMetrics(s *Server) *metrics {
 			}
 			return storeCount
 		})
-	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point.", func(l *leader) float64 {
-		return kv.GetTime(l.getState().GcSafePoint).Sub(time.Unix(0, 0)).Seconds()
+	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point. Before the first, of the cluster's creation.",
+		func(l *leader) float64 {
+			current := l.getState()
+			safePoint := cmp.Or(current.GcSafePoint, oracle.GetCreationTimestamp(current.FirstOracleBound))
+			return kv.GetTime(safePoint).Sub(time.Unix(0, 0)).Seconds()
+		})
+	addLeaderGauge("gc_retention_seconds", "The GC retention.", func(l *leader) float64 {
+		return float64(l.getState().GetSettings().GcRetentionMs) / 1000
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "perkv_member_is_disk_full", Help: "1 while the disk of this meta member has less than its reserve available.",

@@ -48,7 +48,7 @@ func (l *leader) registerStore(
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d belongs to another data directory, at %s: keep this one, "+
 			"and start the store with an empty directory", request.NodeId, record.Address)
 	}
-	if record.GetWasDrained() && record.Phase == pb.NodePhase_NODE_PHASE_REMOVED ||
+	if l.getState().WasRemovalRequested(request.NodeId) && record.GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED ||
 		l.getState().IsSuccessorRefused(request.ReplacedNodeId, request.RegistrationToken) {
 		response.WasDrained = true
 		return nil

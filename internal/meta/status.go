@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/meta/oracle"
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/retry"
@@ -330,6 +331,7 @@ func formatSpan(startKey, endKey []byte) string {
 func (b statusBuilder) addSafePoints(uptimeMs uint64, unsettled *pb.KeySpan) {
 	current := b.current
 	b.ReadSafePoint, b.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
+	b.CreationTs = oracle.GetCreationTimestamp(current.FirstOracleBound)
 	holds := slices.SortedStableFunc(slices.Values(current.Holds), func(x, y *pb.HoldRecord) int {
 		return cmp.Compare(x.Timestamp, y.Timestamp)
 	})

@@ -185,6 +185,44 @@ func TestRemovalThatBeganUnderDataFormat1IsRecorded(t *testing.T) {
 	})
 }
 
+func TestStoreRemovedUnderDataFormat1RejoinsOnlyIfItWasReplaced(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.startServing(nil, "a", "b", "c")
+		member, _ := c.findMembers()
+		l, token := member.server.getLeader(), uint64(1000)
+		registerStore := func(nodeID kv.NodeID, address string) kv.NodeID {
+			token++
+			nodeID, err := l.registerNode(c.Context(),
+				&pb.NodeRegistration{Node: &pb.NodeRecord{NodeId: nodeID, Address: address, RegistrationToken: token}})
+			c.requireSuccess(err)
+			return nodeID
+		}
+		drainedID, replacedID, recentID := registerStore(0, "drained:1"), registerStore(0, "replaced:1"), registerStore(0, "recent:1")
+		registerStore(0, "replaced:1")
+		for _, command := range []*pb.MetaCommand{
+			{Command: &pb.MetaCommand_FinishNodeRemoval{FinishNodeRemoval: replacedID}},
+			{Command: &pb.MetaCommand_DrainNode{DrainNode: drainedID}},
+			{Command: &pb.MetaCommand_FinishNodeRemoval{FinishNodeRemoval: drainedID}},
+		} {
+			c.requireSuccess(l.proposeCommand(c.Context(), command))
+		}
+		// The current format records a replacement, so the successor may change its address.
+		registerStore(registerStore(0, "recent:1"), "moved:1")
+		c.waitForStatus("the store is removed", 20*time.Second, func(status *pb.GetStatusResponse) bool {
+			return getStoreState(status, recentID) == "absent"
+		})
+		for _, nodeID := range []kv.NodeID{drainedID, replacedID, recentID} {
+			response := &pb.RegisterStoreResponse{}
+			err := c.callLeader(transport.MethodRegisterStore, &pb.RegisterStoreRequest{NodeId: nodeID, Address: "returned:1"}, response)
+			if nodeID != drainedID {
+				c.requireCode(err, pb.Code_CODE_NODE_REMOVED) // The store then takes a new id.
+			} else if err != nil || !response.WasDrained {
+				c.Errorf("error=%v, response={%v}: expected was_drained", err, response)
+			}
+		}
+	})
+}
+
 func TestSuccessorRepeatsItsRegistrationAfterTheRemovalOfItsFormerID(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		store := c.startServing(nil, "a", "b", "c")[0]

@@ -2156,6 +2156,7 @@ type GetStatusResponse struct {
 	HottestKeys               []*HotKey              `protobuf:"bytes,14,rep,name=hottest_keys,json=hottestKeys,proto3" json:"hottest_keys,omitempty"`
 	Problems                  []string               `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"` // Each names a fault and its remedy.
 	Settings                  *ClusterSettings       `protobuf:"bytes,16,opt,name=settings,proto3" json:"settings,omitempty"`
+	CreationTs                uint64                 `protobuf:"varint,17,opt,name=creation_ts,json=creationTs,proto3" json:"creation_ts,omitempty"` // 0 if unknown.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -2300,6 +2301,13 @@ func (x *GetStatusResponse) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetCreationTs() uint64 {
+	if x != nil {
+		return x.CreationTs
+	}
+	return 0
 }
 
 type ListRangesRequest struct {
@@ -2589,7 +2597,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\x90\x06\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xb1\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -2610,7 +2618,9 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x0ehottest_ranges\x18\r \x03(\v2\x1a.perkv.cluster.RangeStatusR\rhottestRanges\x128\n" +
 	"\fhottest_keys\x18\x0e \x03(\v2\x15.perkv.cluster.HotKeyR\vhottestKeys\x12\x1a\n" +
 	"\bproblems\x18\x0f \x03(\tR\bproblems\x12:\n" +
-	"\bsettings\x18\x10 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\"F\n" +
+	"\bsettings\x18\x10 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
+	"\vcreation_ts\x18\x11 \x01(\x04R\n" +
+	"creationTs\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"H\n" +

@@ -87,7 +87,8 @@ type NodeRecord struct {
 	RegistrationToken uint64                 `protobuf:"fixed64,5,opt,name=registration_token,json=registrationToken,proto3" json:"registration_token,omitempty"`
 	IsMeta            bool                   `protobuf:"varint,6,opt,name=is_meta,json=isMeta,proto3" json:"is_meta,omitempty"`
 	Phase             NodePhase              `protobuf:"varint,7,opt,name=phase,proto3,enum=perkv.cluster.NodePhase" json:"phase,omitempty"`
-	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"` // RemoveNode was accepted, so the node's data directory must not join again.
+	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`    // RemoveNode was accepted, so the node's data directory must not join again.
+	WasReplaced       bool                   `protobuf:"varint,9,opt,name=was_replaced,json=wasReplaced,proto3" json:"was_replaced,omitempty"` // The node was replaced when it was removed. Data directory format 1 has neither flag.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *NodeRecord) GetPhase() NodePhase {
 func (x *NodeRecord) GetWasDrained() bool {
 	if x != nil {
 		return x.WasDrained
+	}
+	return false
+}
+
+func (x *NodeRecord) GetWasReplaced() bool {
+	if x != nil {
+		return x.WasReplaced
 	}
 	return false
 }
@@ -626,7 +634,8 @@ type MetaState struct {
 	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`             // Stores for which no restarted store waits.
 	AbsentMemberIds      []uint32               `protobuf:"varint,32,rep,packed,name=absent_member_ids,json=absentMemberIds,proto3" json:"absent_member_ids,omitempty"` // Meta members that the leader did not reach at the last tick.
 	Witnesses            *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"` // Only in the state file, where it reserves disk space.
+	FirstOracleBound     uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"` // It can be 0 in a cluster that was created with data directory format 1.
+	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                              // Only in the state file, where it reserves disk space.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -827,6 +836,13 @@ func (x *MetaState) GetWitnesses() *WitnessSets {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *MetaState) GetFirstOracleBound() uint64 {
+	if x != nil {
+		return x.FirstOracleBound
+	}
+	return 0
 }
 
 func (x *MetaState) GetPadding() []byte {
@@ -1055,6 +1071,7 @@ type MetaCommand struct {
 	//	*MetaCommand_ChangeHold
 	//	*MetaCommand_ReinstateMember
 	//	*MetaCommand_RequestRemoval
+	//	*MetaCommand_FinishReplacement
 	//	*MetaCommand_UpdateFences
 	//	*MetaCommand_DeclareNodeLost
 	//	*MetaCommand_Barrier
@@ -1245,6 +1262,15 @@ func (x *MetaCommand) GetRequestRemoval() uint32 {
 	return 0
 }
 
+func (x *MetaCommand) GetFinishReplacement() uint32 {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_FinishReplacement); ok {
+			return x.FinishReplacement
+		}
+	}
+	return 0
+}
+
 func (x *MetaCommand) GetUpdateFences() *UpdateFencesRequest {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_UpdateFences); ok {
@@ -1349,6 +1375,10 @@ type MetaCommand_RequestRemoval struct {
 	RequestRemoval uint32 `protobuf:"varint,52,opt,name=request_removal,json=requestRemoval,proto3,oneof"` // drain_node that also sets was_drained.
 }
 
+type MetaCommand_FinishReplacement struct {
+	FinishReplacement uint32 `protobuf:"varint,60,opt,name=finish_replacement,json=finishReplacement,proto3,oneof"` // finish_node_removal that also sets was_replaced.
+}
+
 type MetaCommand_UpdateFences struct {
 	UpdateFences *UpdateFencesRequest `protobuf:"bytes,30,opt,name=update_fences,json=updateFences,proto3,oneof"`
 }
@@ -1396,6 +1426,8 @@ func (*MetaCommand_ChangeHold) isMetaCommand_Command() {}
 func (*MetaCommand_ReinstateMember) isMetaCommand_Command() {}
 
 func (*MetaCommand_RequestRemoval) isMetaCommand_Command() {}
+
+func (*MetaCommand_FinishReplacement) isMetaCommand_Command() {}
 
 func (*MetaCommand_UpdateFences) isMetaCommand_Command() {}
 
@@ -1677,7 +1709,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x12perkvpb/meta.proto\"\x8f\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x12perkvpb/meta.proto\"\xb2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1688,7 +1720,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\ais_meta\x18\x06 \x01(\bR\x06isMeta\x12.\n" +
 	"\x05phase\x18\a \x01(\x0e2\x18.perkv.cluster.NodePhaseR\x05phase\x12\x1f\n" +
 	"\vwas_drained\x18\b \x01(\bR\n" +
-	"wasDrained\"\x9b\x01\n" +
+	"wasDrained\x12!\n" +
+	"\fwas_replaced\x18\t \x01(\bR\vwasReplaced\"\x9b\x01\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
@@ -1716,7 +1749,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xb3\t\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xe1\t\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1746,7 +1779,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
 	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x12*\n" +
 	"\x11absent_member_ids\x18  \x03(\rR\x0fabsentMemberIds\x128\n" +
-	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12\x18\n" +
+	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12,\n" +
+	"\x12first_oracle_bound\x18< \x01(\x04R\x10firstOracleBound\x12\x18\n" +
 	"\apadding\x18F \x01(\fR\apaddingJ\x04\b!\x10\"\"L\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
@@ -1763,7 +1797,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xc2\b\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xf3\b\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1785,7 +1819,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vchange_hold\x18\r \x01(\v2\x19.perkv.cluster.HoldChangeH\x00R\n" +
 	"changeHold\x12+\n" +
 	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12)\n" +
-	"\x0frequest_removal\x184 \x01(\rH\x00R\x0erequestRemoval\x12I\n" +
+	"\x0frequest_removal\x184 \x01(\rH\x00R\x0erequestRemoval\x12/\n" +
+	"\x12finish_replacement\x18< \x01(\rH\x00R\x11finishReplacement\x12I\n" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
 	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x12\x1a\n" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
@@ -1937,6 +1972,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_ChangeHold)(nil),
 		(*MetaCommand_ReinstateMember)(nil),
 		(*MetaCommand_RequestRemoval)(nil),
+		(*MetaCommand_FinishReplacement)(nil),
 		(*MetaCommand_UpdateFences)(nil),
 		(*MetaCommand_DeclareNodeLost)(nil),
 		(*MetaCommand_Barrier)(nil),

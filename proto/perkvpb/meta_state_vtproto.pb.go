@@ -34,6 +34,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.IsMeta = m.IsMeta
 	r.Phase = m.Phase
 	r.WasDrained = m.WasDrained
+	r.WasReplaced = m.WasReplaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -231,6 +232,7 @@ func (m *MetaState) CloneVT() *MetaState {
 	r.Layout = m.Layout.CloneVT()
 	r.HoldChangeFloor = m.HoldChangeFloor
 	r.Witnesses = m.Witnesses.CloneVT()
+	r.FirstOracleBound = m.FirstOracleBound
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -552,6 +554,15 @@ func (m *MetaCommand_RequestRemoval) CloneVT() isMetaCommand_Command {
 	return r
 }
 
+func (m *MetaCommand_FinishReplacement) CloneVT() isMetaCommand_Command {
+	if m == nil {
+		return (*MetaCommand_FinishReplacement)(nil)
+	}
+	r := new(MetaCommand_FinishReplacement)
+	r.FinishReplacement = m.FinishReplacement
+	return r
+}
+
 func (m *MetaCommand_UpdateFences) CloneVT() isMetaCommand_Command {
 	if m == nil {
 		return (*MetaCommand_UpdateFences)(nil)
@@ -694,6 +705,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.WasDrained != that.WasDrained {
+		return false
+	}
+	if this.WasReplaced != that.WasReplaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1116,6 +1130,9 @@ func (this *MetaState) EqualVT(that *MetaState) bool {
 		}
 	}
 	if !this.Witnesses.EqualVT(that.Witnesses) {
+		return false
+	}
+	if this.FirstOracleBound != that.FirstOracleBound {
 		return false
 	}
 	if string(this.Padding) != string(that.Padding) {
@@ -1681,6 +1698,23 @@ func (this *MetaCommand_RequestRemoval) EqualVT(thatIface isMetaCommand_Command)
 	return true
 }
 
+func (this *MetaCommand_FinishReplacement) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_FinishReplacement)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.FinishReplacement != that.FinishReplacement {
+		return false
+	}
+	return true
+}
+
 func (this *MetaCommand_LowerOracleBound) EqualVT(thatIface isMetaCommand_Command) bool {
 	that, ok := thatIface.(*MetaCommand_LowerOracleBound)
 	if !ok {
@@ -1855,6 +1889,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasReplaced {
+		i--
+		if m.WasReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.WasDrained {
 		i--
@@ -2349,6 +2393,13 @@ func (m *MetaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.FirstOracleBound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOracleBound))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Witnesses != nil {
 		size, err := m.Witnesses.MarshalToSizedBufferVT(dAtA[:i])
@@ -3189,6 +3240,20 @@ func (m *MetaCommand_RequestRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_FinishReplacement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_FinishReplacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishReplacement))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
 func (m *MetaCommand_LowerOracleBound) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3532,6 +3597,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.WasDrained {
 		n += 2
 	}
+	if m.WasReplaced {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3792,6 +3860,9 @@ func (m *MetaState) SizeVT() (n int) {
 	if m.Witnesses != nil {
 		l = m.Witnesses.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstOracleBound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOracleBound))
 	}
 	l = len(m.Padding)
 	if l > 0 {
@@ -4094,6 +4165,15 @@ func (m *MetaCommand_RequestRemoval) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestRemoval))
+	return n
+}
+func (m *MetaCommand_FinishReplacement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishReplacement))
 	return n
 }
 func (m *MetaCommand_LowerOracleBound) SizeVT() (n int) {
@@ -4423,6 +4503,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasDrained = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6100,6 +6200,25 @@ func (m *MetaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOracleBound", wireType)
+			}
+			m.FirstOracleBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOracleBound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
@@ -7366,6 +7485,26 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_RequestRemoval{RequestRemoval: v}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishReplacement", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_FinishReplacement{FinishReplacement: v}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LowerOracleBound", wireType)
@@ -8363,6 +8502,26 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasDrained = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10048,6 +10207,25 @@ func (m *MetaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOracleBound", wireType)
+			}
+			m.FirstOracleBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOracleBound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
@@ -11315,6 +11493,26 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Command = &MetaCommand_RequestRemoval{RequestRemoval: v}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishReplacement", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &MetaCommand_FinishReplacement{FinishReplacement: v}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LowerOracleBound", wireType)

@@ -153,6 +153,11 @@ func (o *Oracle) Refresh() kv.Timestamp {
 	return lowerTS
 }
 
+// GetCreationTimestamp returns the wall time at which a cluster requested firstBound, its first bound, or 0 for 0.
+func GetCreationTimestamp(firstBound kv.Timestamp) kv.Timestamp {
+	return firstBound - min(firstBound, minClockLead)
+}
+
 // selectNextBound returns the bound that the caller must pass to raiseBound, or 0. The caller holds mutex.
 func (o *Oracle) selectNextBound(wallTS kv.Timestamp) kv.Timestamp {
 	isSufficient := wallTS+o.clockLead-renewalStep <= o.bound && o.lastTS+counterLead/2 <= o.bound

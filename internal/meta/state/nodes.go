@@ -158,7 +158,18 @@ func (d Draft) drainNode(nodeID kv.NodeID) error {
 // IsSuccessorRefused reports whether the directory of replacedID may not register with token, because the removal of
 // replacedID was requested. A successor that had registered before that request may repeat its registration.
 func (s State) IsSuccessorRefused(replacedID kv.NodeID, token uint64) bool {
-	return s.GetNode(replacedID).GetWasDrained() && s.FindNode(token) == nil
+	return s.WasRemovalRequested(replacedID) && s.FindNode(token) == nil
+}
+
+// WasRemovalRequested reports whether RemoveNode was accepted for nodeID. Data format 1 did not record the cause of a
+// removal, so a store that it removed counts as replaced only if another store has registered at its address.
+func (s State) WasRemovalRequested(nodeID kv.NodeID) bool {
+	node := s.GetNode(nodeID)
+	hasSameAddress := func(other *pb.NodeRecord) bool {
+		return other != node && !other.IsMeta && other.Address == node.Address
+	}
+	return node.GetWasDrained() || node.GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED && !node.IsMeta && !node.WasReplaced &&
+		!slices.ContainsFunc(s.Nodes, hasSameAddress)
 }
 
 // CheckRemainingStores returns an error if remainingCount stores cannot take over the replicas of nodeID.
@@ -176,6 +187,15 @@ func (d Draft) finishRemoval(nodeID kv.NodeID) {
 	if d.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_ACTIVE {
 		d.setPhase(nodeID, pb.NodePhase_NODE_PHASE_REMOVED)
 	}
+}
+
+// finishReplacement is finishRemoval with a record that nodeID was replaced.
+func (d Draft) finishReplacement(nodeID kv.NodeID) {
+	if node := d.GetNode(nodeID).CloneVT(); node.GetPhase() == pb.NodePhase_NODE_PHASE_REPLACED {
+		node.WasReplaced = true
+		d.replaceNode(node)
+	}
+	d.finishRemoval(nodeID)
 }
 
 // requestRemoval is drainNode with a record of the request that outlasts a replacement and the removal of nodeID.

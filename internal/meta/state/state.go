@@ -58,7 +58,8 @@ func (s State) NewDraft(index, term uint64) Draft {
 		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
 		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
-		FenceRecords: s.FenceRecords, LostNodeIds: s.LostNodeIds,
+		FirstOracleBound: s.FirstOracleBound,
+		FenceRecords:     s.FenceRecords, LostNodeIds: s.LostNodeIds,
 		AbsentMemberIds: s.AbsentMemberIds, Witnesses: s.Witnesses,
 	}}}
 }
@@ -69,6 +70,9 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 	case *pb.MetaCommand_Tick:
 		d.applyTick(command.Tick)
 	case *pb.MetaCommand_RaiseOracleBound:
+		if d.OracleBound == 0 {
+			d.FirstOracleBound = command.RaiseOracleBound
+		}
 		d.OracleBound = max(d.OracleBound, command.RaiseOracleBound)
 	case *pb.MetaCommand_LowerOracleBound:
 		d.OracleBound = min(d.OracleBound, command.LowerOracleBound)
@@ -86,6 +90,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.drainNode(command.DrainNode)
 	case *pb.MetaCommand_FinishNodeRemoval:
 		d.finishRemoval(command.FinishNodeRemoval)
+	case *pb.MetaCommand_FinishReplacement:
+		d.finishReplacement(command.FinishReplacement)
 	case *pb.MetaCommand_ChangeHold:
 		return d.changeHold(command.ChangeHold)
 	case *pb.MetaCommand_SetHold:

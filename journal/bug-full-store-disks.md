@@ -28,11 +28,11 @@
 - **Cost:** on a full disk, deletes come in rounds of one GC retention, and a lagging store may need snapshots. Writes stop up to
   one reserve earlier on the other disks. A store reads its disk usage ten times a second. Disks below 20 GiB have a shorter
   log and about 640 tables. The heartbeat has a new field.
-- **Remaining:** a store that is much smaller than the others, and has fallen behind by more than fits, needs more space or a replacement.
-  In a simulated cluster with one disk of 24 MiB, deleting every row freed that store unaided in 27 of 29 runs. With three such disks, filled
-  within 0.2 s, one store stayed full and behind in 3 of 240 runs, while deletes and writes resumed on the others. That recovery is an
-  expected failure in `TestOneFullFollowerFreesItsSpaceAfterDeletes` and `TestConcurrentLargeWritesLeaveRoomForDeletes`.
-  They did not show the bug in 60 and 120 runs, nor did 20 runs with more rows or with the store stopped during the deletes.
+- **Remaining:** [a store that has fallen behind can stay full](bug-lagging-store-stays-full.md). The fix also breaks two promises:
+  - Writes do not continue with one full disk if the others have less than twice their reserve. The alternative is the fourth failed attempt
+    above, which costs a replica. `TestWritesContinueWithOneFullAndTwoLowDisks` is the expected failure.
+  - Deletes on full disks fail once they have taken about half of the reserve, until GC has run. A delete takes space while snapshots may
+    read the row, so some limit is unavoidable. `TestDeletesContinueOnFullDisksBeforeGC` is the expected failure.
 - **Test:** `TestFullFollowersStopWritesAndDeletesFreeTheirSpace`, `TestOneFullFollowerKeepsItsReserveAndCatchesUp`,
   `TestConcurrentLargeWritesLeaveRoomForDeletes`, `TestDiskThatRefusesFilesCountsAsFull`, `TestNodesWaitForDiskSpaceInsteadOfExiting`,
   `TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace`, `TestDiskWithoutInodesIsFullUntilSomeAreFreed`,

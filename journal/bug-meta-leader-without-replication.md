@@ -5,4 +5,7 @@
 - **Cause:** only stores sampled the progress of followers, on which the step-down depends.
 - **Fix:** meta members sample it too. On real processes, meta served again after 7 to 12 s in 3 of 3 runs.
 - **Cost:** as for stores: a stuck member resumes up to 3.5 s later, and the former leader refuses transfers for 5 min.
-- **Test:** `TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown`.
+- **Second form:** a model-run test dropped all large packets of the leader. Its small entries committed, but new clients got no routes.
+  The probes by which members compare their latency to the stores now carry 2 KiB, so the leadership moves (2 of 2 runs).
+- **Tests:** `TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown`, `TestMetaLeadershipLeavesAMemberThatLosesLargeFrames`.
+- **Changed test:** `TestRetransmissionsToAStuckFollowerPause` took the larger probes for retransmissions. It now counts only frames from stores.

@@ -19,6 +19,8 @@ const (
 	latencyProbeInterval = 400 * time.Millisecond
 	maxProbedStoreCount  = 5
 	latencySampleCount   = 10
+	// probePaddingSize exceeds the usual MTU, so that a member whose links lose large packets reaches no store.
+	probePaddingSize = 2048
 	// A leader yields if its median exceeds maxLeaderLatency, and latencyRatio times the maximum of another member.
 	maxLeaderLatency = 10 * time.Millisecond
 	latencyRatio     = 4
@@ -94,9 +96,10 @@ func (m *member) probeStoreMajority() bool {
 	}
 	probeCount := min(len(addresses), maxProbedStoreCount)
 	results := make(chan error, probeCount)
+	request := &pb.KeySpan{StartKey: make([]byte, probePaddingSize)} // A store decodes it as Empty.
 	for index := range probeCount {
 		m.server.pool.GetPeer(addresses[index*len(addresses)/probeCount], transport.LaneRequest).StartCall(
-			transport.MethodProbeStore, &pb.Empty{}, &pb.NodeRecord{}, probeTimeout, func(err error) { results <- err })
+			transport.MethodProbeStore, request, &pb.NodeRecord{}, probeTimeout, func(err error) { results <- err })
 	}
 	answerCount := 0
 	for range probeCount {

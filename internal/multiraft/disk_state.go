@@ -29,6 +29,9 @@ const fullDiskSegmentCount = 2
 // sparedHeartbeatTicks spaces the heartbeats to a spared follower, because each answer makes Raft read entries for it.
 const sparedHeartbeatTicks = 20
 
+// sparedSnapshotTicks spaces the snapshots that replace the entries of a spared follower.
+const sparedSnapshotTicks = 50
+
 // announcementTicks suffice for the leaders to learn that a disk is exhausted.
 const announcementTicks = 3
 
@@ -100,6 +103,12 @@ func (f *follower) isSpared() bool {
 		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && canAppend &&
 			!other.losesEntries(maxStuckSampleCount)
 	})
+}
+
+// isDueSparedSnapshot reports whether the leader should try a snapshot although its log may have the entries that f lacks.
+// A spared follower learns of deletes in no other way. It refuses a snapshot that frees no space.
+func (f *follower) isDueSparedSnapshot() bool {
+	return f.match < f.group.appliedIndex && f.group.loop.tickCount >= f.snapshotTick+sparedSnapshotTicks && f.isSpared()
 }
 
 func sumEntrySizes(entries []*raftpb.Entry) (size int64) {

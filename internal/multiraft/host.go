@@ -46,6 +46,8 @@ type Config struct {
 	SpendSpace func(size int64)
 	// HasSpace reports whether entries of size bytes fit on the disk at all. It is nil if GetDiskState is.
 	HasSpace func(size int64) bool
+	// FreesSpace reports whether the snapshot that has header is smaller than the local replica.
+	FreesSpace func(header []byte) bool
 	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.
 	DecodeSplit func(command []byte) Split
 	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without

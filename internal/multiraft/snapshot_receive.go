@@ -117,6 +117,9 @@ func (s *incomingSnapshot) receiveTransfer() error {
 	if err != nil {
 		return err
 	}
+	if freesSpace := s.host.config.FreesSpace; s.start.IsOptional && freesSpace != nil && !freesSpace(request.Data) {
+		return errors.New("the disk is full, and the snapshot would free no space")
+	}
 	isNeeded := false
 	if err := s.runAndSync(func() (err error) { isNeeded, err = s.admitTransfer(); return err }); err != nil || !isNeeded {
 		return err

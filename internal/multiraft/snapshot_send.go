@@ -63,7 +63,7 @@ func (g *Group) startSnapshots() {
 			continue
 		}
 		isPaused := f.match+1 < firstIndex && slices.Contains(g.listPausedFollowers(), f.replicaID)
-		if (isPaused || f.isUninitialized) && g.acquireSendSlot() {
+		if (isPaused || f.isUninitialized || f.isDueSparedSnapshot()) && g.acquireSendSlot() {
 			g.startSnapshot(f)
 		}
 	}
@@ -109,6 +109,7 @@ func (g *Group) startSnapshot(f *follower) {
 	start := &pb.RaftSnapshotStart{
 		GroupId: g.id, FromReplicaId: g.replicaID, ToReplicaId: f.replicaID, LeaderTerm: g.term,
 		AppliedIndex: g.appliedIndex, AppliedTerm: g.appliedTerm, Membership: g.membership, IsOffer: !g.isLeader(),
+		IsOptional: g.isLeader() && f.isSpared(),
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
 	f.snapshotIndex, f.stopSnapshot = g.appliedIndex, cancel

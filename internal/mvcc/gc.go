@@ -38,7 +38,7 @@ type garbageSchedule struct {
 	writtenCount int64           // Records written since the last interval.
 	deletedSize  int64           // Of the records that passes or a snapshot have deleted since the last manual compaction.
 
-	isRunning bool
+	isRunning, isCompactionDue bool
 	// As in applier, for the writes since the running pass captured the range.
 	oldestVersionTS, oldestGarbageTS kv.Timestamp
 }
@@ -92,29 +92,38 @@ func isRecordObsolete(column byte, timestamp, safePoint kv.Timestamp) bool {
 	return timestamp < safePoint || timestamp == safePoint && column == columnLockRecord
 }
 
-// CollectGarbage deletes the records that no read at or above safePoint needs. It is local to this replica, runs
-// beside every other method, and returns at once if the range cannot have garbage, or too little to pay for a pass.
-func (r *Range) CollectGarbage(ctx context.Context, safePoint kv.Timestamp) error {
+// DeleteGarbage deletes the records that no read at or above safePoint needs, and reports whether there were any. It is local
+// to this replica, runs beside every other method, and returns at once if the range cannot have garbage, or too little to
+// pay for a pass.
+func (r *Range) DeleteGarbage(ctx context.Context, safePoint kv.Timestamp) (bool, error) {
 	pass, err := r.beginPass(safePoint)
-	if pass != nil {
-		err = pass.deleteGarbage(ctx)
-		r.endPass(pass, err == nil)
+	if pass == nil {
+		return false, err
 	}
-	if err != nil && !errors.Is(err, errPassInterrupted) {
-		return err
+	err = pass.deleteGarbage(ctx)
+	if r.endPass(pass, err == nil); errors.Is(err, errPassInterrupted) {
+		err = nil
 	}
-	return r.compactGarbage(ctx, pass)
+	return pass.deletedSize > 0, err
 }
 
-// compactGarbage compacts the range if pass, which may be nil, has deleted much of it. On a full disk, the deletions of
-// earlier passes count too, and less suffices: without writes, Pebble would keep their space.
-func (r *Range) compactGarbage(ctx context.Context, pass *garbagePass) error {
+// IsCompactionDue reports whether one pass has deleted much of the range. On a full disk, the deletions of all passes count,
+// and less suffices: without writes, Pebble would keep their space.
+func (r *Range) IsCompactionDue() bool {
 	r.mutex.Lock()
-	span, deletedSize, size := r.span, r.garbage.deletedSize, r.statistics.versions.size
+	defer r.mutex.Unlock()
+	return r.garbage.isCompactionDue || r.engine.config.IsDiskFull() &&
+		r.garbage.deletedSize >= max(minCompactionSize, r.statistics.versions.size/fullDiskCompactionRatio)
+}
+
+// CompactGarbage compacts the range. On a full disk it may block until other ranges have had their passes, because Pebble
+// first repeats any automatic compaction that does not fit.
+func (r *Range) CompactGarbage(ctx context.Context) error {
+	r.mutex.Lock()
+	span, deletedSize := r.span, r.garbage.deletedSize
+	r.garbage.isCompactionDue = false
 	r.mutex.Unlock()
-	isDue := pass != nil && pass.deletedSize >= max(minCompactionSize, pass.statistics.versions.size/compactionRatio) ||
-		r.engine.config.IsDiskFull() && deletedSize >= max(minCompactionSize, size/fullDiskCompactionRatio)
-	if !isDue || span == nil {
+	if span == nil {
 		return nil
 	}
 	if err := r.engine.compactSpan(ctx, span); err != nil {
@@ -122,7 +131,7 @@ func (r *Range) compactGarbage(ctx context.Context, pass *garbagePass) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.garbage.deletedSize = 0
+	r.garbage.deletedSize = max(r.garbage.deletedSize-deletedSize, 0)
 	return nil
 }
 
@@ -167,6 +176,9 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 	defer r.mutex.Unlock()
 	r.garbage.isRunning = false
 	r.garbage.deletedSize += pass.deletedSize
+	if pass.deletedSize >= max(minCompactionSize, pass.statistics.versions.size/compactionRatio) {
+		r.garbage.isCompactionDue = true
+	}
 	if isComplete {
 		r.statistics.oldestGarbageTS = min(pass.oldestGarbageTS, r.garbage.oldestGarbageTS)
 		r.garbage.intervals = slices.DeleteFunc(r.garbage.intervals,

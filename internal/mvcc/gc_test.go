@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -324,4 +325,12 @@ func TestOP2PastLocksLeaveNoTombstones(t *testing.T) {
 		f.GetLockCount() != 0 || f.engine.GetLockSize() != 0 {
 		t.Fatalf("tombstone_count=%d lock_count=%d lock_size=%d", count, f.GetLockCount(), f.engine.GetLockSize())
 	}
+}
+
+// CollectGarbage runs a pass and its compaction, as a store does.
+func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
+	if _, err := r.DeleteGarbage(ctx, safePoint); err != nil || !r.IsCompactionDue() {
+		return err
+	}
+	return r.CompactGarbage(ctx)
 }

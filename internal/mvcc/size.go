@@ -42,6 +42,14 @@ func (r *Range) EstimateSize() (uint64, error) {
 	return uint64(max(statistics.versions.size, 0)), nil
 }
 
+// GetLockedSize returns the size of the prewritten long values, which EstimateSize omits.
+func (r *Range) GetLockedSize() (size int64) {
+	for _, lock := range r.ListLocks(r.GetLockCount(), func(lock *Lock) bool { return lock.longValueSize > 0 }) {
+		size += int64(lock.longValueSize)
+	}
+	return size
+}
+
 func (r *Range) getStatistics() rangeStatistics {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -241,8 +241,8 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 	}
 	r := s.engine.newRange(s.header.state, s.header.statistics)
 	if replaced != nil {
+		r.garbage.deletedSize = replaced.getStatistics().versions.size + replaced.GetLockedSize()
 		replaced.locks.removeLocksFrom(nil)
-		r.garbage.deletedSize = replaced.getStatistics().versions.size
 	}
 	if replacedSpan != nil && s.engine.config.IsDiskFull() {
 		s.engine.startCompaction(replacedSpan) // It may be wider than r.

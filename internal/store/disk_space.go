@@ -21,6 +21,8 @@ const (
 	// burstFactor limits a burst of entries to a quarter of the space. With its tables, it takes half.
 	burstFactor       = 3
 	maxSmallEntrySize = 64 << 10
+	// A snapshot frees space if the replica exceeds it by a minShrinkDivisor-th.
+	minShrinkDivisor = 16
 	// A log of the reserve's size has reserveSegmentCount segments.
 	reserveSegmentCount = 16
 	minLogReserveSize   = 1 << 20
@@ -148,6 +150,22 @@ func (v *rangeView) checkWriteSpace(growingSize int) error {
 	return nil
 }
 
+// freesSpace implements multiraft.Config.FreesSpace.
+func (s *store) freesSpace(header []byte) bool {
+	sink, err := s.engine.ReceiveSnapshot(header)
+	if err != nil {
+		return false
+	}
+	defer sink.Close()
+	view := s.replicas.findSameRange(sink.GetState().GetRange())
+	return view != nil && s.isDiskFull.Load() && view.exceedsSnapshot(sink)
+}
+
+func (v *rangeView) exceedsSnapshot(sink *mvcc.SnapshotSink) bool {
+	localSize, err := v.columns.EstimateSize()
+	return err == nil && int64(localSize)+v.columns.GetLockedSize() > sink.GetSize()+sink.GetSize()/minShrinkDivisor
+}
+
 // admitSnapshot lets a store with a full disk receive only a range that it already has. Beyond its budget, the snapshot
 // must free space: a replica that lags learns of deletes in no other way.
 func (s *store) admitSnapshot(sink *mvcc.SnapshotSink) error {
@@ -158,7 +176,7 @@ func (s *store) admitSnapshot(sink *mvcc.SnapshotSink) error {
 	if view == nil || spendingFactor*size > s.budget.spendableSize.Load() {
 		return s.newDiskFullError()
 	}
-	if localSize, err := view.columns.EstimateSize(); err == nil && size < int64(localSize)/2 {
+	if view.exceedsSnapshot(sink) {
 		sink.AllowReserve()
 		return nil
 	}

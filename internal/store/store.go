@@ -80,6 +80,7 @@ type store struct {
 	isOracleUnavailable        atomic.Bool // The last request to the oracle failed.
 	budget                     spaceBudget
 	isDiskFull, isStopping     atomic.Bool
+	compactionDone             chan struct{} // Of a compaction that has outlasted its wait. Owned by collectGarbage.
 }
 
 func newStore(config node.Config, directory *datadir.Directory, listener *transport.Server, pool *transport.Pool,
@@ -176,7 +177,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
 		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
 		LogSegmentSize: segmentSize, MaxLogSize: maxLogSize,
-		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace,
+		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace, FreesSpace: s.freesSpace,
 		MinVoterCount: int(s.settings.ReplicaCount),
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,

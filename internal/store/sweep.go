@@ -19,6 +19,8 @@ const (
 	sweepPageKeyCount = 1024 // With 4 KiB keys, a page still fits in one command.
 	safePointInterval = 500 * time.Millisecond
 	maxParallelRanges = 32
+
+	compactionWaitTimeout = 20 * time.Second
 )
 
 // sweepExpiredLocks settles, in the background, the expired locks that no request has met.
@@ -90,24 +92,58 @@ func mergeSpans(spans []*pb.KeySpan) (merged []*pb.KeySpan) {
 
 // collectGarbage is the second phase of garbage collection, which every replica runs by itself.
 func (s *store) collectGarbage() {
-	safePoint := s.gcSafePoint.Load()
+	safePoint, needsFlush := s.gcSafePoint.Load(), false
+	select {
+	case <-s.compactionDone:
+		s.compactionDone = nil
+	default:
+	}
 	for _, r := range s.replicas.listReplicas() {
 		// A full disk may make a pass or a compaction due that was not due before.
 		if r.collectedSafePoint >= safePoint && !s.isDiskFull.Load() || !r.group.HasReplayedLog() {
 			continue
 		}
-		if err := r.columns.CollectGarbage(s.ctx, safePoint); errors.Is(err, mvcc.ErrDiskFull) {
-			continue // Another range may free the space.
-		} else if err != nil {
-			if s.ctx.Err() == nil {
-				_ = s.checkEngineError(err)
-			}
+		hasDeleted, err := r.columns.DeleteGarbage(s.ctx, safePoint)
+		if needsFlush = needsFlush || hasDeleted; !s.checkGarbageError(err) {
 			return
 		}
-		if r.collectedSafePoint < safePoint {
+		if s.compactGarbage(r); err == nil && r.collectedSafePoint < safePoint {
 			r.collectedSafePoint = safePoint
 			r.requestSizeEstimate()
 		}
 	}
-	s.budget.collectedTS.Store(safePoint)
+	if s.compactionDone == nil {
+		s.budget.collectedTS.Store(safePoint)
+	} else if needsFlush && s.isDiskFull.Load() { // The compaction may fit once it includes the new tombstones.
+		s.checkGarbageError(s.engine.Flush())
+	}
+}
+
+// compactGarbage returns the space of r's collected records, before the tombstones of the next range take more. After
+// compactionWaitTimeout it leaves the compaction running, and starts no other until that has ended.
+func (s *store) compactGarbage(r *replica) {
+	if s.compactionDone != nil || !r.columns.IsCompactionDue() {
+		return
+	}
+	done := make(chan struct{})
+	s.tasks.Go(func() {
+		defer close(done)
+		s.checkGarbageError(r.columns.CompactGarbage(s.ctx))
+	})
+	select {
+	case <-done:
+	case <-time.After(compactionWaitTimeout):
+		s.compactionDone = done
+	}
+}
+
+// checkGarbageError reports whether garbage collection continues after err. Another range may free a full disk.
+func (s *store) checkGarbageError(err error) bool {
+	if err == nil || errors.Is(err, mvcc.ErrDiskFull) {
+		return true
+	}
+	if s.ctx.Err() == nil {
+		_ = s.checkEngineError(err)
+	}
+	return false
 }

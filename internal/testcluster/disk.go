@@ -56,7 +56,8 @@ type diskFaults struct {
 	syncDelay    atomic.Int64
 	isFull       atomic.Bool
 	isExhausted  atomic.Bool
-	capacity     atomic.Uint64                 // 0 is unlimited.
+	capacity     atomic.Uint64 // 0 is unlimited.
+	foreignSize  atomic.Uint64
 	syncsResumed atomic.Pointer[chan struct{}] // Not nil while syncs hang.
 }
 
@@ -86,7 +87,7 @@ func (m *mount) injectFault(operation errorfs.Op) error {
 	}
 	isGrowing := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite
 	capacity := m.faults.capacity.Load()
-	if isGrowing && (m.faults.isExhausted.Load() || capacity != 0 && m.sumFileSizes(dataDirectory) >= capacity) {
+	if isGrowing && (m.faults.isExhausted.Load() || capacity != 0 && m.sumFileSizes(dataDirectory)+m.faults.foreignSize.Load() >= capacity) {
 		return syscall.ENOSPC
 	}
 	// Only log segments and tables are slow. Other syncs may run under a mutex, which would stop virtual time.
@@ -146,7 +147,7 @@ func (m *mount) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCat
 // GetDiskUsage implements vfs.FS.
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if capacity := m.faults.capacity.Load(); capacity != 0 {
-		usedBytes := min(m.sumFileSizes(dataDirectory), capacity)
+		usedBytes := min(m.sumFileSizes(dataDirectory)+m.faults.foreignSize.Load(), capacity)
 		return vfs.DiskUsage{AvailBytes: capacity - usedBytes, TotalBytes: capacity, UsedBytes: usedBytes}, nil
 	}
 	usedBytes := uint64(1 << 30)

@@ -55,6 +55,9 @@ func (n *Node) SetDiskCapacity(capacity uint64) {
 	n.faults.capacity.Store(capacity)
 }
 
+// SetForeignSize makes the files of other programs take size bytes of the capacity.
+func (n *Node) SetForeignSize(size uint64) { n.faults.foreignSize.Store(size) }
+
 // FailSync makes the live process's syncCount-th next sync of a path that contains pathPart fail with EIO. Later syncs
 // succeed. When that process exits, its unsynced writes are dropped.
 func (n *Node) FailSync(syncCount int, pathPart string) {

@@ -464,7 +464,8 @@ type RaftSnapshotStart struct {
 	AppliedIndex  uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm   uint64                 `protobuf:"varint,6,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	Membership    *Membership            `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
-	IsOffer       bool                   `protobuf:"varint,8,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"` // The sender does not lead, and leader_term is its own term.
+	IsOffer       bool                   `protobuf:"varint,8,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`           // The sender does not lead, and leader_term is its own term.
+	IsOptional    bool                   `protobuf:"varint,12,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"` // The group does not need the receiver, which takes the snapshot only if that frees disk space.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +552,13 @@ func (x *RaftSnapshotStart) GetMembership() *Membership {
 func (x *RaftSnapshotStart) GetIsOffer() bool {
 	if x != nil {
 		return x.IsOffer
+	}
+	return false
+}
+
+func (x *RaftSnapshotStart) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
 	}
 	return false
 }
@@ -659,7 +667,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\v2 .perkv.cluster.RaftSnapshotStartR\x05start\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x17\n" +
-	"\ais_last\x18\x06 \x01(\bR\x06isLast\"\xb9\x02\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\"\xda\x02\n" +
 	"\x11RaftSnapshotStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -671,7 +679,9 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x19.perkv.cluster.MembershipR\n" +
 	"membership\x12\x19\n" +
-	"\bis_offer\x18\b \x01(\bR\aisOffer\"P\n" +
+	"\bis_offer\x18\b \x01(\bR\aisOffer\x12\x1f\n" +
+	"\vis_optional\x18\f \x01(\bR\n" +
+	"isOptional\"P\n" +
 	"\x14RaftSnapshotResponse\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12\x17\n" +

@@ -155,6 +155,7 @@ func (m *RaftSnapshotStart) CloneVT() *RaftSnapshotStart {
 	r.AppliedTerm = m.AppliedTerm
 	r.Membership = m.Membership.CloneVT()
 	r.IsOffer = m.IsOffer
+	r.IsOptional = m.IsOptional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -399,6 +400,9 @@ func (this *RaftSnapshotStart) EqualVT(that *RaftSnapshotStart) bool {
 		return false
 	}
 	if this.IsOffer != that.IsOffer {
+		return false
+	}
+	if this.IsOptional != that.IsOptional {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -883,6 +887,16 @@ func (m *RaftSnapshotStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOptional {
+		i--
+		if m.IsOptional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsOffer {
 		i--
 		if m.IsOffer {
@@ -1171,6 +1185,9 @@ func (m *RaftSnapshotStart) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsOffer {
+		n += 2
+	}
+	if m.IsOptional {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2358,6 +2375,26 @@ func (m *RaftSnapshotStart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOffer = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3637,6 +3674,26 @@ func (m *RaftSnapshotStart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOffer = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

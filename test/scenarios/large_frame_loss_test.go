@@ -67,6 +67,23 @@ func TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
 	})
 }
 
+// The entries of an idle meta group are small, so it keeps committing.
+func TestMetaLeadershipLeavesAMemberThatLosesLargeFrames(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: (from == leader.Name || to == leader.Name) && len(frame.Payload) > 1400}
+		})
+		for deadline := time.Now().Add(20 * time.Second); s.SumMetric("perkv_meta_is_leader", leader) == 1; sleepOneSecond() {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s still leads after 20 s: expected a transfer", leader.Name)
+			}
+		}
+		s.SetValues("value", "a")
+	})
+}
+
 func TestMetaMemberThatTakesNoEntriesIsReported(t *testing.T) {
 	for name, losesLargeFrames := range map[string]bool{"large_frames": true, "outbound_connections": false} {
 		t.Run(name, func(t *testing.T) {
@@ -98,9 +115,9 @@ func TestRetransmissionsToAStuckFollowerPause(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		follower := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
 		var lastDropTime atomic.Pointer[time.Time]
-		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
 			isDropped := to == follower.Name && len(frame.Payload) > 1400
-			if isDropped {
+			if isDropped && strings.HasPrefix(from, "store") { // The probes of meta have their own connection.
 				lastDropTime.Store(new(time.Now()))
 			}
 			return simnet.Action{Drop: isDropped}

@@ -1,0 +1,188 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testcluster"
+)
+
+// writtenPageCount pages take about twice the reserve of a small disk.
+const writtenPageCount = 36
+
+// fillSmallDisk lets another program leave reservePercent of the reserve available to store.
+func fillSmallDisk(s *scenario.Scenario, store *testcluster.Node, reservePercent uint64) {
+	var foreignSize uint64
+	for range 2 { // A store that becomes full frees a part of its log.
+		foreignSize += uint64(s.SumMetric("perkv_store_available_bytes", store)) - smallDiskSize/20*reservePercent/100
+		store.SetForeignSize(foreignSize)
+		time.Sleep(2 * time.Second) // Its peers learn its state, and it hands over its ranges.
+	}
+}
+
+// runWithCriticalFollower calls writeRows, makes the disk of one store critical, and calls script. The leaders' logs keep
+// every entry that the follower lacks, so Raft requests no snapshot.
+func runWithCriticalFollower(t *testing.T, writeRows, script func(*scenario.Scenario)) {
+	config := newGCConfig()
+	config.MetaCount, config.ConfigureNode = 1, func(n *testcluster.Node, nodeConfig *node.Config) {
+		if n.Name == "store0" {
+			n.SetDiskCapacity(smallDiskSize)
+		} else if n.Role == testcluster.RoleStore {
+			nodeConfig.MemoryLimit = 1 << 30
+		}
+	}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		writeRows(s)
+		time.Sleep(35 * time.Second) // The follower flushes a checkpoint.
+		follower := s.ListStores()[0]
+		fillSmallDisk(s, follower, 40)
+		s.WaitForProblem(follower.Address + " is full")
+		script(s)
+		follower.SetForeignSize(0)
+	})
+}
+
+func writePages(s *scenario.Scenario) {
+	for page := range writtenPageCount {
+		s.Require(changePage(s, page, false))
+	}
+}
+
+func deletePages(s *scenario.Scenario, pageCount int) {
+	for page := range pageCount {
+		s.Require(changePage(s, page, true))
+	}
+}
+
+func TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained(t *testing.T) {
+	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
+		deletePages(s, writtenPageCount)
+		s.Require(checkStoresRecover(s))
+	})
+}
+
+func TestDeletesFreeACriticalFollowerThatMissedTheCommit(t *testing.T) {
+	var transaction *scenario.Transaction
+	keys, value := strings.Split("abcdefgh", ""), make([]byte, 256<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	runWithCriticalFollower(t, func(s *scenario.Scenario) {
+		s.Require(s.Client.CreateHold(s.Context, "locks", client.Timestamp(s.GetTimestamp()), time.Hour))
+		transaction = s.BeginTransaction("a", string(value), time.Hour).LockKeys(keys...)
+	}, func(s *scenario.Scenario) {
+		transaction.RequireCommit(keys...)
+		s.Require(s.Client.DeleteHold(s.Context, "locks"))
+		for _, key := range keys {
+			_, err := s.Client.ExecuteBatch(s.Context, client.DeleteKey([]byte(key)))
+			s.Require(err)
+		}
+		s.ExpectValues(scenario.Absent, keys...)
+		s.Require(checkStoresRecover(s))
+	})
+}
+
+func TestCriticalFollowerTakesOnlySnapshotsThatFreeSpace(t *testing.T) {
+	runWithCriticalFollower(t, func(s *scenario.Scenario) {
+		changePagesUntilDiskFull(s, 3, false)
+	}, func(s *scenario.Scenario) {
+		hasInstalled := func() bool { return strings.Contains(s.GetLogs(1<<20), `"installed snapshot" host=store0`) }
+		s.SetValues("value", "a")
+		if time.Sleep(15 * time.Second); hasInstalled() {
+			s.T.Fatal("the follower installed a snapshot before the deletes: expected a refusal")
+		}
+		for deletePages(s, 1); !hasInstalled(); sleepOneSecond() {
+			s.Require(s.Context.Err())
+		}
+	})
+}
+
+// blockedCompactionFS delays the output of every compaction until released is closed.
+type blockedCompactionFS struct {
+	vfs.FS
+	released <-chan struct{}
+}
+
+func (f blockedCompactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == fsutil.CompactionCategory {
+		<-f.released
+	}
+	return f.FS.Create(name, category)
+}
+
+// On a full disk, a compaction may fit only after every range has deleted its garbage.
+func TestBlockedCompactionDoesNotStopGC(t *testing.T) {
+	var released chan struct{}
+	config := newGCConfig()
+	config.MetaCount, config.ConfigureNode = 1, func(n *testcluster.Node, nodeConfig *node.Config) {
+		if n.Name == "store0" {
+			released = make(chan struct{})
+			nodeConfig.FS = blockedCompactionFS{nodeConfig.FS, released}
+		}
+	}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		defer close(released)
+		const pageCount = 8
+		s.SplitRanges("row/0004/")
+		s.Require(s.Client.CreateHold(s.Context, "before the deletes", client.Timestamp(s.GetTimestamp()), time.Hour))
+		changePagesUntilDiskFull(s, pageCount, false)
+		s.SetValues("value", "row/0002", "row/0006") // These rows give each compaction an output.
+		time.Sleep(35 * time.Second)                 // The store flushes a checkpoint.
+		deletePages(s, pageCount)
+		s.Require(s.Client.DeleteHold(s.Context, "before the deletes"))
+		// Each row has two versions, and its value may count as a third record.
+		for ctx := s.WithTimeout(recoveryTimeout); ; sleepOneSecond() {
+			if s.Require(ctx.Err()); s.SumMetric("perkv_storage_collected_records_total", s.ListStores()[0]) >= 2*pageCount*pageRowCount {
+				return
+			}
+		}
+	})
+}
+
+func TestPartialDeletesOfALargeRangeFreeACriticalFollower(t *testing.T) {
+	var violation error
+	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
+		deletePages(s, writtenPageCount*3/4)
+		violation = checkStoresRecover(s)
+	})
+	knownbug.ExpectFailure(t, "a full store stays full if the snapshots of its shrunken ranges do not fit", violation)
+}
+
+func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
+	var violation error
+	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
+		for index, reservePercent := range []uint64{90, 180, 180} {
+			fillSmallDisk(s, s.ListStores()[index], reservePercent)
+			defer s.ListStores()[index].SetForeignSize(0)
+		}
+		if violation = s.WriteValues(s.Context, "value", "a"); !errors.Is(violation, client.ErrDiskFull) {
+			s.Require(violation)
+		}
+	})
+	knownbug.ExpectFailure(t, "one full disk stops writes if the others have less than twice their reserve", violation)
+}
+
+func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {
+	var violation error
+	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
+		s.Require(s.Client.CreateHold(s.Context, "before the deletes", client.Timestamp(s.GetTimestamp()), time.Hour))
+		for _, store := range s.ListStores() {
+			fillSmallDisk(s, store, 90)
+			defer store.SetForeignSize(0)
+		}
+		const pageCount = smallDiskSize / (pageRowCount * rowSize) / 2
+		if deletedCount := changePagesUntilDiskFull(s, pageCount, true); deletedCount < pageCount {
+			violation = fmt.Errorf("ErrDiskFull after deleted_count=%d: expected page_count=%d", deletedCount, pageCount)
+		}
+	})
+	knownbug.ExpectFailure(t, "deletes beyond half of the reserve fail until GC has run", violation)
+}

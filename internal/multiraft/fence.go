@@ -75,9 +75,9 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 			return nil, err
 		}
 		result := peerResult{isRequired: true}
-		switch {
-		case slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId):
-		case isLogComplete || f.fences[other.NodeId] != nil:
+		switch isPending := slices.Contains(response.Record.GetPendingNodeIds(), other.NodeId); {
+		case isPending && !slices.Contains(response.Record.GetFloorNodeIds(), other.NodeId):
+		case !isPending && (isLogComplete || f.fences[other.NodeId] != nil):
 			result.isRequired = false
 		case other.Fence != nil:
 			result.isRequired, result.floors = false, h.listUnreachedEnds(indexLogEnds(other.Fence.UncommittedEnds))
@@ -245,7 +245,10 @@ func (f *fencer) dropCommittedEnds() error {
 // The version keeps a delayed update, of this process or an earlier one, from replacing it.
 func (f *fencer) saveRecord(ctx context.Context) error {
 	h := f.host
-	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: h.peerCheck.state.Load().pendingNodeIDs}
+	state := h.peerCheck.state.Load()
+	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs}
+	record.FloorNodeIds = slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
+		func(nodeID kv.NodeID) bool { return state.peers[nodeID].isRequired })
 	for _, nodeID := range slices.Sorted(maps.Keys(f.fences)) {
 		record.Fences = append(record.Fences, f.fences[nodeID])
 	}

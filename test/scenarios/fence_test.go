@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -121,5 +122,24 @@ func TestRemovingAReplacedStoreEndsTheWait(t *testing.T) {
 		requireUnavailableKey(s, "a")
 		s.Require(s.RemoveNode(s.Context, replacedID))
 		s.RequireDuration(3*time.Second, s.CheckValues)
+	})
+}
+
+func TestFencedEndsStayFloorsAfterASecondRestart(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		leader, absent, returned := findReplicaStores(s)
+		leader.HangSyncs()
+		s.SetValues("new", "a")
+		s.Network.PartitionHosts([]string{absent.Name}, []string{returned.Name}) // They elect no leader.
+		leader.CutPower(0)
+		leader.ResumeSyncs()
+		s.Require(errors.Join(absent.Stop(), returned.Stop(), leader.Start()))
+		s.Network.HealPartitions()
+		s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", s.FindNodeID(absent)))
+		time.Sleep(2 * time.Second)
+		s.Require(errors.Join(leader.Stop(), leader.Start(), returned.Start()))
+		s.RequireDuration(5*time.Second, s.CheckValues)
+		s.Require(absent.Start())
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -211,16 +210,13 @@ func (f *fixture) runTenWalletLoad(workerCount, batchCount int, duration time.Du
 	return load
 }
 
-// The violation is rare, so most runs pass.
 func TestTenWalletsMeetTheLatencyBoundFromAColdStart(t *testing.T) {
 	const maxLatency = 500 * time.Millisecond
-	var violation error
 	runWithDefaults(t, func(f *fixture) {
 		if load := f.runTenWalletLoad(1000, 1000, time.Second); load.maxLatency > maxLatency {
-			violation = fmt.Errorf("max_latency=%v: expected at most %v", load.maxLatency, maxLatency)
+			f.Fatalf("max_latency=%v: expected at most %v", load.maxLatency, maxLatency)
 		}
 	})
-	knownbug.ExpectFailure(t, "batches wait in cycles while the ranks of their keys change", violation)
 }
 
 // A starved transfer completes as soon as the load ends, so only the cases with maxLatency below duration detect it.

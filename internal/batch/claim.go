@@ -47,7 +47,17 @@ type claim struct {
 	memberCount int
 	readerCount int // The members that wait for claimReady.
 	cellIndex   int // In the running group, or 0.
+
+	priority          kv.Timestamp // That of the oldest member, while isRequested.
+	competingPriority kv.Timestamp // See pb.ReservedKey.
+	mustYield         bool         // An older batch waits for the reservation that the request in flight returns.
+	wasBusy           bool         // The previous request skipped the key.
+	wasGranted        bool         // A request was granted, and none has failed since.
+	isProtected       bool         // home.protectedMember needs the claim.
 }
+
+// isRequested reports whether c holds or waits for its reservation outside a group.
+func (c *claim) isRequested() bool { return c.state == claimFetching || c.state == claimReady }
 
 func (h *home) attachClaim(key []byte, needsReservation bool) *claim {
 	c := h.claims[string(key)]
@@ -110,9 +120,10 @@ func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExch
 }
 
 // fetchClaims reserves and reads claims, which are in claimFetching: local keys by a direct call, and the others in one
-// parallel round of requests. It reorders claims.
+// parallel round of requests. Only a request for a single claim waits, since a home cannot yield the keys of a request in
+// flight. It reorders claims.
 func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect bool) {
-	localCount := 0
+	localCount, skipsBusyKeys := 0, len(claims) > 1
 	for index, c := range claims {
 		if h.Host.IsLeader(c.key) {
 			claims[index], claims[localCount] = claims[localCount], c
@@ -122,6 +133,7 @@ func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect b
 	prepareExchange := func(claims []*claim) *reserveExchange {
 		slices.SortFunc(claims, func(a, b *claim) int { return bytes.Compare(a.key, b.key) })
 		exchange := h.newExchange(priority, mayRedirect)
+		exchange.request.SkipsBusyKeys = skipsBusyKeys
 		for _, c := range claims {
 			exchange.request.Keys = append(exchange.request.Keys, c.key)
 		}
@@ -166,23 +178,43 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 	hasRanks := err == nil && len(response.Keys) == len(claims)
 	err = checkReservation(response, len(claims), err)
 	var d departure
+	hasOlderMember := false // Than those for which the leader waits for the home key.
 	h.shard.mutex.Lock()
 	for index, c := range claims {
 		if hasRanks {
-			c.read = response.Keys[index]
+			if c.read = response.Keys[index]; !c.wasBusy {
+				c.competingPriority = c.read.CompetingPriority
+			}
 			if c.rank, c.hasRank = c.read.Rank, true; c.rank > 0 {
 				h.Ranks.RecordPartner(h.hash, reservation.HashKey(c.key))
 			}
 		}
-		if c.state = claimReady; err != nil {
-			c.state = claimUnread
+		if err == nil {
+			h.acceptRead(c)
+			hasOlderMember = hasOlderMember || c.priority < h.homeClaim.priority
+		} else {
+			c.state, c.wasGranted, c.wasBusy, c.mustYield = claimUnread, false, false, false
 		}
 		h.dropUnusedClaim(c, &d)
 	}
 	if err != nil {
 		h.failReaders(err, &d)
+	} else if hasOlderMember && h.homeClaim.isRequested() {
+		h.setPriority(&h.homeClaim, h.getGroupPriority(h.homeClaim.priority))
 	}
 	h.advanceAndUnlock(&d)
+}
+
+// acceptRead makes c ready, or requests it again if its key was busy or has to be yielded.
+func (h *home) acceptRead(c *claim) {
+	if c.wasBusy { // The previous holder may have committed a lock record, which CommitTs omits.
+		c.read.CommitTs = c.read.ReadTs
+	}
+	needsRequest := c.readerCount > 0 && (c.read.IsBusy || c.mustYield)
+	c.state, c.mustYield, c.wasBusy, c.wasGranted = claimReady, false, c.read.IsBusy, c.wasGranted || !c.read.IsBusy
+	if needsRequest {
+		h.refetchClaim(c)
+	}
 }
 
 // failReaders detaches the members that need a claim whose request has failed with err.
@@ -221,7 +253,7 @@ func (h *home) refetchClaim(c *claim) {
 	mayRedirect := !slices.ContainsFunc(h.members, func(m *member) bool {
 		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
 	})
-	c.state = claimFetching
+	c.state, c.priority = claimFetching, priority
 	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, mayRedirect) })
 }
 

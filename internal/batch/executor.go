@@ -9,6 +9,8 @@
 //     which answers it with an unknown outcome. An id joins another group only after the previous one has aborted.
 //  4. A failed condition is reported only if it holds at a timestamp that was fetched after the batch arrived, and only
 //     after the batches that precede it in its group have committed.
+//  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
+//     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
 package batch
 
 import (
@@ -45,6 +47,8 @@ type Host interface {
 	// ReserveKeys and ReleaseKeys serve keys of any ranges that the store leads.
 	ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest, response *pb.ReserveKeysResponse) error
 	ReleaseKeys(ctx context.Context, request *pb.ReleaseKeysRequest, response *pb.Empty) error
+	// UpdatePriority returns a routing error unless the store leads the range of the key.
+	UpdatePriority(ctx context.Context, request *pb.UpdatePriorityRequest, response *pb.UpdatePriorityResponse) error
 	// IsBatchRolledBack reports whether batchID is known to have a rollback record at homeKey.
 	IsBatchRolledBack(homeKey []byte, batchID kv.Timestamp) bool
 	// GetCallContext returns a context that ends within seconds, and when the store stops.

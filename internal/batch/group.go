@@ -43,12 +43,15 @@ type group struct {
 	transaction coordinator.Transaction
 }
 
-// runGroup commits the members that are ready. The caller is the goroutine of leader, which is ready.
+// runGroup commits the members that are ready. The caller is the goroutine of leader, which was ready when it was
+// appointed. Members may yield claims during the wait for the home key, so the group can lack leader, or be empty.
 func (h *home) runGroup(leader *member) {
 	read, err := h.reserveHomeKey(leader)
 	g := h.collectGroup()
 	if err == nil {
 		g.cells[0].setRead(read)
+	}
+	if err == nil && len(g.members) > 0 {
 		g.evaluateMembers()
 		err = g.commitMembers(h.Host.GetCallContext())
 	}
@@ -68,7 +71,8 @@ func (h *home) runGroup(leader *member) {
 // reserveHomeKey waits for the home key until leader expires. A failure makes every ready member reserve its keys again.
 func (h *home) reserveHomeKey(leader *member) (*pb.ReservedKey, error) {
 	for {
-		exchange := h.newExchange(leader.priority, false)
+		priority, _ := h.getRequestedPriority(h.key)
+		exchange := h.newExchange(priority, false)
 		exchange.request.Keys = append(exchange.request.Keys, h.key)
 		err := h.Host.ReserveKeys(h.Host.GetCallContext(), &exchange.request, &exchange.response)
 		var read *pb.ReservedKey
@@ -90,10 +94,11 @@ func (h *home) collectGroup() *group {
 	g.home, g.startTime = h, time.Now()
 	h.shard.mutex.Lock()
 	defer h.shard.mutex.Unlock()
+	h.homeClaim.state = claimInGroup
 	g.isContended = len(h.members) > 1 || h.Ranks.GetRank(h.hash) > 0 // A hot key can be idle for a moment.
 	limit, size, keyCount, expiredCount := maxGroupBatchCount, 0, 1, 0
 	for _, m := range h.members {
-		if !m.isReady() {
+		if !h.mayJoinGroup(m) {
 			if !m.isStarved(g.startTime) {
 				continue
 			}
@@ -127,6 +132,7 @@ func (h *home) collectGroup() *group {
 			}
 		}
 	}
+	h.protectBypassedMember()
 	return g
 }
 
@@ -300,7 +306,8 @@ func (g *group) finishGroup(err error) {
 		switch c.cellIndex = 0; {
 		case c.state != claimInGroup:
 		case c.readerCount > 0 && IsSharedHomeKey(g.key) && g.Host.IsLeader(c.key):
-			c.state, renewals = claimFetching, append(renewals, renewal{c, g.getOldestPriority(c)})
+			c.state, c.priority = claimFetching, g.getOldestPriority(c)
+			renewals = append(renewals, renewal{c, c.priority})
 		case c.readerCount > 0:
 			g.refetchClaim(c)
 		default:

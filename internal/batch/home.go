@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -49,6 +50,10 @@ type home struct {
 	maxClaimCount int
 	leader        *member       // The member whose goroutine runs a group, or nil.
 	groupFinished chan struct{} // Created by a resolution that waits for the running group.
+	homeClaim     claim         // In claimFetching while the leader waits for the home key. It has only a key and a priority.
+
+	protectedMember *member // The member whose claims no younger member may consume, or nil.
+	protectionTimer *time.Timer
 }
 
 // viewAsString returns key, which is never modified, as a map key without a copy.
@@ -78,7 +83,9 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 		if index != m.homeKeyIndex {
 			c = h.attachClaim(planKey.Key, m.needsReservation(index))
 			if c.state == claimUnread && c.readerCount > 0 {
-				c.state, unread = claimFetching, append(unread, c)
+				c.state, c.priority, unread = claimFetching, m.priority, append(unread, c)
+			} else if c.isRequested() && (m.priority < c.priority || c.memberCount == 1) {
+				h.setPriority(c, m.priority)
 			}
 			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.keyIndexes[m.request.HomeIndex] {
 				e.Ranks.RecordContention(reservation.HashKey(c.key)) // A hot key stays hot while it shares a home.
@@ -87,8 +94,12 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 		m.claims = append(m.claims, c)
 	}
 	h.maxClaimCount = max(h.maxClaimCount, len(h.claims))
-	if h.leader == nil && m.isReady() {
+	switch {
+	case !h.mayJoinGroup(m):
+	case h.leader == nil:
 		h.appointLeader(m)
+	case h.homeClaim.isRequested():
+		h.setPriority(&h.homeClaim, min(h.homeClaim.priority, m.priority))
 	}
 	return h, unread, nil
 }
@@ -106,26 +117,43 @@ func (s *homeShard) addHome(h *home) *home {
 }
 
 func (h *home) appointLeader(m *member) {
-	h.leader = m
+	h.leader, h.homeClaim = m, claim{key: h.key, state: claimFetching, priority: h.getGroupPriority(m.priority)}
 	m.signals <- signalLead
+}
+
+// getGroupPriority returns the minimum of priority and the priorities of the members that may join a group.
+func (h *home) getGroupPriority(priority kv.Timestamp) kv.Timestamp {
+	for _, m := range h.members {
+		if m.priority < priority && h.mayJoinGroup(m) {
+			priority = m.priority
+		}
+	}
+	return priority
 }
 
 // departure collects the work that follows a change of a home, for after its mutex is released.
 type departure struct {
-	members      []*member
-	releasedKeys [][]byte
+	members        []*member
+	releasedKeys   [][]byte
+	outdatedClaims []*claim // Their oldest member has left.
 }
 
 // detachMember makes m, whose result is set, leave. The caller calls advanceAndUnlock.
 func (h *home) detachMember(m *member, homeRank uint32, d *departure) {
 	m.setRanks(homeRank)
+	if h.protectedMember == m {
+		h.endProtection()
+	}
 	for index, c := range m.claims {
 		if c != nil {
+			m.isBehindOlderBatch = m.isBehindOlderBatch || c.competingPriority != 0 && c.competingPriority < m.priority
 			c.memberCount--
 			if m.needsReservation(index) {
 				c.readerCount--
 			}
-			h.dropUnusedClaim(c, d)
+			if h.dropUnusedClaim(c, d); c.isRequested() && c.priority == m.priority {
+				d.outdatedClaims = append(d.outdatedClaims, c)
+			}
 		}
 	}
 	m.hasLeft, d.members = true, append(d.members, m)
@@ -136,8 +164,13 @@ func (h *home) advanceAndUnlock(d *departure) {
 	if len(d.members) > 0 {
 		h.members = slices.DeleteFunc(h.members, func(m *member) bool { return m.hasLeft })
 	}
+	for _, c := range d.outdatedClaims {
+		if c.isRequested() && c.memberCount > 0 {
+			h.setPriority(c, h.getOldestPriority(c))
+		}
+	}
 	if h.leader == nil {
-		if index := slices.IndexFunc(h.members, (*member).isReady); index >= 0 {
+		if index := slices.IndexFunc(h.members, h.mayJoinGroup); index >= 0 {
 			h.appointLeader(h.members[index])
 		} else if len(h.members) == 0 && len(h.claims) == 0 {
 			delete(h.shard.homes, string(h.key))

@@ -42,8 +42,10 @@ type member struct {
 	isBeingResolved     bool // A resolution of the id was in progress when the group was collected.
 	hasLeft             bool
 	abortCount          int
+	bypassCount         int   // The groups that have consumed its claims while it waited for others.
 	reservesBlindWrites bool  // In this attempt.
 	hasLostToOthers     bool  // Other writers of its keys have ended an attempt.
+	isBehindOlderBatch  bool  // An attempt has met an older batch of another home.
 	retryCause          error // Not nil if the attempt had no effect and another may succeed.
 
 	// A failed condition holds at failureTS if the keys of unvalidated have their values there.
@@ -99,9 +101,9 @@ func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) 
 func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCount }
 
 // newTimeoutError leaves a large batch to its client once other writers have outrun it here in a repeated request. A
-// transaction can hold all of its reservations for as long as it needs.
+// transaction can hold all of its reservations for as long as it needs. A batch behind older ones only awaits its turn.
 func (m *member) newTimeoutError(cause error) *pb.Error {
-	if m.isLarge() && m.hasLostToOthers && m.request.Priority != 0 {
+	if m.isLarge() && m.hasLostToOthers && !m.isBehindOlderBatch && m.request.Priority != 0 {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v",
 			m.request.BatchId, cause)
 	}

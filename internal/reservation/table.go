@@ -9,6 +9,8 @@
 //     The other turns alternate between interactive writers and batches of other homes while both wait.
 //  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
 //     therefore acquires all of its keys, which rules out deadlock. A Lease extends only the TTL.
+//  4. Batches do not wait for that time: a holder from another home is asked to yield to an older batch at once, and its
+//     next request for the key queues behind that batch.
 package reservation
 
 import (
@@ -62,6 +64,12 @@ type Ticket struct {
 	IsInteractive bool
 	// Lease, if not nil, can extend the reservation beyond TTL, but not against older writers.
 	Lease *Lease
+	// HomeKey is nil for a transaction.
+	HomeKey []byte
+	// RequestYield, which only batches set, is called with the HomeKey of a younger holder that they wait for. It must not block.
+	RequestYield func(homeKey []byte)
+	// IsRepeated marks a further call for one request. As the holder, it keeps its current priority and does not yield.
+	IsRepeated bool
 }
 
 func compareTickets(a, b Ticket) int {
@@ -85,6 +93,8 @@ type keyQueue struct {
 	released  chan struct{} // Created by CheckWrite, and closed when the holder changes.
 	// isBatchTurn is set from the turn of an interactive writer until that of batches of another home.
 	isBatchTurn bool
+	// isYieldRequested is set from a call of RequestYield until the holder changes or repeats its request.
+	isYieldRequested bool
 }
 
 // spareQueues holds removed queues that never had a waiter, so that no goroutine or timer refers to them.
@@ -107,6 +117,28 @@ func (q *keyQueue) getRemainingTime() time.Duration {
 		ttl /= revocationDivisor
 	}
 	return ttl - time.Since(q.grantTime)
+}
+
+// findPreemptingWaiter returns a waiter to which the holder has to yield, or nil.
+func (q *keyQueue) findPreemptingWaiter() *waiter {
+	if len(q.holder.HomeKey) == 0 || q.holder.IsHome {
+		return nil
+	}
+	for _, w := range q.waiters {
+		if isOlder := compareTickets(w.Ticket, q.holder) < 0; isOlder && w.RequestYield != nil {
+			return w
+		} else if !isOlder && !w.IsHome {
+			break
+		}
+	}
+	return nil
+}
+
+func (q *keyQueue) insertWaiter(w *waiter) {
+	index := sort.Search(len(q.waiters), func(i int) bool {
+		return w.IsHome || !q.waiters[i].IsHome && compareTickets(q.waiters[i].Ticket, w.Ticket) > 0
+	})
+	q.waiters = slices.Insert(q.waiters, index, w)
 }
 
 // removeWaiters ends the waits of owner.
@@ -167,8 +199,16 @@ func (s *tableShard) tryAcquire(hash KeyHash, ticket Ticket) bool {
 		*queue = keyQueue{hash: hash, next: s.first, holder: ticket, grantTime: time.Now()}
 		s.first = queue
 	case ticket.Lease != nil && queue.holder.Lease == ticket.Lease: // A new grant time would hold off older writers.
-	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:
+	case queue.holder.Owner == ticket.Owner && ticket.IsRepeated:
+		ticket.Priority = queue.holder.Priority
 		queue.holder, queue.grantTime = ticket, time.Now()
+	case queue.holder.Owner == ticket.Owner, len(queue.waiters) == 0 && queue.getRemainingTime() <= 0:
+		queue.holder, queue.grantTime, queue.isYieldRequested = ticket, time.Now(), false
+		if queue.findPreemptingWaiter() != nil {
+			s.replaceHolder(hash, queue)
+			s.updateQueue(hash)
+			return false
+		}
 	default:
 		return false
 	}
@@ -191,10 +231,7 @@ func (t *Table) Acquire(
 		return true, nil
 	}
 	queue, entry := *shard.findLink(hash), &waiter{Ticket: ticket, done: make(chan struct{})}
-	index := sort.Search(len(queue.waiters), func(i int) bool {
-		return ticket.IsHome || !queue.waiters[i].IsHome && compareTickets(queue.waiters[i].Ticket, ticket) > 0
-	})
-	queue.waiters = slices.Insert(queue.waiters, index, entry)
+	queue.insertWaiter(entry)
 	shard.updateQueue(hash)
 	shard.mutex.Unlock()
 
@@ -213,7 +250,29 @@ func (t *Table) Acquire(
 	return entry.isGranted, nil
 }
 
-// updateQueue passes the key on if the holder's time is over, and schedules the next such check.
+// UpdatePriority changes the priority of owner, and reports whether it holds or waits for the key.
+func (t *Table) UpdatePriority(hash KeyHash, owner uint64, priority kv.Timestamp) bool {
+	shard := t.lockShard(hash)
+	defer shard.mutex.Unlock()
+	queue := *shard.findLink(hash)
+	if queue == nil {
+		return false
+	}
+	switch index := slices.IndexFunc(queue.waiters, func(w *waiter) bool { return w.Owner == owner }); {
+	case queue.holder.Owner == owner:
+		queue.holder.Priority = priority
+	case index >= 0:
+		entry := queue.waiters[index]
+		entry.Priority, queue.waiters = priority, slices.Delete(queue.waiters, index, index+1)
+		queue.insertWaiter(entry)
+	default:
+		return false
+	}
+	shard.updateQueue(hash)
+	return true
+}
+
+// updateQueue passes the key on if the holder's time is over, asks it to yield if it has to, and schedules the next such check.
 func (s *tableShard) updateQueue(hash KeyHash) {
 	queue := *s.findLink(hash)
 	if queue == nil {
@@ -221,6 +280,10 @@ func (s *tableShard) updateQueue(hash KeyHash) {
 	}
 	if queue.getRemainingTime() <= 0 {
 		s.replaceHolder(hash, queue)
+	}
+	if w := queue.findPreemptingWaiter(); w != nil && !queue.isYieldRequested {
+		queue.isYieldRequested = true
+		w.RequestYield(queue.holder.HomeKey)
 	}
 	switch {
 	case len(queue.waiters) == 0:
@@ -262,7 +325,7 @@ func (s *tableShard) replaceHolder(hash KeyHash, queue *keyQueue) {
 		s.queueCount--
 		return
 	}
-	queue.holder, queue.grantTime = queue.selectHolder(), time.Now()
+	queue.holder, queue.grantTime, queue.isYieldRequested = queue.selectHolder(), time.Now(), false
 	queue.removeWaiters(queue.holder.Owner, true)
 }
 
@@ -285,6 +348,26 @@ func (t *Table) Release(hash KeyHash, owner uint64) {
 	if queue.timer != nil {
 		shard.updateQueue(hash)
 	}
+}
+
+// GetCompetingPriority returns the priority of the oldest batch, not of owner, that holds or waits for the key, or 0.
+func (t *Table) GetCompetingPriority(hash KeyHash, owner uint64) (priority kv.Timestamp) {
+	shard := t.lockShard(hash)
+	defer shard.mutex.Unlock()
+	addTicket := func(ticket *Ticket) {
+		if !ticket.IsInteractive && ticket.Owner != owner && (priority == 0 || ticket.Priority < priority) {
+			priority = ticket.Priority
+		}
+	}
+	if queue := *shard.findLink(hash); queue != nil {
+		addTicket(&queue.holder)
+		for _, w := range queue.waiters {
+			if addTicket(&w.Ticket); !w.IsHome && priority != 0 && w.Priority >= priority {
+				break
+			}
+		}
+	}
+	return priority
 }
 
 // IsHolder reports whether owner holds the key.

@@ -210,3 +210,24 @@ func TestBatchesOfAnotherHomeAlternateWithOlderTransactions(t *testing.T) {
 		}
 	})
 }
+
+func TestHolderYieldsToABatchWhosePriorityBecomesOlder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, yieldingHomes := new(Table), make(chan []byte, 2)
+		holder, competitor := newTicket(5), newTicket(6)
+		holder.HomeKey, competitor.HomeKey = []byte("holder"), []byte("competitor")
+		competitor.RequestYield = func(homeKey []byte) { yieldingHomes <- homeKey }
+		table.TryAcquire(testKey, holder)
+		go func() { _, _ = table.Acquire(t.Context(), testKey, competitor, time.Now().Add(time.Second)) }()
+		synctest.Wait()
+		if len(yieldingHomes) > 0 || !table.TryAcquire(testKey, holder) {
+			t.Fatal("the holder with priority=5 yields to priority=6: expected it to keep the key")
+		}
+		if !table.UpdatePriority(testKey, competitor.Owner, 4) || len(yieldingHomes) != 1 || string(<-yieldingHomes) != "holder" {
+			t.Fatal("UpdatePriority to priority=4: expected one RequestYield with the home key of the holder")
+		}
+		if table.TryAcquire(testKey, holder) || !table.IsHolder(testKey, competitor.Owner) {
+			t.Fatal("the holder with priority=5 kept the key after a new request: expected priority=4 to hold it")
+		}
+	})
+}

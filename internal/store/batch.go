@@ -22,6 +22,8 @@ func (s *store) startBatches() {
 	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
 	transport.HandleFunc(s.listener, transport.MethodReserveKeys, s.ReserveKeys)
 	transport.HandleFunc(s.listener, transport.MethodReleaseKeys, s.ReleaseKeys)
+	transport.HandleFunc(s.listener, transport.MethodYieldClaim, s.executor.YieldClaim)
+	transport.HandleFunc(s.listener, transport.MethodUpdatePriority, s.UpdatePriority)
 	s.runPeriodically(reservation.RankInterval, func() {
 		s.ranks.FinishInterval()
 		s.reservations.RemoveExpired()

@@ -27,10 +27,9 @@ var errKeyReserved = fmt.Errorf("%w or reservation", errLockFound)
 // reserveCall is one ReserveKeys request.
 type reserveCall struct {
 	*store
-	request      *pb.ReserveKeysRequest
-	ticket       reservation.Ticket
-	deadline     time.Time // Set by the first wait.
-	hasQueuedAll bool      // acquireRemainingKeys has run.
+	request  *pb.ReserveKeysRequest
+	ticket   reservation.Ticket
+	deadline time.Time // Set by the first wait.
 }
 
 // ReserveKeys implements batch.Host and serves MethodReserveKeys. The keys may lie in several ranges that the store
@@ -40,7 +39,7 @@ func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest,
 		return err
 	}
 	call := reserveCall{store: s, request: request, ticket: reservation.Ticket{
-		Owner: request.Owner, Priority: request.Priority,
+		Owner: request.Owner, Priority: request.Priority, HomeKey: request.HomeKey,
 		TTL:    min(time.Duration(max(request.TtlMs, 1))*time.Millisecond, reservation.MaxTTL),
 		IsHome: bytes.Equal(request.Keys[0], request.HomeKey), IsInteractive: len(request.HomeKey) == 0,
 	}}
@@ -117,21 +116,29 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 				return status, nil
 			}
 		}
+		c.ticket.IsRepeated = hasWaited
 		isHolder := c.reservations.TryAcquire(hash, c.ticket)
 		if isHolder {
 			// A prewrite that was admitted before this reservation holds the latch until its lock is visible.
 			view.latches.awaitLatch(key)
-			isUnlocked, err := view.readUnlockedKey(key, read, hasWaited || c.hasQueuedAll)
+			isUnlocked, err := view.readUnlockedKey(key, read, hasWaited)
 			if isUnlocked || err != nil {
 				return status, err
 			}
 		}
 		if !hasWaited {
 			c.ranks.RecordContention(hash)
+			if read != nil {
+				read.CompetingPriority = c.reservations.GetCompetingPriority(hash, request.Owner)
+			}
 			if request.MayRedirect &&
 				reservation.IsPreferredHome(key, c.ranks.GetRank(hash), request.HomeKey, request.HomeRank) {
 				return pb.ReserveStatus_RESERVE_STATUS_REDIRECTED, nil
 			}
+		}
+		if request.SkipsBusyKeys && read != nil {
+			read.IsBusy = true
+			return status, nil
 		}
 		if c.deadline.IsZero() {
 			c.deadline = time.Now().Add(maxReserveWait)
@@ -161,18 +168,21 @@ func (c *reserveCall) acquireRemainingKeys(ctx context.Context, startIndex int) 
 	table, deadline := &c.reservations, c.deadline
 	for _, key := range c.request.Keys[startIndex:] {
 		hash, ticket := reservation.HashKey(key), c.ticket
-		if ticket.OutranksHome = c.isOutrankedByHome(hash); !table.TryAcquire(hash, ticket) {
+		if !table.TryAcquire(hash, ticket) {
 			waits.Go(func() { _, _ = table.Acquire(ctx, hash, ticket, deadline) }) // reserveKey meets any failure again.
 		}
 	}
 	waits.Wait()
-	c.hasQueuedAll = true
 }
 
 // waitForKey waits for the reservation of key or, if the caller holds that, for the removal of its lock.
 func (c *reserveCall) waitForKey(ctx context.Context, view *rangeView, key []byte, isHolder bool) (bool, error) {
 	if !isHolder {
-		return c.reservations.Acquire(ctx, reservation.HashKey(key), c.ticket, c.deadline)
+		ticket, executor := c.ticket, c.executor
+		if !ticket.IsInteractive {
+			ticket.RequestYield = func(homeKey []byte) { executor.RequestYield(homeKey, key) }
+		}
+		return c.reservations.Acquire(ctx, reservation.HashKey(key), ticket, c.deadline)
 	}
 	lock := view.columns.GetLock(key)
 	if lock == nil {
@@ -212,6 +222,15 @@ func (v *rangeView) readUnlockedKey(key []byte, read *pb.ReservedKey, isContende
 func (s *store) ReleaseKeys(_ context.Context, request *pb.ReleaseKeysRequest, _ *pb.Empty) error {
 	s.reservations.EndLease(request.Owner)
 	s.releaseReservations(request.Keys, request.Owner)
+	return nil
+}
+
+// UpdatePriority implements batch.Host and serves MethodUpdatePriority.
+func (s *store) UpdatePriority(ctx context.Context, request *pb.UpdatePriorityRequest, response *pb.UpdatePriorityResponse) error {
+	if err := s.CheckLeader(ctx, request.Key); err != nil {
+		return err
+	}
+	response.IsFound = s.reservations.UpdatePriority(reservation.HashKey(request.Key), request.Owner, request.Priority)
 	return nil
 }
 

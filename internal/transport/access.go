@@ -46,6 +46,7 @@ func getRequiredRole(method Method) security.Role {
 func isPriorityMethod(method Method) bool {
 	switch method {
 	case MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive, MethodResolveBatch,
+		MethodYieldClaim, MethodUpdatePriority,
 		MethodReleaseKeys, MethodStoreHeartbeat, MethodGetTimestamps, MethodUpdateFences, MethodGetMetaPositions:
 		return true
 	default:

@@ -34,6 +34,9 @@ const (
 	MethodExecuteBatch Method = 32
 	MethodReserveKeys  Method = 33
 	MethodReleaseKeys  Method = 34
+
+	MethodYieldClaim     Method = 35 // YieldClaimRequest, Empty.
+	MethodUpdatePriority Method = 36 // UpdatePriorityRequest, UpdatePriorityResponse.
 )
 
 // Methods that both stores and meta members serve. See Server.EnableForwarding.

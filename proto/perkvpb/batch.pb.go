@@ -478,6 +478,7 @@ type ReserveKeysRequest struct {
 	HomeKey       []byte `protobuf:"bytes,6,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	HomeRank      uint32 `protobuf:"varint,7,opt,name=home_rank,json=homeRank,proto3" json:"home_rank,omitempty"`
 	MayRedirect   bool   `protobuf:"varint,8,opt,name=may_redirect,json=mayRedirect,proto3" json:"may_redirect,omitempty"`
+	SkipsBusyKeys bool   `protobuf:"varint,11,opt,name=skips_busy_keys,json=skipsBusyKeys,proto3" json:"skips_busy_keys,omitempty"` // The request does not wait: it sets is_busy, and continues with the next key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +583,13 @@ func (x *ReserveKeysRequest) GetMayRedirect() bool {
 	return false
 }
 
+func (x *ReserveKeysRequest) GetSkipsBusyKeys() bool {
+	if x != nil {
+		return x.SkipsBusyKeys
+	}
+	return false
+}
+
 type ReserveKeysResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Status        ReserveStatus          `protobuf:"varint,1,opt,name=status,proto3,enum=perkv.cluster.ReserveStatus" json:"status,omitempty"`
@@ -636,14 +644,17 @@ func (x *ReserveKeysResponse) GetKeys() []*ReservedKey {
 
 // ReservedKey is the newest version of a key. No quorum has confirmed it: prewrite validates it through read_ts.
 type ReservedKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Value         []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
-	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
-	ReadTs        uint64                 `protobuf:"fixed64,3,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	CommitTs      uint64                 `protobuf:"fixed64,4,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // A transaction that writes the key must start above it.
-	Rank          uint32                 `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`                          // 0 unless the key is hot.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Value    []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	Found    bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	ReadTs   uint64                 `protobuf:"fixed64,3,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	CommitTs uint64                 `protobuf:"fixed64,4,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // A transaction that writes the key must start above it.
+	Rank     uint32                 `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`                          // 0 unless the key is hot.
+	IsBusy   bool                   `protobuf:"varint,6,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`        // The key was not read, but may be reserved. The owner requests it again, or releases it.
+	// If the key was contended, the priority of the oldest batch of another home that held or waited for it, or 0. Always valid.
+	CompetingPriority uint64 `protobuf:"fixed64,7,opt,name=competing_priority,json=competingPriority,proto3" json:"competing_priority,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReservedKey) Reset() {
@@ -711,6 +722,20 @@ func (x *ReservedKey) GetRank() uint32 {
 	return 0
 }
 
+func (x *ReservedKey) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
+func (x *ReservedKey) GetCompetingPriority() uint64 {
+	if x != nil {
+		return x.CompetingPriority
+	}
+	return 0
+}
+
 // ReleaseKeysRequest ends the reservations and the waits of owner.
 type ReleaseKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -764,6 +789,164 @@ func (x *ReleaseKeysRequest) GetOwner() uint64 {
 	return 0
 }
 
+// YieldClaimRequest tells the leader of home_key that an older batch waits for key, which that home has reserved.
+type YieldClaimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HomeKey       []byte                 `protobuf:"bytes,1,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YieldClaimRequest) Reset() {
+	*x = YieldClaimRequest{}
+	mi := &file_perkvpb_batch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YieldClaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YieldClaimRequest) ProtoMessage() {}
+
+func (x *YieldClaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_batch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YieldClaimRequest.ProtoReflect.Descriptor instead.
+func (*YieldClaimRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *YieldClaimRequest) GetHomeKey() []byte {
+	if x != nil {
+		return x.HomeKey
+	}
+	return nil
+}
+
+func (x *YieldClaimRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// UpdatePriorityRequest changes the priority with which owner holds or waits for key.
+type UpdatePriorityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Owner         uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Priority      uint64                 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatePriorityRequest) Reset() {
+	*x = UpdatePriorityRequest{}
+	mi := &file_perkvpb_batch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePriorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePriorityRequest) ProtoMessage() {}
+
+func (x *UpdatePriorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_batch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePriorityRequest.ProtoReflect.Descriptor instead.
+func (*UpdatePriorityRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UpdatePriorityRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *UpdatePriorityRequest) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *UpdatePriorityRequest) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+type UpdatePriorityResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsFound       bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"` // The owner holds or waits for the key.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatePriorityResponse) Reset() {
+	*x = UpdatePriorityResponse{}
+	mi := &file_perkvpb_batch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatePriorityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatePriorityResponse) ProtoMessage() {}
+
+func (x *UpdatePriorityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_batch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatePriorityResponse.ProtoReflect.Descriptor instead.
+func (*UpdatePriorityResponse) Descriptor() ([]byte, []int) {
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UpdatePriorityResponse) GetIsFound() bool {
+	if x != nil {
+		return x.IsFound
+	}
+	return false
+}
+
 var File_perkvpb_batch_proto protoreflect.FileDescriptor
 
 const file_perkvpb_batch_proto_rawDesc = "" +
@@ -797,7 +980,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\bR\x05found\"\xa9\x02\n" +
+	"\x05found\x18\x03 \x01(\bR\x05found\"\xd1\x02\n" +
 	"\x12ReserveKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +
@@ -811,19 +994,31 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	" \x01(\bR\tisRenewal\x12\x19\n" +
 	"\bhome_key\x18\x06 \x01(\fR\ahomeKey\x12\x1b\n" +
 	"\thome_rank\x18\a \x01(\rR\bhomeRank\x12!\n" +
-	"\fmay_redirect\x18\b \x01(\bR\vmayRedirect\"{\n" +
+	"\fmay_redirect\x18\b \x01(\bR\vmayRedirect\x12&\n" +
+	"\x0fskips_busy_keys\x18\v \x01(\bR\rskipsBusyKeys\"{\n" +
 	"\x13ReserveKeysResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1c.perkv.cluster.ReserveStatusR\x06status\x12.\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\x83\x01\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\xcb\x01\n" +
 	"\vReservedKey\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x17\n" +
 	"\aread_ts\x18\x03 \x01(\x06R\x06readTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x04 \x01(\x06R\bcommitTs\x12\x12\n" +
-	"\x04rank\x18\x05 \x01(\rR\x04rank\">\n" +
+	"\x04rank\x18\x05 \x01(\rR\x04rank\x12\x17\n" +
+	"\ais_busy\x18\x06 \x01(\bR\x06isBusy\x12-\n" +
+	"\x12competing_priority\x18\a \x01(\x06R\x11competingPriority\">\n" +
 	"\x12ReleaseKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x06R\x05owner*\xfd\x01\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\"@\n" +
+	"\x11YieldClaimRequest\x12\x19\n" +
+	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"[\n" +
+	"\x15UpdatePriorityRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\x06R\bpriority\"3\n" +
+	"\x16UpdatePriorityResponse\x12\x19\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound*\xfd\x01\n" +
 	"\rOperationKind\x12\x16\n" +
 	"\x12OPERATION_KIND_SET\x10\x00\x12\x19\n" +
 	"\x15OPERATION_KIND_INSERT\x10\x01\x12\x19\n" +
@@ -851,24 +1046,27 @@ func file_perkvpb_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_perkvpb_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_perkvpb_batch_proto_goTypes = []any{
-	(OperationKind)(0),           // 0: perkv.cluster.OperationKind
-	(ReserveStatus)(0),           // 1: perkv.cluster.ReserveStatus
-	(*BatchOperation)(nil),       // 2: perkv.cluster.BatchOperation
-	(*ExecuteBatchRequest)(nil),  // 3: perkv.cluster.ExecuteBatchRequest
-	(*ExecuteBatchResponse)(nil), // 4: perkv.cluster.ExecuteBatchResponse
-	(*FailedOperation)(nil),      // 5: perkv.cluster.FailedOperation
-	(*ReserveKeysRequest)(nil),   // 6: perkv.cluster.ReserveKeysRequest
-	(*ReserveKeysResponse)(nil),  // 7: perkv.cluster.ReserveKeysResponse
-	(*ReservedKey)(nil),          // 8: perkv.cluster.ReservedKey
-	(*ReleaseKeysRequest)(nil),   // 9: perkv.cluster.ReleaseKeysRequest
-	(*Error)(nil),                // 10: perkv.cluster.Error
+	(OperationKind)(0),             // 0: perkv.cluster.OperationKind
+	(ReserveStatus)(0),             // 1: perkv.cluster.ReserveStatus
+	(*BatchOperation)(nil),         // 2: perkv.cluster.BatchOperation
+	(*ExecuteBatchRequest)(nil),    // 3: perkv.cluster.ExecuteBatchRequest
+	(*ExecuteBatchResponse)(nil),   // 4: perkv.cluster.ExecuteBatchResponse
+	(*FailedOperation)(nil),        // 5: perkv.cluster.FailedOperation
+	(*ReserveKeysRequest)(nil),     // 6: perkv.cluster.ReserveKeysRequest
+	(*ReserveKeysResponse)(nil),    // 7: perkv.cluster.ReserveKeysResponse
+	(*ReservedKey)(nil),            // 8: perkv.cluster.ReservedKey
+	(*ReleaseKeysRequest)(nil),     // 9: perkv.cluster.ReleaseKeysRequest
+	(*YieldClaimRequest)(nil),      // 10: perkv.cluster.YieldClaimRequest
+	(*UpdatePriorityRequest)(nil),  // 11: perkv.cluster.UpdatePriorityRequest
+	(*UpdatePriorityResponse)(nil), // 12: perkv.cluster.UpdatePriorityResponse
+	(*Error)(nil),                  // 13: perkv.cluster.Error
 }
 var file_perkvpb_batch_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.BatchOperation.kind:type_name -> perkv.cluster.OperationKind
 	2,  // 1: perkv.cluster.ExecuteBatchRequest.operations:type_name -> perkv.cluster.BatchOperation
-	10, // 2: perkv.cluster.ExecuteBatchResponse.failure:type_name -> perkv.cluster.Error
+	13, // 2: perkv.cluster.ExecuteBatchResponse.failure:type_name -> perkv.cluster.Error
 	5,  // 3: perkv.cluster.ExecuteBatchResponse.failed_operation:type_name -> perkv.cluster.FailedOperation
 	1,  // 4: perkv.cluster.ReserveKeysResponse.status:type_name -> perkv.cluster.ReserveStatus
 	8,  // 5: perkv.cluster.ReserveKeysResponse.keys:type_name -> perkv.cluster.ReservedKey
@@ -891,7 +1089,7 @@ func file_perkvpb_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_batch_proto_rawDesc), len(file_perkvpb_batch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

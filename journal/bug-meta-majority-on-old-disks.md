@@ -1,20 +1,25 @@
-# A meta majority on old disks retires its ids (open)
+# A meta majority on old disks retired its ids
 
 **Found by** a model-run review of the oracle.
 
-**How it shows.** Two of three members return on old images. Both detect it and retire their ids, so the intact member has no
-quorum and meta stays down, although every store is intact. No wrong answer is given.
+**How it showed.** Two of three members returned on old images. Both retired their ids, so the intact member had no quorum and
+meta stayed down, although that member had every entry.
 
-**Cause.** Retirement is the only reaction to an old disk, and a new id needs a quorum.
+**Cause.** Retirement was the only reaction to an old disk, and a new id needs a quorum.
 
-**Why it is open.** It is the loss of a majority. If the third member was down, acknowledged entries exist nowhere, and serving could
-repeat timestamps, so no general fix is possible. If that member has every entry, two designs could recover; neither was built:
+**Fix.** A member with an old or corrupt disk waits until a quorum confirms a leader without it, and only then retires. If the intact
+members are no quorum, a member with an old disk resumes its id, given proof that one of them has every acknowledged entry: such an entry
+is on every voter, or a quorum of the witnesses has saved its term and index. A file then holds that member's log end as a permanent vote
+floor, and offsets that raise the log position above every record. A crash during the catch-up therefore loses neither.
 
-- The intact member shrinks the group to itself. The stores must then record Raft indexes, to prove that it has every entry, and must
-  fence the two others, whose newest directories could otherwise return and elect a second leader.
-- The old disks keep their ids and catch up. That needs the same proof, and a durable vote floor: after a crash during the catch-up,
-  their positions would look current.
+**Limits.** Without that proof, the lost entries may exist nowhere, so meta waits for a newest directory. The same always holds for
+old disks on two of a range's three stores: they commit without the third and without a witness, so no remaining disk shows whether they did.
+Their data is kept, and the newest directory of either restores the range.
 
-Restoring the newest data directory of either member ends the outage.
+**Cost.** Three fields in the members' probes, one in the stores' positions, and one file.
 
-**Test.** `TestMetaRecoversFromOldDisksOfAMajority`, an expected failure.
+**Tests.** `TestMetaRecoversFromOldDisksOfAMajority` and `TestOldMetaDisksResumeAndVoteOnlyForTheCompleteLog` fail without the fix.
+`TestOldMetaDisksDoNotResumeBesideALaggingMember` and `TestOldDisksOfTwoStoresWaitForANewestDisk` check the limits.
+
+**Changed test.** `TestMemberAsksStoresBeforeItVotes` required the retirement while meta had no leader. It now requires the detection
+then, and the new id once meta has one.

@@ -37,7 +37,7 @@ old disk lists have a later position. The stores overwrite a file of constant si
 - A majority of the stores counted a store from the same machine image as the member. A model's review suspected it; on real processes, it
   and the previous case each lost an acknowledged hold. One witness is therefore no quorum, and restarted stores count only if all answer.
 
-**Limits.** Two cases remain outside the guarantee: a rollback of a whole quorum of the witnesses with the member, and an image from before the
+**Limits.** Two cases remain outside the guarantee: old or damaged positions on a whole quorum of the witnesses, and an image from before the
 cluster's first stores, beside a peer that has been down since.
 
 **Cost.** While a member is down:

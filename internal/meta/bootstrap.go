@@ -56,7 +56,7 @@ type probe struct {
 func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
 	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))),
 		func(address string) bool { return address == s.config.AdvertiseAddress })
-	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID}
+	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID, IsDiskStale: s.isDiskStale.Load()}
 	if m := s.member.Load(); m != nil {
 		request.NeedsLoggedState = !m.isStarted.Load()
 	}
@@ -84,12 +84,12 @@ func (s *Server) callMember(
 }
 
 func (s *Server) answerProbe(
-	_ context.Context,
+	ctx context.Context,
 	request *pb.ProbeMemberRequest,
 	response *pb.ProbeMemberResponse,
 ) error {
 	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
-	response.Member = s.newRecord()
+	response.Member, response.IsDiskStale = s.newRecord(), s.isDiskStale.Load()
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.directory.GetIdentity().ClusterID
 	}
@@ -98,6 +98,9 @@ func (s *Server) answerProbe(
 		response.Genesis, response.IsLeader = current.Genesis, m.leader.Load() != nil
 		response.Cluster = &pb.GetClusterResponse{}
 		m.describeCluster(response.Cluster)
+		if request.IsDiskStale {
+			m.answerStaleMember(ctx, response)
+		}
 		if request.NeedsLoggedState {
 			response.LoggedState = m.describeLoggedState()
 		}

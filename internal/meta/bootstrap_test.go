@@ -251,10 +251,11 @@ func TestMemberAsksStoresBeforeItVotes(t *testing.T) {
 		followers[0].startProcess()
 		followers[1].startProcess()
 		time.Sleep(20 * time.Second)
-		if followers[1].getNodeID() == oldID || followers[0].server.CheckHealth() == nil {
-			c.Fatal("the member with the old disk kept its id, or a leader was elected with its vote")
+		if !followers[1].server.isDiskStale.Load() || followers[0].server.CheckHealth() == nil {
+			c.Fatal("the member did not detect its old disk, or a leader was elected with its vote")
 		}
 		leader.startProcess()
+		c.waitUntil("the retirement of the old id", 10*time.Second, func() bool { return followers[1].getNodeID() > oldID })
 		c.waitForVoters(3)
 	})
 }

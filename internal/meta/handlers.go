@@ -123,6 +123,7 @@ func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClus
 func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	current := m.machine.getState()
 	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
+	current = m.getNewestState() // A member that waits after its restart applies nothing.
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
 	for record := range current.ListMembers() {
 		if !current.IsExcludedMember(record.NodeId) {

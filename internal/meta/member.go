@@ -134,12 +134,17 @@ func (s *Server) loadState() (state.State, error) {
 func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 	s, stored := m.server, m.machine.getState()
 	segmentSize := min(max(s.config.MemoryLimit/512, minLogSegmentSize), maxLogSegmentSize) &^ (minLogSegmentSize - 1)
+	resumption, err := s.loadResumption()
+	if err != nil {
+		return err
+	}
 	m.host, err = multiraft.OpenHost(multiraft.Config{
 		NodeID: m.nodeID, ClusterID: stored.Genesis.ClusterId, Address: s.config.AdvertiseAddress,
 		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
+		Resumption:        resumption,
 		DiscardsConflicts: true, // Every leader has the witnessed entries.
 	})
 	if err != nil || stored.AppliedIndex == 0 {
@@ -228,6 +233,9 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 		if err == nil && answer.GetClusterId() == current.Genesis.ClusterId {
 			for _, nodeID := range answer.FormerNodeIds {
 				m.diskCheck.lostNodeIDs.Store(nodeID, true)
+			}
+			if answer.IsDiskStale {
+				m.diskCheck.lostNodeIDs.Store(answer.Member.GetNodeId(), true)
 			}
 			if answer.Genesis != nil {
 				opened = append(opened, answer)

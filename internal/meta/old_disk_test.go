@@ -6,13 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func TestMetaRecoversFromOldDisksOfAMajority(t *testing.T) {
-	var violation error
 	runCluster(t, 3, func(c *testCluster) {
 		c.startServing(nil, "a", "b", "c")
 		leader, followers := c.findMembers()
@@ -26,9 +24,8 @@ func TestMetaRecoversFromOldDisksOfAMajority(t *testing.T) {
 			follower.startProcess()
 		}
 		time.Sleep(30 * time.Second)
-		violation = leader.server.CheckHealth()
+		c.requireSuccess(leader.server.CheckHealth())
 	})
-	knownbug.ExpectFailure(t, "two of three meta members on old disks retire their ids, and meta stays down", violation)
 }
 
 func TestOldDiskThatListsNoStoreDoesNotVote(t *testing.T) {

@@ -29,7 +29,7 @@ type diskCheck struct {
 	hasQuorumState atomic.Bool
 
 	awaitedNodeIDs atomic.Pointer[[]kv.NodeID] // The voters that have not answered, until the member starts.
-	lostNodeIDs    sync.Map                    // Its keys are the members that are declared lost or have retired their ids.
+	lostNodeIDs    sync.Map                    // Its keys are the members that are declared lost, retired or on stale disks.
 	peerWait       atomic.Pointer[string]      // The wait that a peer reported at the last probe, or "".
 }
 
@@ -84,7 +84,8 @@ func (m *member) verifyDisk(ctx context.Context, isNew bool) error {
 		hasWaited := slices.ContainsFunc(answers, probe.GetIsLeader) || !time.Now().Before(deadline)
 		awaitedNodeIDs, hasEnoughVoters := m.checkVoterAnswers(answers)
 		m.diskCheck.awaitedNodeIDs.Store(&awaitedNodeIDs)
-		m.diskCheck.hasQuorumState.Store(m.hasVoterQuorum(answers))
+		m.diskCheck.hasQuorumState.Store(hasVoterQuorum(m.getNewestState().Membership,
+			func(id kv.NodeID) bool { return id == m.nodeID || hasAnswerFrom(answers, id) }))
 		if isNew || m.hasEnoughWitnesses() || hasWaited && hasEnoughVoters {
 			return ctx.Err()
 		}
@@ -118,13 +119,11 @@ func hasAnswerFrom(answers []probe, nodeID kv.NodeID) bool {
 	return slices.ContainsFunc(answers, func(p probe) bool { return p.Member.GetNodeId() == nodeID })
 }
 
-// hasVoterQuorum reports whether this member and the senders of answers are a quorum.
-func (m *member) hasVoterQuorum(answers []probe) bool {
-	membership := m.getNewestState().Membership
+// hasVoterQuorum reports whether isSelected holds for a quorum of membership, which may be nil.
+func hasVoterQuorum(membership *pb.Membership, isSelected func(kv.NodeID) bool) bool {
 	hasMajority := func(voters []kv.ReplicaID) bool {
-		return len(slices.DeleteFunc(slices.Clone(voters), func(voter kv.ReplicaID) bool {
-			return kv.GetNodeID(voter) != m.nodeID && !hasAnswerFrom(answers, kv.GetNodeID(voter))
-		})) > len(voters)/2
+		isOmitted := func(voter kv.ReplicaID) bool { return !isSelected(kv.GetNodeID(voter)) }
+		return len(slices.DeleteFunc(slices.Clone(voters), isOmitted)) > len(voters)/2
 	}
 	return hasMajority(membership.GetVoters()) && (len(membership.OutgoingVoters) == 0 || hasMajority(membership.OutgoingVoters))
 }
@@ -155,16 +154,10 @@ func (m *member) listUnansweredWitnesses() []kv.NodeID {
 	return slices.DeleteFunc(m.getNewestState().ListWitnesses(), m.isConfirmedByStore)
 }
 
-// hasEnoughWitnesses reports whether each quorum of the witnesses includes an intact one that has found the log current. A
-// store that awaits its registration may have been rolled back with this member, but a whole quorum has not. The
-// registration of any other store either preceded the rollback, or has made every earlier entry witnessed again.
+// hasEnoughWitnesses reports whether the witnesses prove that the log has lost no acknowledged entry. This member alone may
+// have missed a change of the witnesses.
 func (m *member) hasEnoughWitnesses() bool {
-	newest := m.getNewestState()
-	// This member alone may have missed a change of the witnesses, and an old disk may predate the first.
-	if !m.diskCheck.hasQuorumState.Load() || len(newest.ListWitnesses()) == 0 {
-		return false
-	}
-	return len(m.listUnansweredWitnesses()) == 0 || newest.IntersectsWitnessQuorums(func(nodeID kv.NodeID) bool {
+	return m.diskCheck.hasQuorumState.Load() && m.getNewestState().HasIntactWitnesses(m.isConfirmedByStore, func(nodeID kv.NodeID) bool {
 		_, isRegistered := m.diskCheck.registeredStoreIDs.Load(nodeID)
 		return isRegistered
 	})
@@ -201,13 +194,24 @@ func (m *member) askStores() {
 }
 
 // exchangePositions makes store save positions, and checks the positions that it remembers.
-func (m *member) exchangePositions(ctx context.Context, store *pb.NodeRecord, positions []*pb.LogPosition) error {
-	request, response := &pb.MetaPositionsRequest{NodeId: store.NodeId, Positions: positions}, &pb.LogPositions{}
-	peer := m.server.pool.GetPeer(store.Address, transport.LaneRequest)
-	if err := peer.Call(ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
+func (m *member) exchangePositions(ctx context.Context, store *pb.NodeRecord, positions *pb.LogPositions) error {
+	response, err := m.server.callWitness(ctx, store, positions)
+	if err != nil {
 		return err
 	}
 	return m.receiveStorePositions(store.NodeId, response)
+}
+
+// callWitness returns the record of store, after it has saved positions, which may be nil.
+func (s *Server) callWitness(ctx context.Context, store *pb.NodeRecord, positions *pb.LogPositions) (*pb.LogPositions, error) {
+	request := &pb.MetaPositionsRequest{
+		NodeId: store.NodeId, Positions: positions.GetPositions(), WitnessedEntry: positions.GetWitnessedEntry(),
+	}
+	peer, response := s.pool.GetPeer(store.Address, transport.LaneRequest), &pb.LogPositions{}
+	if err := peer.Call(ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // checkPositions stops the member if one of positions proves that its disk was rolled back.

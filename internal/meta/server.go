@@ -6,7 +6,7 @@
 // Invariants:
 //  1. A cluster is created only by Init, and only among members that have never belonged to one.
 //  2. A member takes part in Raft only after comparing its log with what peers and stores remember. If the log is
-//     behind, the member joins again under a new id.
+//     behind, the member joins again under a new id, unless the group needs the old one.
 //  3. A timestamp request shares no lock with directory, placement or status work.
 package meta
 
@@ -38,6 +38,7 @@ type Server struct {
 	member       atomic.Pointer[member]    // Nil while the node has no id.
 	idleReason   atomic.Pointer[string]    // Why member is nil.
 	wasInCluster atomic.Bool               // The node has had an id, so it never founds a cluster.
+	isDiskStale  atomic.Bool               // waitForStaleDiskOutcome is running.
 	joinTime     atomic.Pointer[time.Time] // When this process joined an existing cluster, or nil.
 	// genesisRequests passes a new cluster to waitForCluster, which alone assigns the node's id.
 	genesisRequests chan genesisRequest
@@ -85,8 +86,7 @@ func (s *Server) Run(ctx context.Context) error {
 	runMember := func() error { return s.runMemberDespiteDamage(ctx) }
 	err := node.RetryWithoutSpace(ctx, s.logger, runMember)
 	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
-		s.logger.Warn("joining again under a new id", "node_id", s.directory.GetIdentity().NodeID, "cause", err)
-		if err = node.RetryWithoutSpace(ctx, s.logger, s.directory.RetireNodeID); err == nil {
+		if err = s.retireOrResumeID(ctx, err); err == nil {
 			err = node.RetryWithoutSpace(ctx, s.logger, runMember)
 		}
 	}
@@ -97,6 +97,21 @@ func (s *Server) Run(ctx context.Context) error {
 		err = nil
 	}
 	return errors.Join(err, s.directory.Close())
+}
+
+func (s *Server) retireOrResumeID(ctx context.Context, cause error) error {
+	nodeID := s.directory.GetIdentity().NodeID
+	if !errors.Is(cause, node.ErrIDRetired) {
+		record, err := s.waitForStaleDiskOutcome(ctx, cause)
+		if err != nil {
+			return err
+		} else if record != nil {
+			s.logger.Warn("resuming on an old disk, because another member has every acknowledged entry", "node_id", nodeID, "cause", cause)
+			return node.RetryWithoutSpace(ctx, s.logger, func() error { return s.saveResumption(record) })
+		}
+	}
+	s.logger.Warn("joining again under a new id", "node_id", nodeID, "cause", cause)
+	return node.RetryWithoutSpace(ctx, s.logger, s.directory.RetireNodeID)
 }
 
 // CheckHealth returns nil if the node is serving, and otherwise the reason why it is not.

@@ -13,21 +13,29 @@ import (
 // The witnesses follow the stores that are up, so that a restart beside a dead store needs no operator. An old disk lists
 // old witnesses, so a change is joint: both sets apply until its first entry is witnessed. Timeouts only select the next set.
 
+// witnessSilenceMs is below downDelayMs, because a member that restarts before the change may wait for the silent stores.
+const witnessSilenceMs = 1000
+
 func (l *leader) runWitnessChanges(ctx context.Context) {
 	for retry.Sleep(ctx, probeInterval) == nil {
 		current := l.getState()
-		nodeIDs := selectWitnesses(current)
+		nodeIDs := l.selectWitnesses(current)
 		if !slices.Equal(nodeIDs, current.Witnesses.GetNodeIds()) || len(current.Witnesses.GetNextNodeIds()) > 0 {
 			_ = l.changeWitnesses(ctx, current.Witnesses.GetNodeIds(), nodeIDs) // The next iteration repeats a failed change.
 		}
 	}
 }
 
-// selectWitnesses returns the stores that are not down, or the current witnesses if too few of them have started.
-func selectWitnesses(current state.State) (nodeIDs []kv.NodeID) {
+// selectWitnesses returns the stores that send heartbeats, or the current witnesses if too few of them have started.
+func (l *leader) selectWitnesses(current state.State) (nodeIDs []kv.NodeID) {
 	startedCount := 0 // A store without a position may still wait for its id, and saves no positions until then.
+	uptimeMs := l.clock.readUptimeMs()
 	for store := range current.ListStores() {
-		if !state.IsRetired(store) && current.FindDownStore(store.NodeId) == nil {
+		// A new leader counts every store as just heard, which must not bring back a former witness.
+		activity := l.stores.getActivity(store.NodeId)
+		_, isWitness := slices.BinarySearch(current.Witnesses.GetNodeIds(), store.NodeId)
+		isCandidate := isWitness || activity.statistics != nil || current.GetPosition(store.NodeId) == nil
+		if isCandidate && !state.IsRetired(store) && activity.getSilenceMs(uptimeMs) < witnessSilenceMs {
 			if nodeIDs = append(nodeIDs, store.NodeId); current.GetPosition(store.NodeId) != nil {
 				startedCount++
 			}

@@ -69,7 +69,10 @@ func (l *leader) waitForWitnesses(ctx context.Context) error {
 func (l *leader) runWitnessRound() {
 	defer l.witnesses.isRoundActive.Store(false)
 	current := l.getState()
-	positions := l.listMemberPositions() // They cover the acknowledgements of every entry of current.
+	positions := &pb.LogPositions{
+		Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
+		WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
+	}
 	witnessIDs := current.ListWitnesses()
 	results := make(chan kv.NodeID, len(witnessIDs)) // 0 for a failed call.
 	for _, nodeID := range witnessIDs {
@@ -114,7 +117,7 @@ func (b statusBuilder) addMissingWitnesses(witnesses *witnessState) {
 }
 
 // savePositions repeats exchangePositions, for up to witnessTimeout, while store is writing earlier positions.
-func (l *leader) savePositions(store *pb.NodeRecord, positions []*pb.LogPosition) error {
+func (l *leader) savePositions(store *pb.NodeRecord, positions *pb.LogPositions) error {
 	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
 	defer cancel()
 	for {

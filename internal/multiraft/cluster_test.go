@@ -27,6 +27,8 @@ const testLatency = 100 * time.Microsecond
 
 // testCluster runs hosts with list state machines on a simulated network.
 type testCluster struct {
+	discardsConflicts bool // For the nodes that start from now on.
+
 	t                     *testing.T
 	network               *simnet.Network
 	nodes                 map[kv.NodeID]*testNode
@@ -147,7 +149,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
-		DecodeSplit: c.decodeSplit,
+		DecodeSplit: c.decodeSplit, DiscardsConflicts: c.discardsConflicts,
 	}
 	if n.requiredPeerIDs != nil {
 		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {

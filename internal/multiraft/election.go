@@ -30,6 +30,7 @@ type election struct {
 	attemptCount      int  // Campaigns since a leader was last known.
 	isInProgress      bool // The term has had no leader yet, so votes may be waiting for a disk.
 	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
+	hasSkippedTerms   bool // See skipForgottenTerms.
 }
 
 // getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
@@ -60,6 +61,9 @@ func (g *Group) resetElectionTimer() {
 	case g.isRemoved, e.isLeaderLost && g.role == raft.StateFollower && g.term == g.GetTerm():
 	default:
 		e.isInProgress = e.isInProgress || g.term != g.GetTerm()
+		if g.term >= g.GetTerm()+skippedTermCount { // The failed campaigns lacked the voter that has now skipped terms.
+			e.attemptCount = 0
+		}
 		shift := min(max(e.attemptCount-1, 0), maxBackoffShift)
 		e.remainingTicks = electionTicks<<shift + g.getRankDelay() + rand.IntN(1+shift*rankTicks)
 		if g.role == raft.StateCandidate {
@@ -123,6 +127,7 @@ func (g *Group) handleFollowerTick() bool {
 
 // startCampaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
 func (g *Group) startCampaign() {
+	g.skipForgottenTerms()
 	if g.detachedLog != nil {
 		g.restoreLostEntries()
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
 	DiscardsConflicts bool
+	// Resumption, if not nil, lets a node with one group keep its id after ErrRolledBack. Every later start needs it too.
+	Resumption *pb.ResumptionRecord
 	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
 	// used only without UpdateFences, and must not block.
 	IsPeerDispensable func(nodeID kv.NodeID) bool
@@ -149,7 +151,8 @@ func OpenHost(config Config) (*Host, error) {
 		h.cancel(err)
 		return nil, err
 	}
-	h.log, h.openedPosition, h.closeLog = log, log.GetPosition(), sync.OnceValue(log.Close)
+	h.log, h.closeLog = log, sync.OnceValue(log.Close)
+	h.openedPosition = h.getLogPosition()
 	h.metrics = newMetrics(config.Metrics)
 	for range max(config.LoopCount, 1) {
 		h.loops = append(h.loops, newLoop(h))

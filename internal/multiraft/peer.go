@@ -130,7 +130,7 @@ func (p *peer) sendFrame(method transport.Method, body []byte) bool {
 	}
 	h, route := p.host, p.getRoute()
 	return route != nil && h.ctx.Err() == nil && route.connection.Send(method, &frame{
-		from: h.config.NodeID, to: p.nodeID, position: h.log.GetPosition(), startSequence: h.openedPosition.Sequence,
+		from: h.config.NodeID, to: p.nodeID, position: h.getLogPosition(), startSequence: h.openedPosition.Sequence,
 		address: []byte(h.config.Address), body: body,
 	}) == nil
 }

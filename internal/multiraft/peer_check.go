@@ -44,6 +44,7 @@ type checkState struct {
 // peerResult is what the node has learnt from one peer. Its maps have group ids as keys.
 type peerResult struct {
 	isRequired    bool
+	isSkipped     bool                      // The comparison has ended early, because the peer is lost or dispensable.
 	hasFencedEnds bool                      // The peer's fence supplied floors, which bind without its answer.
 	position      *pb.LogPosition           // Of the peer's own log.
 	ends          map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
@@ -113,7 +114,7 @@ func (p *peer) compareLogs() {
 			result.applyAnswer(response)
 		} else if h.isPeerLost(p.nodeID) {
 			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
-			result.isRequired, result.floors = false, nil
+			result.isRequired, result.isSkipped, result.floors = false, true, nil
 			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
 			return
 		}

@@ -28,10 +28,10 @@ func convertPosition(nodeID kv.NodeID, position wal.Position) *pb.LogPosition {
 
 // GetPosition returns the synced position of the local log.
 func (h *Host) GetPosition() *pb.LogPosition {
-	return convertPosition(h.config.NodeID, h.log.GetPosition())
+	return convertPosition(h.config.NodeID, h.getLogPosition())
 }
 
-// CheckPosition returns ErrStaleDisk if recorded proves that this node's disk was rolled back.
+// CheckPosition returns ErrRolledBack if recorded proves that this node's disk was rolled back.
 func (h *Host) CheckPosition(recorded *pb.LogPosition) error {
 	if recorded.GetNodeId() != h.config.NodeID {
 		return nil
@@ -39,12 +39,12 @@ func (h *Host) CheckPosition(recorded *pb.LogPosition) error {
 	// Syncs of this incarnation do not make up for syncs that an earlier one lost.
 	local := h.openedPosition
 	if recorded.Incarnation > local.Incarnation {
-		local = h.log.GetPosition()
+		local = h.getLogPosition()
 	}
 	if recorded.Incarnation > local.Incarnation || recorded.Sequence > local.Sequence ||
 		recorded.Incarnation == local.Incarnation && recorded.Incarnation != 0 && recorded.Nonce != local.Nonce {
 		return fmt.Errorf("%w: the log has incarnation=%d nonce=%x sequence=%d, but incarnation=%d nonce=%x sequence=%d "+
-			"was recorded", ErrStaleDisk, local.Incarnation, local.Nonce, local.Sequence,
+			"was recorded", ErrRolledBack, local.Incarnation, local.Nonce, local.Sequence,
 			recorded.Incarnation, recorded.Nonce, recorded.Sequence)
 	}
 	return nil

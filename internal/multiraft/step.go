@@ -41,6 +41,7 @@ func (g *Group) handleMessage(m *message) {
 		g.removeAfterApply()
 		return
 	}
+	g.skipForgottenTerms()
 	if g.rejectRemovedSender(m) || !g.admitAfterRestart(m) {
 		return
 	}
@@ -81,7 +82,7 @@ func (g *Group) handleMessage(m *message) {
 		// A leader sends a commit index only as far as this replica has acknowledged.
 		if m.term >= g.term && m.commit > g.lastIndex {
 			g.checkError(fmt.Errorf("%w: acknowledged_index=%d exceeds last_index=%d",
-				ErrStaleDisk, m.commit, g.lastIndex))
+				ErrRolledBack, m.commit, g.lastIndex))
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

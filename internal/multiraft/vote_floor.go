@@ -41,6 +41,7 @@ func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLog
 		if !voters.isUnknown() {
 			end.Membership = voters.membership
 		}
+		end.CurrentTerm = max(g.recovered.term, g.GetTerm())
 		ends = append(ends, end)
 	}
 	return ends
@@ -90,6 +91,9 @@ func (g *Group) hasVoteFloor(isMatch func(*pb.RaftLogEnd) bool) bool {
 
 // isBelowVoteFloor reports whether a candidate whose log ends at term and index must wait for a more recent voter.
 func (g *Group) isBelowVoteFloor(term, index uint64) bool {
+	if g.host.isBelowResumptionFloor(term, index) {
+		return true
+	}
 	return g.hasLostEntriesAfter(term, index) || g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool {
 		return !isRemovedFrom(g.membership, floor.ReplicaId) && isLogEndAfter(floor, term, index)
 	})
@@ -97,6 +101,9 @@ func (g *Group) isBelowVoteFloor(term, index uint64) bool {
 
 // maySupportTerm reports whether the replica may acknowledge or attest for a leader of term. Any goroutine may call it.
 func (g *Group) maySupportTerm(voters *voterSet, term uint64) bool {
+	if term < max(g.getForgottenTerm(voters), g.host.config.Resumption.GetVoteFloor().GetTerm()) {
+		return false
+	}
 	return !g.isSuspended(voters) && !g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool { return floor.Term > term })
 }
 
@@ -131,7 +138,7 @@ func (g *Group) mayHaveVoted(request *message) bool {
 			return true
 		}
 	}
-	return false
+	return request.term <= g.getForgottenTerm(g.voters)
 }
 
 // newVoteRequest puts the version of the candidate's voters in the commit field, which package raft does not use.

@@ -245,7 +245,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 		s.reporter.markMeasured(s.replicas.listReplicas()...)
 		s.reporter.requestHeartbeat()
 	}
-	s.metaPositions.mergePositions(response.MetaPositions)
+	s.metaPositions.mergePositions(response.MetaPositions, nil)
 	s.host.SetDownPeers(response.DownNodeIds)
 	s.reporter.removalCheck.Store(response.RemovalCheck)
 	s.reporter.reachabilityFault.Store(new(response.ReachabilityFault))

@@ -66,8 +66,10 @@ func (m *metaPositions) servePositions(
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "address serves node_id=%d: expected node_id=%d", nodeID, request.NodeId)
 	}
 	response.IsRegistered = m.isRegistered.Load()
-	m.mergePositions(request.CloneVT().Positions)
-	if response.Positions = m.listPositions(); len(request.Positions) == 0 {
+	request = request.CloneVT()
+	m.mergePositions(request.Positions, request.WitnessedEntry)
+	current := m.current.Load()
+	if response.Positions, response.WitnessedEntry = current.Positions, current.WitnessedEntry; len(request.Positions) == 0 {
 		return nil
 	}
 	return m.writePositions()
@@ -99,8 +101,8 @@ func (m *metaPositions) startReports(
 	}
 }
 
-// mergePositions keeps the higher position of each member.
-func (m *metaPositions) mergePositions(received []*pb.LogPosition) {
+// mergePositions keeps the higher position of each member, and the later entry.
+func (m *metaPositions) mergePositions(received []*pb.LogPosition, entry *pb.EntryId) {
 	const maxPositionCount = 32 // Members that were replaced long ago are dropped.
 	m.mergeMutex.Lock()
 	defer m.mergeMutex.Unlock()
@@ -113,7 +115,8 @@ func (m *metaPositions) mergePositions(received []*pb.LogPosition) {
 			positions[index] = position
 		}
 	}
-	m.current.Store(&pb.LogPositions{Positions: positions[max(len(positions)-maxPositionCount, 0):]})
+	entry = slices.MaxFunc([]*pb.EntryId{m.current.Load().WitnessedEntry, entry}, kv.CompareEntries)
+	m.current.Store(&pb.LogPositions{Positions: positions[max(len(positions)-maxPositionCount, 0):], WitnessedEntry: entry})
 }
 
 // savePositions is writePositions without the errors that its next call may not have.

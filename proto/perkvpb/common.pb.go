@@ -746,12 +746,13 @@ func (x *Error) GetIsQueueFull() bool {
 }
 
 type LogPositions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Positions     []*LogPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
-	Padding       []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`                                // Only in a store's file, where it reserves disk space.
-	IsRegistered  bool                   `protobuf:"varint,3,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"` // Only in a reply. A meta leader has acknowledged the registration of the store's current process.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Positions      []*LogPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	Padding        []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`                                     // Only in a store's file, where it reserves disk space.
+	IsRegistered   bool                   `protobuf:"varint,3,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`      // Only in a reply. A meta leader has acknowledged the registration of the store's current process.
+	WitnessedEntry *EntryId               `protobuf:"bytes,4,opt,name=witnessed_entry,json=witnessedEntry,proto3" json:"witnessed_entry,omitempty"` // The last entry for which a meta leader has had positions saved.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogPositions) Reset() {
@@ -805,13 +806,21 @@ func (x *LogPositions) GetIsRegistered() bool {
 	return false
 }
 
+func (x *LogPositions) GetWitnessedEntry() *EntryId {
+	if x != nil {
+		return x.WitnessedEntry
+	}
+	return nil
+}
+
 // MetaPositionsRequest asks the store node_id for its record of the meta members' logs, after it has saved positions.
 type MetaPositionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Positions     []*LogPosition         `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NodeId         uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Positions      []*LogPosition         `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	WitnessedEntry *EntryId               `protobuf:"bytes,3,opt,name=witnessed_entry,json=witnessedEntry,proto3" json:"witnessed_entry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetaPositionsRequest) Reset() {
@@ -854,6 +863,128 @@ func (x *MetaPositionsRequest) GetNodeId() uint32 {
 func (x *MetaPositionsRequest) GetPositions() []*LogPosition {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *MetaPositionsRequest) GetWitnessedEntry() *EntryId {
+	if x != nil {
+		return x.WitnessedEntry
+	}
+	return nil
+}
+
+// EntryId identifies an entry of a Raft log.
+type EntryId struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryId) Reset() {
+	*x = EntryId{}
+	mi := &file_perkvpb_common_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryId) ProtoMessage() {}
+
+func (x *EntryId) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryId.ProtoReflect.Descriptor instead.
+func (*EntryId) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EntryId) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryId) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// ResumptionRecord lets a node with one Raft group keep its id on an old disk.
+type ResumptionRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offsets are added to the log's position, so that it exceeds every recorded one.
+	IncarnationOffset uint64   `protobuf:"varint,1,opt,name=incarnation_offset,json=incarnationOffset,proto3" json:"incarnation_offset,omitempty"`
+	SequenceOffset    uint64   `protobuf:"varint,2,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
+	VoteFloor         *EntryId `protobuf:"bytes,3,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"` // A log that is as recent has every acknowledged entry that the disk has lost.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ResumptionRecord) Reset() {
+	*x = ResumptionRecord{}
+	mi := &file_perkvpb_common_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumptionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumptionRecord) ProtoMessage() {}
+
+func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumptionRecord.ProtoReflect.Descriptor instead.
+func (*ResumptionRecord) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResumptionRecord) GetIncarnationOffset() uint64 {
+	if x != nil {
+		return x.IncarnationOffset
+	}
+	return 0
+}
+
+func (x *ResumptionRecord) GetSequenceOffset() uint64 {
+	if x != nil {
+		return x.SequenceOffset
+	}
+	return 0
+}
+
+func (x *ResumptionRecord) GetVoteFloor() *EntryId {
+	if x != nil {
+		return x.VoteFloor
 	}
 	return nil
 }
@@ -911,14 +1042,24 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12*\n" +
 	"\x11has_newer_version\x18\a \x01(\bR\x0fhasNewerVersion\x12\"\n" +
 	"\ris_queue_full\x18\n" +
-	" \x01(\bR\visQueueFull\"\x87\x01\n" +
+	" \x01(\bR\visQueueFull\"\xc8\x01\n" +
 	"\fLogPositions\x128\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12\x18\n" +
 	"\apadding\x18\x02 \x01(\fR\apadding\x12#\n" +
-	"\ris_registered\x18\x03 \x01(\bR\fisRegistered\"i\n" +
+	"\ris_registered\x18\x03 \x01(\bR\fisRegistered\x12?\n" +
+	"\x0fwitnessed_entry\x18\x04 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\"\xaa\x01\n" +
 	"\x14MetaPositionsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x128\n" +
-	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions*\xa1\x04\n" +
+	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12?\n" +
+	"\x0fwitnessed_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\"3\n" +
+	"\aEntryId\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x01\n" +
+	"\x10ResumptionRecord\x12-\n" +
+	"\x12incarnation_offset\x18\x01 \x01(\x04R\x11incarnationOffset\x12'\n" +
+	"\x0fsequence_offset\x18\x02 \x01(\x04R\x0esequenceOffset\x125\n" +
+	"\n" +
+	"vote_floor\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tvoteFloor*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -958,7 +1099,7 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_perkvpb_common_proto_goTypes = []any{
 	(Code)(0),                    // 0: perkv.cluster.Code
 	(*Empty)(nil),                // 1: perkv.cluster.Empty
@@ -972,20 +1113,25 @@ var file_perkvpb_common_proto_goTypes = []any{
 	(*Error)(nil),                // 9: perkv.cluster.Error
 	(*LogPositions)(nil),         // 10: perkv.cluster.LogPositions
 	(*MetaPositionsRequest)(nil), // 11: perkv.cluster.MetaPositionsRequest
+	(*EntryId)(nil),              // 12: perkv.cluster.EntryId
+	(*ResumptionRecord)(nil),     // 13: perkv.cluster.ResumptionRecord
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
-	2, // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
-	3, // 1: perkv.cluster.RangeRoute.range:type_name -> perkv.cluster.RangeDescriptor
-	5, // 2: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
-	0, // 3: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
-	4, // 4: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
-	7, // 5: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
-	7, // 6: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
+	3,  // 1: perkv.cluster.RangeRoute.range:type_name -> perkv.cluster.RangeDescriptor
+	5,  // 2: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
+	0,  // 3: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
+	4,  // 4: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
+	7,  // 5: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
+	12, // 6: perkv.cluster.LogPositions.witnessed_entry:type_name -> perkv.cluster.EntryId
+	7,  // 7: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
+	12, // 8: perkv.cluster.MetaPositionsRequest.witnessed_entry:type_name -> perkv.cluster.EntryId
+	12, // 9: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -999,7 +1145,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1441,6 +1441,7 @@ type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"` // The caller, or 0.
 	NeedsLoggedState bool                   `protobuf:"varint,20,opt,name=needs_logged_state,json=needsLoggedState,proto3" json:"needs_logged_state,omitempty"`
+	IsDiskStale      bool                   `protobuf:"varint,21,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1489,6 +1490,13 @@ func (x *ProbeMemberRequest) GetNeedsLoggedState() bool {
 	return false
 }
 
+func (x *ProbeMemberRequest) GetIsDiskStale() bool {
+	if x != nil {
+		return x.IsDiskStale
+	}
+	return false
+}
+
 type ProbeMemberResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Member            *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
@@ -1506,6 +1514,10 @@ type ProbeMemberResponse struct {
 	LoggedState       *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                      // The membership, nodes and positions at the end of the receiver's log.
 	FormerNodeIds     []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`      // Ids that the receiver has retired. They never vote again.
 	Wait              string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                       // Names the absent member that this one waits for after its restart, if any.
+	IsDiskStale       bool                   `protobuf:"varint,40,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`                   // The receiver has found its disk old or corrupt, and has yet to retire or resume its id.
+	// The remaining fields answer a request with is_disk_stale.
+	IsLeaderConfirmed bool     `protobuf:"varint,41,opt,name=is_leader_confirmed,json=isLeaderConfirmed,proto3" json:"is_leader_confirmed,omitempty"`
+	LastEntry         *EntryId `protobuf:"bytes,42,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // Absent unless the receiver has verified its disk.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1643,6 +1655,27 @@ func (x *ProbeMemberResponse) GetWait() string {
 		return x.Wait
 	}
 	return ""
+}
+
+func (x *ProbeMemberResponse) GetIsDiskStale() bool {
+	if x != nil {
+		return x.IsDiskStale
+	}
+	return false
+}
+
+func (x *ProbeMemberResponse) GetIsLeaderConfirmed() bool {
+	if x != nil {
+		return x.IsLeaderConfirmed
+	}
+	return false
+}
+
+func (x *ProbeMemberResponse) GetLastEntry() *EntryId {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
 }
 
 type JoinClusterResponse struct {
@@ -1825,10 +1858,11 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x12\x1a\n" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
 	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnessesB\t\n" +
-	"\acommand\"[\n" +
+	"\acommand\"\x7f\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\"\xac\x05\n" +
+	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\x12\"\n" +
+	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\"\xb7\x06\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1848,7 +1882,11 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10store_latency_us\x18F \x01(\rR\x0estoreLatencyUs\x12;\n" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\x12&\n" +
 	"\x0fformer_node_ids\x18& \x03(\rR\rformerNodeIds\x12\x12\n" +
-	"\x04wait\x18' \x01(\tR\x04wait\"\x81\x01\n" +
+	"\x04wait\x18' \x01(\tR\x04wait\x12\"\n" +
+	"\ris_disk_stale\x18( \x01(\bR\visDiskStale\x12.\n" +
+	"\x13is_leader_confirmed\x18) \x01(\bR\x11isLeaderConfirmed\x125\n" +
+	"\n" +
+	"last_entry\x18* \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
@@ -1900,6 +1938,7 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*FenceRecord)(nil),         // 22: perkv.cluster.FenceRecord
 	(*UpdateFencesRequest)(nil), // 23: perkv.cluster.UpdateFencesRequest
 	(*GetClusterResponse)(nil),  // 24: perkv.cluster.GetClusterResponse
+	(*EntryId)(nil),             // 25: perkv.cluster.EntryId
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -1939,12 +1978,13 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	1,  // 34: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
 	20, // 35: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
 	10, // 36: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	2,  // 37: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 37: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	2,  // 38: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }

@@ -293,7 +293,8 @@ type RaftLogEnd struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	CampaignTerm  uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
-	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`                          // The last that the replica has applied. A fence omits it.
+	CurrentTerm   uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
+	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"` // The last that the replica has applied. A fence omits it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +360,13 @@ func (x *RaftLogEnd) GetIndex() uint64 {
 func (x *RaftLogEnd) GetCampaignTerm() uint64 {
 	if x != nil {
 		return x.CampaignTerm
+	}
+	return 0
+}
+
+func (x *RaftLogEnd) GetCurrentTerm() uint64 {
+	if x != nil {
+		return x.CurrentTerm
 	}
 	return 0
 }
@@ -648,7 +656,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
 	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xd0\x01\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xf3\x01\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
@@ -656,7 +664,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12#\n" +
-	"\rcampaign_term\x18\x05 \x01(\x04R\fcampaignTerm\x129\n" +
+	"\rcampaign_term\x18\x05 \x01(\x04R\fcampaignTerm\x12!\n" +
+	"\fcurrent_term\x18\x14 \x01(\x04R\vcurrentTerm\x129\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
 	"membership\"\xd3\x01\n" +

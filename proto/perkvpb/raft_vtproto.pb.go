@@ -104,6 +104,7 @@ func (m *RaftLogEnd) CloneVT() *RaftLogEnd {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.CampaignTerm = m.CampaignTerm
+	r.CurrentTerm = m.CurrentTerm
 	r.Membership = m.Membership.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -326,6 +327,9 @@ func (this *RaftLogEnd) EqualVT(that *RaftLogEnd) bool {
 		return false
 	}
 	if !this.Membership.EqualVT(that.Membership) {
+		return false
+	}
+	if this.CurrentTerm != that.CurrentTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -742,6 +746,13 @@ func (m *RaftLogEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CurrentTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Membership != nil {
 		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1121,6 +1132,9 @@ func (m *RaftLogEnd) SizeVT() (n int) {
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CurrentTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1974,6 +1988,25 @@ func (m *RaftLogEnd) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentTerm", wireType)
+			}
+			m.CurrentTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3276,6 +3309,25 @@ func (m *RaftLogEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentTerm", wireType)
+			}
+			m.CurrentTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,7 @@ func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
 					n.CutPower(0)
 				}
 				s.RequireDuration(3*time.Second, func() { s.SetValues("without the zone", "a") })
-				time.Sleep(4 * time.Second) // The zone's stores count as down.
+				time.Sleep(2 * time.Second)
 				member := s.ListMetaMembers()[1]
 				s.Require(errors.Join(member.Stop(), member.Start()))
 				s.RequireDuration(5*time.Second, func() { s.SetValues("after a restart", "a") })
@@ -125,16 +125,25 @@ func createReportHold(s *scenario.Scenario) {
 	s.Require(s.Client.CreateHold(s.Context, "report", client.Timestamp(s.GetTimestamp()), time.Hour))
 }
 
-// requireWaitForHolder checks that meta waits for holder, starts it and stores, and checks the hold of createReportHold.
-func requireWaitForHolder(s *scenario.Scenario, holder *testcluster.Node, stores ...*testcluster.Node) {
+func requireNoMetaLeader(s *scenario.Scenario) {
 	s.T.Helper()
 	if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil {
 		s.T.Fatalf("meta has a leader with holds=%v: expected none without the holder", status.Holds)
 	}
+}
+
+// requireWaitForHolder checks that meta waits for holder, starts it and stores, and checks the hold of createReportHold.
+func requireWaitForHolder(s *scenario.Scenario, holder *testcluster.Node, stores ...*testcluster.Node) {
+	s.T.Helper()
+	requireNoMetaLeader(s)
 	if err := scenario.ExcludeNodes(s.ListMetaMembers(), holder)[0].CheckHealth(); !strings.Contains(fmt.Sprint(err), "declare-lost") {
 		s.T.Errorf("error=%v: expected the command that ends the wait", err)
 	}
 	s.RestartNodes(append(stores, holder)...)
+	waitForReportHold(s)
+}
+
+func waitForReportHold(s *scenario.Scenario) {
 	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
 		return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
 	})
@@ -237,5 +246,46 @@ func TestMetaImageFromAMembersAbsenceNeedsMostStores(t *testing.T) {
 			t.Errorf("meta has a leader with holds=%v: expected none without the holder", status.Holds)
 		}
 		s.RestartNodes(holder, stores[1], stores[2])
+	})
+}
+
+func TestGracefullyStoppedClusterStartsWithoutOneMember(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		followers := scenario.ExcludeNodes(s.ListMetaMembers(), leader)
+		for _, n := range append(slices.Concat(s.ListStores(), followers), leader) {
+			s.Require(n.Stop())
+			time.Sleep(250 * time.Millisecond)
+		}
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), followers[0])...)
+		s.RequireDuration(8*time.Second, s.CheckValues)
+		s.Require(followers[0].Start())
+	})
+}
+
+func TestMemberThatOnlyTheLogListsCanBeDeclaredLost(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		members := s.ListMetaMembers()
+		members[2].WipeDisk()
+		s.Require(members[2].Start())
+		s.Require(s.WaitUntilHealthy(s.Context))
+		newID := s.FindNodeID(members[2])
+		time.Sleep(time.Second) // Every log records the commit of the new membership.
+		for _, n := range s.ListNodes() {
+			n.CutPower(0)
+		}
+		s.RestartNodes(members[:2]...)
+		requireNoMetaLeader(s)
+		cluster := &pb.GetClusterResponse{} // The command resolves its argument in this list.
+		peer := s.Admin.Pool.GetPeer(members[0].Address, transport.LaneRequest)
+		s.Require(peer.Call(s.Context, transport.MethodGetCluster, &pb.Empty{}, cluster, time.Second))
+		if !slices.ContainsFunc(cluster.Members, func(member *pb.NodeAddress) bool { return member.NodeId == newID }) {
+			t.Fatalf("members=%v: expected node_id=%d", cluster.Members, newID)
+		}
+		s.Require((&admin.Session{Connection: s.Admin}).DeclareMemberLost(s.Context, newID))
+		s.Require(retry.WaitUntil(s.Context, members[0].CheckHealth))
+		s.RestartNodes(append(s.ListStores(), members[2])...)
 	})
 }

@@ -27,8 +27,17 @@ func (s State) GetWitnessQuorum(witnessCount int) int {
 	return min(max(int(s.GetSettings().GetReplicaCount())/2, witnessCount/3)+1, witnessCount)
 }
 
-// IntersectsWitnessQuorums reports whether isSelected holds for a store of every quorum of either set.
-func (s State) IntersectsWitnessQuorums(isSelected func(kv.NodeID) bool) bool {
+// HasIntactWitnesses reports whether each quorum of the witnesses includes an intact one that has answered. A store that
+// awaits its registration may have been rolled back with a member, but a whole quorum has not. The registration of any other
+// store either preceded the rollback, or has made every earlier entry witnessed again. The result is false without
+// witnesses, because an old disk may predate the first.
+func (s State) HasIntactWitnesses(hasAnswered, isRegistered func(kv.NodeID) bool) bool {
+	nodeIDs := s.ListWitnesses()
+	return len(nodeIDs) > 0 && (len(slices.DeleteFunc(nodeIDs, hasAnswered)) == 0 || s.intersectsWitnessQuorums(isRegistered))
+}
+
+// intersectsWitnessQuorums reports whether isSelected holds for a store of every quorum of either set.
+func (s State) intersectsWitnessQuorums(isSelected func(kv.NodeID) bool) bool {
 	currentIDs, nextIDs := s.ListWitnessSets()
 	for _, nodeIDs := range [][]kv.NodeID{currentIDs, nextIDs} {
 		if len(nodeIDs) > 0 && len(slices.DeleteFunc(nodeIDs, isSelected)) >= s.GetWitnessQuorum(len(nodeIDs)) {

@@ -1,0 +1,141 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A member with an old or corrupt disk takes no part in Raft, but retires its id only once a quorum has confirmed a leader
+// without it. If the intact members are no quorum, a member with an old disk resumes its id instead, provided that the
+// witnesses prove that an intact member has every acknowledged entry. It then votes only for logs as recent as that one.
+
+const (
+	resumptionFileName = "resumption"
+	// The margins exceed whatever the lost disk did after its last recorded position.
+	incarnationMargin = 1 << 16
+	sequenceMargin    = 1 << 40
+)
+
+// waitForStaleDiskOutcome returns nil if the member must retire its id, and otherwise the record under which it resumes.
+func (s *Server) waitForStaleDiskOutcome(ctx context.Context, cause error) (*pb.ResumptionRecord, error) {
+	identity := s.directory.GetIdentity()
+	s.isDiskStale.Store(true)
+	defer s.isDiskStale.Store(false)
+	s.setIdleReason(fmt.Sprintf("the disk of meta member node_id=%d is old or corrupt, and the other members have no leader: "+
+		"start every member and store, or restore this member's newest data directory: %v", identity.NodeID, cause))
+	for {
+		answers := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
+		intact := slices.DeleteFunc(slices.Clone(answers), func(p probe) bool { return p.GetGenesis().GetClusterId() != identity.ClusterID })
+		if slices.ContainsFunc(intact, probe.GetIsLeaderConfirmed) {
+			return nil, nil
+		}
+		for _, answer := range intact {
+			for _, peer := range answer.Cluster.GetMembers() {
+				if !slices.Contains(s.formerPeerAddresses, peer.Address) {
+					s.formerPeerAddresses = append(s.formerPeerAddresses, peer.Address)
+				}
+			}
+		}
+		if errors.Is(cause, multiraft.ErrRolledBack) && len(intact) > 0 && !slices.ContainsFunc(intact, probe.GetIsLeader) {
+			if record := s.proveResumption(ctx, answers, intact); record != nil {
+				return record, nil
+			}
+		}
+		if err := retry.Sleep(ctx, probeInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// proveResumption returns nil unless the group needs this member, and the longest intact log has every acknowledged entry.
+func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *pb.ResumptionRecord {
+	nodeID := s.directory.GetIdentity().NodeID
+	holder := slices.MaxFunc(intact, func(a, b probe) int { return kv.CompareEntries(a.LastEntry, b.LastEntry) })
+	logged := state.State{MetaState: holder.LoggedState}
+	if holder.LastEntry == nil || !isVoter(logged.GetMembership(), nodeID) ||
+		hasVoterQuorum(logged.Membership, func(id kv.NodeID) bool { return hasAnswerFrom(intact, id) }) {
+		return nil
+	}
+	for record := range logged.ListMembers() {
+		if record.NodeId != nodeID && isVoter(logged.Membership, record.NodeId) &&
+			!slices.ContainsFunc(answers, func(p probe) bool { return p.address == record.Address && p.err == nil }) {
+			return nil // That voter may be intact.
+		}
+	}
+	stores, positions := s.queryWitnesses(ctx, logged), holder.CallerPositions
+	if !logged.HasIntactWitnesses(func(id kv.NodeID) bool { return stores[id] != nil },
+		func(id kv.NodeID) bool { return stores[id].GetIsRegistered() }) {
+		return nil
+	}
+	for _, answer := range stores {
+		if kv.CompareEntries(holder.LastEntry, answer.GetWitnessedEntry()) < 0 {
+			return nil
+		}
+		positions = append(positions, answer.GetPositions()...)
+	}
+	record := &pb.ResumptionRecord{VoteFloor: holder.LastEntry}
+	for _, position := range positions {
+		if position.NodeId == nodeID {
+			record.IncarnationOffset = max(record.IncarnationOffset, position.Incarnation+incarnationMargin)
+			record.SequenceOffset = max(record.SequenceOffset, position.Sequence+sequenceMargin)
+		}
+	}
+	return record
+}
+
+// queryWitnesses returns the answer of each witness, or nil for a failed call.
+func (s *Server) queryWitnesses(ctx context.Context, logged state.State) map[kv.NodeID]*pb.LogPositions {
+	nodeIDs := logged.ListWitnesses()
+	responses := make([]*pb.LogPositions, len(nodeIDs))
+	var calls sync.WaitGroup
+	for index, nodeID := range nodeIDs {
+		calls.Go(func() { responses[index], _ = s.callWitness(ctx, logged.GetNode(nodeID), nil) })
+	}
+	calls.Wait()
+	answers := map[kv.NodeID]*pb.LogPositions{}
+	for index, nodeID := range nodeIDs {
+		answers[nodeID] = responses[index]
+	}
+	return answers
+}
+
+// answerStaleMember adds to response what waitForStaleDiskOutcome needs.
+func (m *member) answerStaleMember(ctx context.Context, response *pb.ProbeMemberResponse) {
+	if l := m.leader.Load(); l != nil {
+		response.IsLeaderConfirmed = waitForCallback(ctx, l.ConfirmLeadership) == nil
+	}
+	if m.isStarted.Load() {
+		response.LoggedState, response.LastEntry = m.describeLoggedState(), m.host.GetLastEntry(groupID)
+	}
+}
+
+func (s *Server) saveResumption(record *pb.ResumptionRecord) error {
+	content, err := record.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return s.directory.WriteFile(resumptionFileName, content)
+}
+
+// loadResumption returns nil if the id has never resumed. Without its record, a resumed disk is found old again.
+func (s *Server) loadResumption() (*pb.ResumptionRecord, error) {
+	content, err := s.directory.ReadFile(resumptionFileName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datadir.ErrCorrupt) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	record := &pb.ResumptionRecord{}
+	return record, record.UnmarshalVT(content)
+}

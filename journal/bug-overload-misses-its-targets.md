@@ -5,5 +5,8 @@
   exceeds its 100 ms for the slowest read with 5 stores at 4,000 transfers/s.
 - **Repeated** once each, on 12 vCPUs that other jobs saturated. The overload committed 77% of the peak. The slowest reads took 208 and 239 ms
   with orphaned locks, and 194 and 244 ms without. The closed loop also failed, at 55% of its rate.
+- **Repeated** three times each with 3 stores on 8 vCPUs of a shared machine. The overload committed 99, 63 and 114% of the peak, and the second run
+  recovered late. Orphaned locks missed one limit in each run: twice the read p99 (6.7 against 2.9 ms, 5.8 against 2.1), once the closed loop (85%).
+  The p99 without them varied from 2.1 to 6.3 ms.
 - **Cause:** the slow reads do not come from orphaned locks. The other misses are unexplained; those runs cannot separate them from the other jobs.
-- **Fix:** not attempted.
+- **Fix:** not attempted. Both tests are expected failures.

@@ -8,6 +8,9 @@
   their own. The first 4 MiB of each stream are exempt, so a client with small requests never waits for another.
 - **A flaky first test:** on a busy machine, a small transaction beside those requests outlasted its TTL in 2 of 20 runs. The front end now
   estimates large requests one at a time, and the test encodes its request once.
+- **A regression,** found by a model-run test: a compressed message reserves the maximum size, so two slow ones blocked a third client for 8 s.
+  They now share 64 MiB chunk by chunk, and beyond that wait for each other outside the queue
+  (`TestWaitingCompressedMessageDelaysNoSmallerOne`).
 - **Not changed:** requests to the PD and etcd services, which carry no rows, are bounded only singly.
 - **Cost:** a large unary request can get `ResourceExhausted`. Large writes of different clients wait for each other, also for those
   to an unavailable range, until these reach `--timeout`.

@@ -36,10 +36,14 @@ func TestJSONRefusesBase64WithTrailingBits(t *testing.T) {
 
 func TestJSONRefusesANullMinimum(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
-		response, err := h.httpClient.Post("http://"+gatewayAddress+pb.GatewayExecuteBatchProcedure, "application/json",
-			strings.NewReader(`{"operations": [{"key": "YQ==", "addInt64": {"delta": -500, "minimum" : null}}]}`))
-		requireSuccess(t, err)
-		response.Body.Close()
-		h.requireValue(&pb.GetValuesRequest{}, "a", "absent")
+		for _, fields := range []string{
+			`"addInt64": {"delta": -500, "minimum" : null}`, `"addInt64": {"delta": null}`,
+		} {
+			response, err := h.httpClient.Post("http://"+gatewayAddress+pb.GatewayExecuteBatchProcedure, "application/json",
+				strings.NewReader(`{"operations": [{"key": "YQ==", `+fields+`}]}`))
+			requireSuccess(t, err)
+			response.Body.Close()
+			h.requireValue(&pb.GetValuesRequest{}, "a", "absent")
+		}
 	})
 }

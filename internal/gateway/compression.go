@@ -1,19 +1,27 @@
 package gateway
 
 import (
+	"bufio"
 	"compress/flate"
 	"compress/gzip"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 
 	"google.golang.org/grpc/stats"
 )
 
 // This file finds the transactions of a compressed request, which the gateway always refuses (invariant 4).
 
-const gzipEncoding = "gzip"
+const (
+	gzipEncoding = "gzip"
+	gzipPrefix   = "\x1f\x8b"
+)
+
+var opaqueEncodings = []string{"br", "compress", "deflate", "lz4", "snappy", "zstd"}
 
 var errCompressed = errors.New("the request is compressed: expected no compression")
 
@@ -44,10 +52,13 @@ func (f *transactionFinder) searchCompressedBody(request *http.Request) (isCompr
 			return true
 		}
 	}
-	if encoding == gzipEncoding {
-		f.searchGzip(request.Body)
-	} else {
+	body := bufio.NewReader(request.Body)
+	if prefix, _ := body.Peek(len(gzipPrefix)); string(prefix) == gzipPrefix {
+		f.searchGzip(body)
+	} else if slices.Contains(opaqueEncodings, strings.ToLower(encoding)) {
 		f.unreadableEncoding = encoding
+	} else { // A wrong label, such as a character set.
+		_, _ = io.Copy(f, body)
 	}
 	return true
 }

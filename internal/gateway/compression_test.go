@@ -1,9 +1,13 @@
 package gateway_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"compress/zlib"
 	"errors"
+	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -68,6 +72,36 @@ func TestCompressedRequestRollsBackItsTransaction(t *testing.T) {
 					}
 				}
 			}
+		}
+	})
+}
+
+func TestReadableRequestWithAnEncodingRollsBackOnlyItsTransaction(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		for _, test := range []struct {
+			encoding, origin string
+			isCompressed     bool
+		}{{"GZIP", "", true}, {"gzip", "", false}, {"UTF-8", "", false}, {"gzip", "http://example.test", true}} {
+			unrelated, id := h.beginWithMutations(), h.beginWithMutations(newSetMutation("debit", "1")).TransactionId
+			content := fmt.Sprintf(`{"transactionId": %q%s}`, id, strings.Repeat(" ", 1000))
+			body := bytes.NewBufferString(content)
+			if test.isCompressed {
+				body.Reset()
+				writer := gzip.NewWriter(body)
+				_, err := io.WriteString(writer, content)
+				requireSuccess(t, errors.Join(err, writer.Close()))
+			}
+			request, err := http.NewRequest(http.MethodPost, "http://"+gatewayAddress+pb.GatewayBufferMutationsProcedure, body)
+			requireSuccess(t, err)
+			request.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {test.encoding}}
+			if test.origin != "" {
+				request.Header.Set("Origin", test.origin)
+			}
+			response, err := h.httpClient.Do(request)
+			requireSuccess(t, err)
+			response.Body.Close()
+			h.requireRolledBack(fmt.Sprint(test), id)
+			requireSuccess(t, h.commitWithMutations(unrelated.TransactionId))
 		}
 	})
 }

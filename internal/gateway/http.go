@@ -70,8 +70,9 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}
 			defer refusal.abortIfRefused() // A gRPC error may consist of headers alone.
 			writer, ctx = refusal, context.WithValue(ctx, refusalWriterKey{}, refusal)
-			// A web page may end only a transaction whose id it knows.
-			if !errors.Is(err, client.ErrPermissionDenied) && finder.searchCompressedBody(request) {
+			if isCompressed := finder.searchCompressedBody(request); errors.Is(err, client.ErrPermissionDenied) {
+				finder.unreadableEncoding = "" // A web page may end only a transaction whose id it knows.
+			} else if isCompressed {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnimplemented, errCompressed))
 				return
 			}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -27,7 +26,10 @@ var getBytesFieldNames = sync.OnceValue(func() map[string]bool {
 	return names
 })
 
-// checkJSONFields refuses what protojson would discard: a null minimum, and the trailing bits of a bytes field, without
+// nonNullFieldNames are the amounts whose omission changes a payment.
+var nonNullFieldNames = map[string]bool{"minimum": true, "delta": true}
+
+// checkJSONFields refuses what protojson would discard: some null fields, and the trailing bits of a bytes field, without
 // which "user01" and "user02" are one key. data is valid JSON.
 func checkJSONFields(data []byte) error {
 	var fieldName []byte
@@ -37,8 +39,8 @@ func checkJSONFields(data []byte) error {
 		case !isFound:
 			return nil
 		case len(data) > 0 && data[0] == ':':
-			if fieldName = text; string(text) == "minimum" && bytes.HasPrefix(bytes.TrimSpace(data[1:]), []byte("null")) {
-				return errors.New("minimum is null: expected an integer, or no such field")
+			if fieldName = text; nonNullFieldNames[string(text)] && bytes.HasPrefix(bytes.TrimSpace(data[1:]), []byte("null")) {
+				return fmt.Errorf("%s is null: expected a value, or no such field", text)
 			}
 		case getBytesFieldNames()[string(fieldName)] && hasTrailingBits(text):
 			return fmt.Errorf("%s=%.64q has trailing bits that are not zero: expected base64", fieldName, text)

@@ -17,6 +17,7 @@ const (
 	// with those of other streams, and maxMessageSize for the overhead of their decoding.
 	streamAllowanceSize = 4 << 20
 	maxStreamedSize     = 384 << 20
+	maxGrowingSize      = 64 << 20 // The part of it that messages of unknown size take chunk by chunk, without waiting.
 )
 
 // requestCharge is the memory of one message. The calls of chargeContent precede the one of chargeDecoding.
@@ -40,15 +41,27 @@ func (c unaryCharge) chargeDecoding(_ context.Context, size int) error {
 }
 
 // streamBudget is the memory of the messages of one stream. Only allowance is its own.
-type streamBudget struct{ allowance, content, decoding *semaphore.Weighted }
+type streamBudget struct {
+	allowance, growing, content, decoding *semaphore.Weighted
+	// partialSlot admits one message of unknown size to content. A second would block that queue for all others.
+	partialSlot *semaphore.Weighted
+}
+
+func newStreamBudget() streamBudget {
+	return streamBudget{
+		content: semaphore.NewWeighted(maxStreamedSize - maxGrowingSize), decoding: semaphore.NewWeighted(maxMessageSize),
+		growing: semaphore.NewWeighted(maxGrowingSize), partialSlot: semaphore.NewWeighted(1),
+	}
+}
 
 // streamCharge waits, because a refusal would fail every command of the stream. It acquires content at most once, and
 // before decoding, so the waits cannot deadlock.
 type streamCharge struct {
-	budget                                   *streamBudget
-	allowanceSize, contentSize, decodingSize int64
-	unusedSize                               int64        // The part of contentSize for further partial charges.
-	commandCount                             atomic.Int64 // References other than that of the receiver.
+	budget                                                *streamBudget
+	allowanceSize, growingSize, contentSize, decodingSize int64
+	unusedSize                                            int64 // The part of contentSize for further partial charges.
+	hasPartialSlot                                        bool
+	commandCount                                          atomic.Int64 // References other than that of the receiver.
 }
 
 func (c *streamCharge) chargeAllowance(size int) (isCharged bool) {
@@ -63,9 +76,16 @@ func (c *streamCharge) chargeContent(ctx context.Context, size int, isPartial bo
 		if c.chargeAllowance(size) {
 			return nil
 		}
+		if isPartial && c.budget.growing.TryAcquire(int64(size)) {
+			c.growingSize += int64(size)
+			return nil
+		}
 		acquiredSize := int64(size)
 		if isPartial {
-			acquiredSize = maxMessageSize + receiveChunkSize
+			if err := c.budget.partialSlot.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			acquiredSize, c.hasPartialSlot = maxMessageSize+receiveChunkSize, true
 		}
 		if err := c.budget.content.Acquire(ctx, acquiredSize); err != nil {
 			return err
@@ -81,6 +101,7 @@ func (c *streamCharge) chargeDecoding(ctx context.Context, size int) error {
 		c.budget.content.Release(c.unusedSize)
 		c.contentSize -= c.unusedSize
 	}
+	c.releasePartialSlot()
 	if c.chargeAllowance(size) {
 		return nil
 	}
@@ -95,7 +116,16 @@ func (c *streamCharge) chargeDecoding(ctx context.Context, size int) error {
 func (c *streamCharge) releaseReference() {
 	if c.commandCount.Add(-1) < 0 {
 		c.budget.allowance.Release(c.allowanceSize)
+		c.budget.growing.Release(c.growingSize)
 		c.budget.content.Release(c.contentSize)
 		c.budget.decoding.Release(c.decodingSize)
+		c.releasePartialSlot()
+	}
+}
+
+func (c *streamCharge) releasePartialSlot() {
+	if c.hasPartialSlot {
+		c.hasPartialSlot = false
+		c.budget.partialSlot.Release(1)
 	}
 }

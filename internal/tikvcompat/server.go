@@ -62,7 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	store := &storeService{
 		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()}, inspectionSlot: semaphore.NewWeighted(1),
 		readBudget: coordinator.ReadBudget{Limit: maxReadSize}, unaryBudget: coordinator.ReadBudget{Limit: maxUnarySize},
-		streamBudget: streamBudget{content: semaphore.NewWeighted(maxStreamedSize), decoding: semaphore.NewWeighted(maxMessageSize)},
+		streamBudget: newStreamBudget(),
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: messageCodec{}, Budget: &store.readBudget}),

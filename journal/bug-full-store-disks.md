@@ -29,10 +29,12 @@
   one reserve earlier on the other disks. A store reads its disk usage ten times a second. Disks below 20 GiB have a shorter
   log and about 640 tables. The heartbeat has a new field.
 - **Remaining:** [a store that has fallen behind can stay full](bug-lagging-store-stays-full.md). The fix also breaks two promises:
-  - Writes do not continue with one full disk if the others have less than twice their reserve. The alternative is the fourth failed attempt
-    above, which costs a replica. `TestWritesContinueWithOneFullAndTwoLowDisks` is the expected failure.
-  - Deletes on full disks fail once they have taken about half of the reserve, until GC has run. A delete takes space while snapshots may
-    read the row, so some limit is unavoidable. `TestDeletesContinueOnFullDisksBeforeGC` is the expected failure.
+  - One full disk [stops writes to large ranges](bug-one-full-disk-stops-writes.md) if the others have less than twice their reserve.
+  - Deletes on full disks fail once they have taken about half of the reserve, until GC has run. No fix can remove the limit: until the safe
+    point passes a delete, snapshots must read the old row, so nothing may be freed, and the delete's key and timestamp must be durable.
+    Each delete thus takes space, and the free space is finite. Only the size of the limit is a choice. Without the refusal, the expected
+    failure `TestDeletesContinueOnFullDisksBeforeGC` passed, but a range became unavailable in
+    `TestFullFollowersStopWritesAndDeletesFreeTheirSpace` (one run of each).
 - **Test:** `TestFullFollowersStopWritesAndDeletesFreeTheirSpace`, `TestOneFullFollowerKeepsItsReserveAndCatchesUp`,
   `TestConcurrentLargeWritesLeaveRoomForDeletes`, `TestDiskThatRefusesFilesCountsAsFull`, `TestNodesWaitForDiskSpaceInsteadOfExiting`,
   `TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace`, `TestDiskWithoutInodesIsFullUntilSomeAreFreed`,

@@ -12,9 +12,10 @@
 - **Still open:** old tables are freed only after a snapshot and a compaction have been written beside them.
   - After a third of the rows was deleted, a real store of 200 MiB stayed full in 1 of 6 runs (2 of 6 before the fix).
     `TestPartialDeletesOfALargeRangeFreeACriticalFollower` is the expected failure.
-  - With disks of 300 MiB and all rows deleted, a store was still full after 60 s in 3 of 8 runs.
-    Probably its compaction of level 0 did not fit. No test shows this form.
+  - Admitting a snapshot with less than twice its size available did not help: in that test it has 600 KB, and the disk 503 KB.
+    The store would have to delete its replica before it has the new one. That gives up a copy, and was not tried.
   - Excising a range from the tables would need no space, but creates virtual tables, with which the repair of damaged tables is untested.
 - **Tests:** `TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained`, `TestDeletesFreeACriticalFollowerThatMissedTheCommit`,
   `TestCriticalFollowerTakesOnlySnapshotsThatFreeSpace`. `TestOneFullFollowerFreesItsSpaceAfterDeletes` and
-  `TestConcurrentLargeWritesLeaveRoomForDeletes` remain expected failures, because they can meet the open forms.
+  `TestConcurrentLargeWritesLeaveRoomForDeletes` passed 212 and 200 runs after
+  [level 0 was limited](bug-level-0-exceeds-reserve.md), and are no longer expected failures.

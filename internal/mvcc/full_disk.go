@@ -36,6 +36,10 @@ func (c *Config) limitCompactions(options *pebble.Options) {
 	options.MaxManifestFileSize = max(c.ReserveSize/reserveTableCount, minTableSize)
 	options.FlushSplitBytes = 2 * options.TargetFileSizes[0]
 	options.LBaseMaxBytes = min(options.LBaseMaxBytes, max(c.ReserveSize/reserveBaseLevelCount, minTableSize))
+	// Pebble does not limit the size of level 0, and tables of ascending keys add no sublevel. Once tombstones overlap them,
+	// they can only be compacted together.
+	tableCount := max(c.ReserveSize/options.TargetFileSizes[0], reserveTableCount) / reserveBaseLevelCount
+	options.L0CompactionFileThreshold = min(options.L0CompactionFileThreshold, int(tableCount))
 }
 
 // listCompactionBounds returns the ascending bounds of the parts in which to compact [lower, upper]. There is one part

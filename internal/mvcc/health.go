@@ -24,7 +24,7 @@ import (
 const (
 	// retryDelay spaces Pebble's retries of a failed flush, compaction or read of table statistics, which have no backoff.
 	retryDelay = 500 * time.Millisecond
-	// diskFullDuration is how long the disk counts as full after a write found no space.
+	// diskFullDuration is how long after a write that found no space another is not logged.
 	diskFullDuration = 3 * retryDelay
 	// iteratorLifetime is the usual duration of a garbage collection pass, whose iterator keeps a flushed memtable in use.
 	iteratorLifetime = 3 * time.Second
@@ -43,6 +43,9 @@ type healthMonitor struct {
 	failure   atomic.Pointer[error]
 	failed    chan struct{} // Closed once failure is set.
 	isClosing atomic.Bool   // See Engine.BeginClose.
+
+	// A flush or a compaction has found no space, so the next one of its kind waits for retryDelay.
+	isFlushDelayDue, isCompactionDelayDue atomic.Bool
 
 	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
 	flushMutex     sync.Mutex
@@ -107,7 +110,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 		},
 		FlushBegin:    h.handleFlushBegin,
 		FlushEnd:      h.handleFlushEnd,
-		CompactionEnd: func(pebble.CompactionInfo) { syncutil.SendSignal(h.metricsChanged) },
+		CompactionEnd: h.handleCompactionEnd,
 		TableIngested: func(pebble.TableIngestInfo) { syncutil.SendSignal(h.metricsChanged) },
 	}
 }
@@ -121,6 +124,13 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 		}
 	default:
 		h.reportFailure(classifyError(err))
+	}
+}
+
+func (h *healthMonitor) handleCompactionEnd(info pebble.CompactionInfo) {
+	syncutil.SendSignal(h.metricsChanged)
+	if fsutil.IsOutOfSpace(info.Err) {
+		h.isCompactionDelayDue.Store(true)
 	}
 }
 
@@ -138,6 +148,7 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 	defer h.flushMutex.Unlock()
 	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
+		h.isFlushDelayDue.Store(true)
 		close(h.flushDiskFull)
 		h.flushDiskFull = make(chan struct{})
 	}
@@ -212,9 +223,9 @@ func (h *healthMonitor) runSampler(db *pebble.DB, onSample func(*pebble.Metrics)
 	}
 }
 
-// delayRetry sleeps if the previous background write failed, and returns the engine's failure.
-func (h *healthMonitor) delayRetry() error {
-	if h.lastDiskFull.Load() != nil || h.getFailure() != nil {
+// delayRetry sleeps if isRetry is set or the engine has failed, and returns the engine's failure.
+func (h *healthMonitor) delayRetry(isRetry bool) error {
+	if isRetry || h.getFailure() != nil {
 		_ = retry.Sleep(h.lifetime, retryDelay)
 	}
 	return h.getFailure()
@@ -222,11 +233,14 @@ func (h *healthMonitor) delayRetry() error {
 
 // admitTableRead returns the engine's failure, after a delay. Pebble's collector of table statistics starts again at
 // once after any error. It cannot be delayed in BackgroundError, which flushes and compactions call under Pebble's mutex.
-func (h *healthMonitor) admitTableRead() error {
-	if h.getFailure() == nil {
-		return nil
+func (h *healthMonitor) admitTableRead() error { return h.delayRetry(false) }
+
+// admitTableWrite delays only the first table of a retry. A failed compaction delays no flush, whose tombstones it may need.
+func (h *healthMonitor) admitTableWrite(category vfs.DiskWriteCategory) error {
+	if category == fsutil.FlushCategory {
+		return h.delayRetry(h.isFlushDelayDue.Swap(false))
 	}
-	return h.delayRetry()
+	return h.delayRetry(h.isCompactionDelayDue.Swap(false))
 }
 
 // guardedFS delays Pebble's retries, and freezes its files after a failure. A manifest record whose sync failed may
@@ -252,7 +266,7 @@ func isTableFile(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if isTableFile(name) {
-		switch err := g.health.delayRetry(); {
+		switch err := g.health.admitTableWrite(category); {
 		case err == nil:
 			if file, err = g.FS.Create(name, category); err == nil && g.health.isBusy != nil {
 				file = &pacedFile{file, g.health.newPacer(), category == fsutil.FlushCategory}

@@ -35,8 +35,8 @@ type spaceBudget struct {
 	spentSize     atomic.Int64
 	uncheckedSize atomic.Int64  // Recent entries, which may be unwritten or unapplied. Each check halves it.
 	requestSize   atomic.Int64  // Of the running prewrites and loads.
-	isLow         atomic.Bool   // Less than twice the reserve is left.
-	lowThreshold  atomic.Uint64 // The available bytes below which isLow is set. Meta plans no copy into them.
+	isLow         atomic.Bool   // Less than twice the reserve is left, and a range may exceed half of the reserve.
+	lowThreshold  atomic.Uint64 // The available bytes below which the disk is low. Meta plans no copy into them.
 	collectedTS   atomic.Uint64 // Every replica has attempted to collect its garbage at this safe point.
 
 	// Only checkDiskSpace uses these.
@@ -90,7 +90,9 @@ func (s *store) checkDiskSpace() {
 	s.availableBytes.Store(availableBytes)
 	b.spendableSize.Store(s.directory.GetSpendableSize())
 	b.lowThreshold.Store(uint64(2*s.directory.GetReserveSize() + pendingSize))
-	b.isLow.Store(availableBytes < b.lowThreshold.Load())
+	// A full store that falls behind needs snapshots. If those are too large for the reserve, low disks stop the writes first.
+	hasLargeRanges := spendingFactor*int64(s.settings.GetRangeSizeBytes()) > s.directory.GetReserveSize()
+	b.isLow.Store(hasLargeRanges && availableBytes < b.lowThreshold.Load())
 	switch {
 	case !s.isDiskFull.Load() || b.exhaustedTS != 0 && s.mayRenewBudget():
 		b.spentSize.Store(0)

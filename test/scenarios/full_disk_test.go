@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/testcluster"
 )
@@ -21,14 +20,16 @@ const (
 	minAvailableSize = smallDiskSize / 20 / 10
 	keySize, rowSize = 64, 1024
 	pageRowCount     = 64
-
-	fullStoreBugDescription = "a full store that has fallen behind does not always free its space after deletes"
 )
 
 // runOnSmallDisks runs script on three stores with the given capacities, and with ranges of 512 KiB.
 func runOnSmallDisks(t *testing.T, capacities [3]uint64, script func(*scenario.Scenario)) {
+	runWithRangeSize(t, 512<<10, capacities, script)
+}
+
+func runWithRangeSize(t *testing.T, rangeSize uint64, capacities [3]uint64, script func(*scenario.Scenario)) {
 	config := newGCConfig()
-	config.StoreCount, config.Settings.RangeSizeBytes = 3, 512<<10
+	config.StoreCount, config.Settings.RangeSizeBytes = 3, rangeSize
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		for index, store := range s.ListStores() {
 			store.SetDiskCapacity(capacities[index])
@@ -137,20 +138,12 @@ func TestOneFullFollowerKeepsItsReserveAndCatchesUp(t *testing.T) {
 	})
 }
 
-// The bug is intermittent, so most runs log an unexpected pass.
 func TestOneFullFollowerFreesItsSpaceAfterDeletes(t *testing.T) {
-	var violation error
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		pageCount := changePagesUntilDiskFull(s, smallDiskSize/(pageRowCount*rowSize), false)
-		for page := 0; page < pageCount && violation == nil; page++ {
-			violation = changePage(s, page, true)
-		}
-		if violation == nil {
-			violation = checkStoresRecover(s)
-		}
-		s.T.SkipNow() // Omits the final checks, which require a healthy cluster.
+		deletePages(s, pageCount)
+		s.Require(checkStoresRecover(s))
 	})
-	knownbug.ExpectFailure(t, fullStoreBugDescription, violation)
 }
 
 // File creation fails although bytes are available, as without inodes or above a quota.
@@ -185,7 +178,6 @@ func TestNodesWaitForDiskSpaceInsteadOfExiting(t *testing.T) {
 }
 
 func TestConcurrentLargeWritesLeaveRoomForDeletes(t *testing.T) {
-	var violation error
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		const keyCount = 128
 		getKey := func(index int) string { return fmt.Sprintf("%c%d", 'a'+index%6, index) }
@@ -210,10 +202,6 @@ func TestConcurrentLargeWritesLeaveRoomForDeletes(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		s.Require(s.Context.Err())
-		violation = checkStoresRecover(s)
-		for _, store := range s.ListStores() {
-			store.SetDiskCapacity(0) // One store may have been left behind.
-		}
+		s.Require(checkStoresRecover(s))
 	})
-	knownbug.ExpectFailure(t, fullStoreBugDescription, violation) // The bug is intermittent.
 }

@@ -157,9 +157,8 @@ func TestPartialDeletesOfALargeRangeFreeACriticalFollower(t *testing.T) {
 	knownbug.ExpectFailure(t, "a full store stays full if the snapshots of its shrunken ranges do not fit", violation)
 }
 
-func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
-	var violation error
-	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
+func writeWithOneFullAndTwoLowDisks(t *testing.T, rangeSize uint64) (violation error) {
+	runWithRangeSize(t, rangeSize, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		for index, reservePercent := range []uint64{90, 180, 180} {
 			fillSmallDisk(s, s.ListStores()[index], reservePercent)
 			defer s.ListStores()[index].SetForeignSize(0)
@@ -168,7 +167,18 @@ func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
 			s.Require(violation)
 		}
 	})
-	knownbug.ExpectFailure(t, "one full disk stops writes if the others have less than twice their reserve", violation)
+	return violation
+}
+
+func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
+	if err := writeWithOneFullAndTwoLowDisks(t, 512<<10); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWritesToLargeRangesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, "with ranges above half of the reserve, one full and two low disks stop writes",
+		writeWithOneFullAndTwoLowDisks(t, smallDiskSize/2))
 }
 
 func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {

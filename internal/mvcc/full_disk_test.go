@@ -1,0 +1,114 @@
+package mvcc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const testReserveSize, testRowSize, rowsPerFlush = 1 << 20, 4 << 10, 64
+
+// limitedFS refuses an output table of a compaction while the engine's files exceed capacity, unless that is 0.
+type limitedFS struct {
+	vfs.FS
+	capacity atomic.Int64
+}
+
+func (l *limitedFS) getUsedSize() (size int64) {
+	names, _ := l.List("engine")
+	for _, name := range names {
+		if info, err := l.Stat(l.PathJoin("engine", name)); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
+
+func (l *limitedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if capacity := l.capacity.Load(); category == fsutil.CompactionCategory && capacity > 0 && l.getUsedSize() > capacity {
+		return nil, syscall.ENOSPC
+	}
+	return l.FS.Create(name, category)
+}
+
+func newLimitedFixture(t *testing.T) (*fixture, *limitedFS) {
+	disk := &limitedFS{FS: vfs.NewMem()}
+	config := newConfig(disk)
+	config.ReserveSize, config.IsDiskFull = testReserveSize, func() bool { return disk.capacity.Load() > 0 }
+	return newFixtureWithConfig(t, config), disk
+}
+
+func formatRowKey(index int) string { return fmt.Sprintf("row/%06d", index) }
+
+// writeRandomRows writes rowsPerFlush incompressible rows whose keys interleave with those of the next call.
+func (f *fixture) writeRandomRows(firstIndex int) {
+	random := rand.NewChaCha8([32]byte{byte(firstIndex / rowsPerFlush)})
+	var puts []*pb.Mutation
+	for index := range rowsPerFlush {
+		value := make([]byte, 1+random.Uint64()%(2*testRowSize))
+		_, _ = random.Read(value)
+		puts = append(puts, newPut(formatRowKey(firstIndex+index+index%2*rowsPerFlush), string(value)))
+	}
+	f.write(10, puts...)
+}
+
+// Tables of nearly ascending keys form too few sublevels for a compaction. With the tombstones, all overlap transitively.
+func TestDeletesOfAscendingKeysFreeAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 8 * testReserveSize / testRowSize
+		f, disk := newLimitedFixture(t)
+		for index := 0; index < rowCount; index += rowsPerFlush {
+			f.writeRandomRows(index)
+			requireNoError(t, f.engine.Flush())
+			time.Sleep(time.Second)
+		}
+		initialSize := disk.getUsedSize()
+		disk.capacity.Store(initialSize + testReserveSize)
+		var deletes []*pb.Mutation
+		for index := 0; index < rowCount; index += 2 {
+			deletes = append(deletes, newDelete(formatRowKey(index)))
+		}
+		f.write(20, deletes...)
+		_, err := f.DeleteGarbage(t.Context(), 20)
+		requireNoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for ; disk.getUsedSize() > initialSize*6/10; time.Sleep(time.Second) {
+			if err := f.CompactGarbage(ctx); ctx.Err() != nil {
+				t.Fatalf("used_size=%d compaction_error=%v: expected about half of initial_size=%d", disk.getUsedSize(), err, initialSize)
+			}
+		}
+	})
+}
+
+func TestFailedCompactionDelaysOnlyTheStartOfTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, disk := newLimitedFixture(t)
+		disk.capacity.Store(1)
+		f.writeRandomRows(0)
+		f.engine.startCompaction(f.span)
+		if synctest.Wait(); f.engine.health.lastDiskFull.Load() == nil {
+			t.Fatal("no compaction failed at capacity=1")
+		}
+		f.writeRandomRows(rowsPerFlush)
+		startTime := time.Now()
+		if requireNoError(t, f.engine.Flush()); time.Since(startTime) >= retryDelay {
+			t.Errorf("flush_duration=%v: expected no delay", time.Since(startTime))
+		}
+		disk.capacity.Store(0)
+		startTime = time.Now()
+		if requireNoError(t, f.CompactGarbage(t.Context())); time.Since(startTime) > retryDelay {
+			t.Errorf("compaction_duration=%v: expected at most %v", time.Since(startTime), retryDelay)
+		}
+	})
+}

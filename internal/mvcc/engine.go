@@ -176,6 +176,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.background.Go(func() { scheduler.run(e.lifetime) })
 	e.health.sampleMetrics(e.db)
 	e.background.Go(func() { e.health.runSampler(e.db, blocks.limitEntryCount) })
+	e.background.Go(e.compactTableChains)
 	ranges, err := e.recoverState()
 	if err = errors.Join(err, e.health.getFailure()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())

@@ -142,9 +142,9 @@ func (s *Session) checkCopySpace(ctx context.Context, key []byte, nodeID kv.Node
 		return err
 	}
 	for _, store := range status.Stores {
-		size, available, reserved := listed.Ranges[0].SizeBytes, store.Statistics.GetAvailableBytes(), store.Statistics.GetReservedBytes()
+		size, available, reserved := listed.Ranges[0].DiskSizeBytes, store.Statistics.GetAvailableBytes(), store.Statistics.GetReservedBytes()
 		if store.NodeId == nodeID && reserved > 0 && size+reserved >= available {
-			return fmt.Errorf("the range has %d bytes, and store %d has %d available, of which it reserves %d for writes: "+
+			return fmt.Errorf("the range has %d bytes on disk, and store %d has %d available, of which it reserves %d for writes: "+
 				"free disk space, or choose another store", size, nodeID, available, reserved)
 		}
 	}

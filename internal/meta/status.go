@@ -49,7 +49,9 @@ func (l *leader) listRanges(ctx context.Context, request *pb.ListRangesRequest, 
 func newRangeStatuses(current state.State, a availability, ranges []*directory.Range) (statuses []*pb.RangeStatus) {
 	for index, route := range newRoutes(current, ranges) {
 		entry := ranges[index]
-		status := &pb.RangeStatus{Route: route, SizeBytes: entry.SizeBytes, Load: entry.Load, IsAvailable: a.isAvailable(entry)}
+		status := &pb.RangeStatus{
+			Route: route, SizeBytes: entry.SizeBytes, DiskSizeBytes: entry.GetDiskSize(), Load: entry.Load, IsAvailable: a.isAvailable(entry),
+		}
 		if !a.hasLeader(entry) {
 			route.LeaderNodeId, status.Load = 0, 0
 		}

@@ -42,6 +42,23 @@ func (r *Range) EstimateSize() (uint64, error) {
 	return uint64(max(statistics.versions.size, 0)), nil
 }
 
+// EstimateDiskSize returns the approximate disk space of a copy of span, at most uncompressedSize. It errs upward: it
+// includes uncompacted garbage, and every unflushed write of the engine. It may read index blocks.
+func (e *Engine) EstimateDiskSize(span *pb.KeySpan, uncompressedSize uint64) uint64 {
+	size := uint64(max(e.GetUnflushedSize(), 0)) // Read first, so that a concurrent flush hides no bytes.
+	for _, column := range []byte(recordColumns) {
+		if size >= uncompressedSize {
+			break
+		}
+		tableSize, err := e.db.EstimateDiskUsage(getColumnBounds(column, span.StartKey, span.EndKey))
+		if err != nil {
+			return uncompressedSize
+		}
+		size += tableSize
+	}
+	return min(size, uncompressedSize)
+}
+
 // GetLockedSize returns the size of the prewritten long values, which EstimateSize omits.
 func (r *Range) GetLockedSize() (size int64) {
 	for _, lock := range r.ListLocks(r.GetLockCount(), func(lock *Lock) bool { return lock.longValueSize > 0 }) {

@@ -31,6 +31,8 @@ type replica struct {
 
 	writtenBytes            atomic.Uint64 // Since sizeBytes was estimated.
 	sizeBytes               atomic.Uint64
+	diskSizeBytes           atomic.Uint64
+	diskSizeTime            time.Time // When diskSizeBytes was estimated. Owned by measureRanges.
 	isSweeping, isSplitting atomic.Bool
 	collectedSafePoint      kv.Timestamp // Owned by collectGarbage.
 }

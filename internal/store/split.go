@@ -15,6 +15,9 @@ import (
 // maxSplitKeyCount bounds the ranges that one split command creates.
 const maxSplitKeyCount = 256
 
+// diskSizeInterval is the maximum age of a led range's disk size, which flushes and compactions change without a write.
+const diskSizeInterval = time.Minute
+
 func (s *store) serveSplitRange(ctx context.Context, request *pb.SplitRangeRequest, _ *pb.Empty) error {
 	if err := validateKeys(request.Keys); err != nil {
 		return err
@@ -130,7 +133,7 @@ func (v *rangeView) checkSize() bool {
 	const minReportedSize = 32 << 20 // A smaller range is reported as often as one of this size.
 	maxSize := v.store.settings.RangeSizeBytes
 	if v.writtenBytes.Load() < min(maxSize, max(v.sizeBytes.Load(), minReportedSize))/32 {
-		return false
+		return time.Since(v.diskSizeTime) >= diskSizeInterval && v.updateDiskSize(v.sizeBytes.Load())
 	}
 	v.writtenBytes.Store(0)
 	size, err := v.columns.EstimateSize()
@@ -140,5 +143,14 @@ func (v *rangeView) checkSize() bool {
 	if size > maxSize {
 		v.startSplit("size", v.columns.FindSplitKey)
 	}
-	return v.sizeBytes.Swap(size) != size
+	isDiskSizeChanged := v.updateDiskSize(size)
+	return v.sizeBytes.Swap(size) != size || isDiskSizeChanged
+}
+
+// updateDiskSize estimates diskSizeBytes, and reports whether it changed.
+func (v *rangeView) updateDiskSize(uncompressedSize uint64) bool {
+	span := &pb.KeySpan{StartKey: v.descriptor.StartKey, EndKey: v.descriptor.EndKey}
+	size := v.store.engine.EstimateDiskSize(span, uncompressedSize)
+	v.diskSizeTime = time.Now()
+	return v.diskSizeBytes.Swap(size) != size
 }

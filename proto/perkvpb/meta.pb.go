@@ -991,7 +991,8 @@ type RangeReport struct {
 	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Load          float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"` // Keys read or written per second, with a written key weighted as several reads.
+	Load          float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`                                         // Keys read or written per second, with a written key weighted as several reads.
+	DiskSizeBytes uint64                 `protobuf:"varint,5,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"` // The estimated disk space of a copy, or 0 if unknown. size_bytes is uncompressed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1051,13 @@ func (x *RangeReport) GetSizeBytes() uint64 {
 func (x *RangeReport) GetLoad() float64 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *RangeReport) GetDiskSizeBytes() uint64 {
+	if x != nil {
+		return x.DiskSizeBytes
 	}
 	return 0
 }
@@ -2075,6 +2083,7 @@ type RangeStatus struct {
 	Route         *RangeRoute            `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`
+	DiskSizeBytes uint64                 `protobuf:"varint,4,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"` // The estimated disk space of a copy.
 	IsAvailable   bool                   `protobuf:"varint,60,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2127,6 +2136,13 @@ func (x *RangeStatus) GetSizeBytes() uint64 {
 func (x *RangeStatus) GetLoad() float64 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *RangeStatus) GetDiskSizeBytes() uint64 {
+	if x != nil {
+		return x.DiskSizeBytes
 	}
 	return 0
 }
@@ -2484,13 +2500,14 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x0fread_safe_point\x18\x0f \x01(\x04R\rreadSafePoint\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
-	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\x8a\x01\n" +
+	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\xb2\x01\n" +
 	"\vRangeReport\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\x96\x06\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\x12&\n" +
+	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\x96\x06\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -2591,12 +2608,13 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\x06 \x01(\v2\x1e.perkv.cluster.StoreStatisticsR\n" +
 	"statistics\x12\x17\n" +
-	"\ais_live\x18< \x01(\bR\x06isLive\"\x94\x01\n" +
+	"\ais_live\x18< \x01(\bR\x06isLive\"\xbc\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\x12!\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
+	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
 	"\fis_available\x18< \x01(\bR\visAvailable\"\xb1\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +

@@ -368,6 +368,7 @@ func (m *RangeReport) CloneVT() *RangeReport {
 	r.Term = m.Term
 	r.SizeBytes = m.SizeBytes
 	r.Load = m.Load
+	r.DiskSizeBytes = m.DiskSizeBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -741,6 +742,7 @@ func (m *RangeStatus) CloneVT() *RangeStatus {
 	r.Route = m.Route.CloneVT()
 	r.SizeBytes = m.SizeBytes
 	r.Load = m.Load
+	r.DiskSizeBytes = m.DiskSizeBytes
 	r.IsAvailable = m.IsAvailable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1358,6 +1360,9 @@ func (this *RangeReport) EqualVT(that *RangeReport) bool {
 	if this.Load != that.Load {
 		return false
 	}
+	if this.DiskSizeBytes != that.DiskSizeBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1969,6 +1974,9 @@ func (this *RangeStatus) EqualVT(that *RangeStatus) bool {
 		return false
 	}
 	if this.Load != that.Load {
+		return false
+	}
+	if this.DiskSizeBytes != that.DiskSizeBytes {
 		return false
 	}
 	if this.IsAvailable != that.IsAvailable {
@@ -3112,6 +3120,11 @@ func (m *RangeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSizeBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Load != 0 {
 		i -= 8
@@ -4257,6 +4270,11 @@ func (m *RangeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.DiskSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSizeBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Load != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Load))))
@@ -4901,6 +4919,9 @@ func (m *RangeReport) SizeVT() (n int) {
 	if m.Load != 0 {
 		n += 9
 	}
+	if m.DiskSizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskSizeBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5336,6 +5357,9 @@ func (m *RangeStatus) SizeVT() (n int) {
 	}
 	if m.Load != 0 {
 		n += 9
+	}
+	if m.DiskSizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskSizeBytes))
 	}
 	if m.IsAvailable {
 		n += 3
@@ -7589,6 +7613,25 @@ func (m *RangeReport) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Load = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSizeBytes", wireType)
+			}
+			m.DiskSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10557,6 +10600,25 @@ func (m *RangeStatus) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Load = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSizeBytes", wireType)
+			}
+			m.DiskSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAvailable", wireType)
@@ -13421,6 +13483,25 @@ func (m *RangeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Load = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSizeBytes", wireType)
+			}
+			m.DiskSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16429,6 +16510,25 @@ func (m *RangeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Load = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSizeBytes", wireType)
+			}
+			m.DiskSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAvailable", wireType)

@@ -56,6 +56,10 @@ func runOnFourSmallDisks(
 func waitForRangeSizes(s *scenario.Scenario, minTotalSize uint64) {
 	s.RestartNodes(s.ListStores()...) // A running store reports no small change of a size.
 	s.Require(s.WaitUntilHealthy(s.Context))
+	waitForReportedSize(s, minTotalSize)
+}
+
+func waitForReportedSize(s *scenario.Scenario, minTotalSize uint64) {
 	s.WaitForStatus(func(*pb.GetStatusResponse) bool {
 		response, totalSize := &pb.ListRangesResponse{}, uint64(0)
 		s.Require(s.Admin.Meta.Call(s.Context, transport.MethodListRanges, &pb.ListRangesRequest{}, response))
@@ -147,5 +151,77 @@ func TestMoveIntoTheReserveIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "of which it reserves") {
 			s.T.Errorf("error=%v: expected a refusal for disk space", err)
 		}
+	})
+}
+
+func TestCopiesCountTheDiskSizeOfEachRange(t *testing.T) {
+	const compressibleKey, randomKey, valueCount, valueSize, pageCount, diskSize = "a", "row", 40, 64 << 10, 32, 2 << 20
+	config := testcluster.Config{MetaCount: 1, StoreCount: 4, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("value", compressibleKey)
+		voters := s.ListReplicaStores(compressibleKey)
+		target := scenario.ExcludeNodes(s.ListStores(), voters...)[0]
+		sourceID, targetID := s.FindNodeID(voters[0]), s.FindNodeID(target)
+		s.Require(target.Stop())
+		target.SetDiskCapacity(diskSize)
+		s.WaitForProblem(target.Address + " is down")
+		s.SplitRanges(randomKey)
+		changePagesUntilDiskFull(s, pageCount, false)
+		for index := range valueCount {
+			s.SetValues(strings.Repeat("v", valueSize), fmt.Sprint(compressibleKey, index))
+		}
+		s.RestartNodes(voters...)
+		waitForReportedSize(s, valueCount*valueSize+pageCount*pageRowCount*rowSize)
+		s.Require(target.Start())
+		s.Require(s.WaitUntilHealthy(s.Context))
+		waitForSmallDiskReport(s, diskSize)
+
+		session := &admin.Session{Connection: s.Admin}
+		err := session.MoveReplica(s.WithTimeout(10*time.Second), []byte(randomKey), sourceID, targetID)
+		if err == nil || !strings.Contains(err.Error(), "of which it reserves") {
+			s.T.Errorf("the move of the incompressible range returned error=%v: expected a refusal for disk space", err)
+		}
+		s.Require(voters[0].Stop())
+		s.WaitForProblem(fmt.Sprintf("replicas of store %d cannot finish without more disk space", sourceID))
+		s.WaitForStatus(func(*pb.GetStatusResponse) bool { return slices.Contains(s.ListReplicaStores(compressibleKey), target) })
+		target.SetDiskCapacity(0)
+	})
+}
+
+func TestRangeThatFitsOnlyCompressedIsCopied(t *testing.T) {
+	const valueCount, valueSize, diskSize = 40, 64 << 10, 2 << 20
+	for _, operation := range []string{"repair", "drain", "move"} {
+		t.Run(operation, func(t *testing.T) {
+			config := testcluster.Config{MetaCount: 1, StoreCount: 4, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}
+			scenario.Run(t, config, func(s *scenario.Scenario) {
+				for index := range valueCount {
+					s.SetValues(strings.Repeat("v", valueSize), fmt.Sprint("a", index))
+				}
+				waitForRangeSizes(s, valueCount*valueSize)
+				voters := s.ListReplicaStores("a")
+				target := scenario.ExcludeNodes(s.ListStores(), voters...)[0]
+				target.SetDiskCapacity(diskSize)
+				waitForSmallDiskReport(s, diskSize)
+				switch operation {
+				case "repair":
+					s.Require(voters[0].Stop())
+				case "drain":
+					s.Require(requestStoreRemoval(s, voters[0]))
+					s.RequireCode(waitForExit(s, voters[0]), pb.Code_CODE_NODE_REMOVED)
+				case "move":
+					session := &admin.Session{Connection: s.Admin}
+					s.Require(session.MoveReplica(s.Context, []byte("a"), s.FindNodeID(voters[0]), s.FindNodeID(target)))
+				}
+				s.WaitForStatus(func(*pb.GetStatusResponse) bool { return slices.Contains(s.ListReplicaStores("a"), target) })
+			})
+		})
+	}
+}
+
+func waitForSmallDiskReport(s *scenario.Scenario, diskSize uint64) {
+	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+		return slices.ContainsFunc(status.Stores, func(n *pb.NodeStatus) bool {
+			return n.Statistics.ReservedBytes > 0 && n.Statistics.AvailableBytes < diskSize
+		})
 	})
 }

@@ -78,7 +78,7 @@ func (d *Directory) AddReport(report *pb.RangeReport, leader kv.NodeID, now time
 	descriptor := report.Range.CloneVT()
 	entry := &Range{
 		Descriptor: descriptor, Voters: ListNodes(descriptor.Membership.Voters), Leader: leader, Term: report.Term,
-		SizeBytes: report.SizeBytes, Load: load, MembershipChangeTime: now,
+		SizeBytes: report.SizeBytes, diskSizeBytes: report.DiskSizeBytes, Load: load, MembershipChangeTime: now,
 	}
 	var overlapping []*Range
 	isStale := false
@@ -129,7 +129,7 @@ func (d *Directory) updateUsage(report *pb.RangeReport, leader kv.NodeID, load f
 		return false
 	}
 	entry := *known
-	entry.SizeBytes, entry.Load = report.SizeBytes, load
+	entry.SizeBytes, entry.diskSizeBytes, entry.Load = report.SizeBytes, report.DiskSizeBytes, load
 	target.Store(&entry)
 	return true
 }

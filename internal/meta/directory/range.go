@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,11 @@ type Range struct {
 	LeaderChangeTime     time.Time // Zero until one reported leader follows another.
 	MembershipChangeTime time.Time // When the directory learnt of the membership. Zero if a split inherited it.
 	inheritedLoad        float64   // The load under the previous leader.
+	diskSizeBytes        uint64    // 0 if the leader has not reported it.
 }
+
+// GetDiskSize returns the estimated disk space of a copy. Without a report, it is the uncompressed SizeBytes.
+func (r *Range) GetDiskSize() uint64 { return cmp.Or(r.diskSizeBytes, r.SizeBytes) }
 
 // GetLoad returns the range's load. Shortly after a leader change it is at least what the previous leader reported.
 func (r *Range) GetLoad(now time.Time) float64 {
@@ -71,7 +76,7 @@ func mergeRanges(previous, reported *Range, now time.Time) *Range {
 		merged.PreviousLeader, merged.LeaderChangeTime = previous.Leader, now
 	}
 	merged.Leader, merged.Term = reported.Leader, reported.Term
-	merged.SizeBytes, merged.Load = reported.SizeBytes, reported.Load
+	merged.SizeBytes, merged.diskSizeBytes, merged.Load = reported.SizeBytes, reported.diskSizeBytes, reported.Load
 	return &merged
 }
 

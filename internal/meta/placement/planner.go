@@ -174,7 +174,7 @@ func (p *planner) computeScores(ranges []rangeState) {
 	for index := range ranges {
 		totalSize += float64(ranges[index].SizeBytes)
 		totalLoad += ranges[index].GetLoad(p.cluster.Now)
-		if p.largestRange == nil || ranges[index].SizeBytes > p.largestRange.SizeBytes {
+		if p.largestRange == nil || ranges[index].GetDiskSize() > p.largestRange.GetDiskSize() {
 			p.largestRange = ranges[index].Range
 		}
 	}

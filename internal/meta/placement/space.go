@@ -19,7 +19,7 @@ type endedAction struct {
 
 // hasSpaceFor reports whether the store can become a voter of entry within its SpareBytes. A learner needs no other copy.
 func (s *Store) hasSpaceFor(entry *directory.Range) bool {
-	return !s.IsSpaceKnown || entry == nil || int64(entry.SizeBytes) < s.SpareBytes ||
+	return !s.IsSpaceKnown || entry == nil || int64(entry.GetDiskSize()) < s.SpareBytes ||
 		kv.FindReplica(entry.Descriptor.Membership, s.NodeID) != 0
 }
 
@@ -27,7 +27,7 @@ func (s *Store) hasSpaceFor(entry *directory.Range) bool {
 func (p *planner) chargeSpace(action Action) {
 	for _, step := range action.Steps {
 		if step.AddNodeID != 0 {
-			p.getStore(step.AddNodeID).SpareBytes -= int64(action.Range.SizeBytes)
+			p.getStore(step.AddNodeID).SpareBytes -= int64(action.Range.GetDiskSize())
 		}
 	}
 }
@@ -39,7 +39,7 @@ type BlockedMoves struct {
 }
 
 // FindBlockedMoves assigns each replica of the leaving stores to the permitted store with the most spare bytes, and
-// returns what remains, by leaving store. It is an estimate: it ignores the layout, and assumes uniform compression.
+// returns what remains, by leaving store. It is an estimate: it ignores the layout and later writes.
 func FindBlockedMoves(stores []Store, ranges []*directory.Range, replicaCount int) map[kv.NodeID]BlockedMoves {
 	p := newPlanner(&Cluster{Stores: stores, Ranges: ranges, ReplicaCount: replicaCount})
 	compressionRatio, blocked := p.estimateCompressionRatio(), map[kv.NodeID]BlockedMoves{}
@@ -58,7 +58,7 @@ func FindBlockedMoves(stores []Store, ranges []*directory.Range, replicaCount in
 			if target := p.selectTargetBySpace(targetIDs, entry); target == nil {
 				moves.FullNodeIDs = insertNodes(moves.FullNodeIDs, targetIDs...)
 			} else {
-				target.SpareBytes -= int64(compressionRatio * float64(entry.SizeBytes))
+				target.SpareBytes -= int64(compressionRatio * float64(entry.GetDiskSize()))
 				if voters = append(voters, target.NodeID); !target.AcceptsReplicas {
 					moves.UnusableNodeIDs = insertNodes(moves.UnusableNodeIDs, target.NodeID)
 				}
@@ -81,7 +81,8 @@ func (p *planner) selectTargetBySpace(nodeIDs []kv.NodeID, entry *directory.Rang
 	return best
 }
 
-// estimateCompressionRatio returns the disk bytes for each byte of Range.SizeBytes, which is uncompressed. It is at most 1.
+// estimateCompressionRatio returns the used bytes for each byte of Range.GetDiskSize, which counts unflushed writes
+// uncompressed, and once for each range. It is at most 1.
 func (p *planner) estimateCompressionRatio() float64 {
 	var diskSize, replicaSize uint64
 	for _, store := range p.cluster.Stores {
@@ -90,7 +91,7 @@ func (p *planner) estimateCompressionRatio() float64 {
 	for _, entry := range p.cluster.Ranges {
 		for _, nodeID := range entry.Voters {
 			if p.getStore(nodeID).IsSpaceKnown {
-				replicaSize += entry.SizeBytes
+				replicaSize += entry.GetDiskSize()
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -67,12 +66,8 @@ func (f *rangeChangeFlags) changeRange(
 		}
 		stores := make([]admin.Node, len(storeNames))
 		// An address selects the successor of a replaced store, because a range change can be reverted.
-		currentStores := slices.DeleteFunc(slices.Clone(status.Stores), func(n admin.Node) bool { return n.State == admin.StateReplaced })
 		for index, name := range storeNames {
-			if stores[index], err = admin.FindNode(currentStores, name); err == nil {
-				continue
-			}
-			if stores[index], err = admin.FindNode(status.Stores, name); err != nil {
+			if stores[index], err = admin.FindCurrentNode(status.Stores, name); err != nil {
 				return fmt.Errorf("find store: %w", err)
 			}
 		}

@@ -103,6 +103,15 @@ func FindNode(nodes []Node, name string) (Node, error) {
 	return matches[0], nil
 }
 
+// FindCurrentNode is FindNode, except that the address of a replaced node selects its successor.
+func FindCurrentNode(nodes []Node, name string) (Node, error) {
+	currentNodes := slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.State == StateReplaced })
+	if node, err := FindNode(currentNodes, name); err == nil {
+		return node, nil
+	}
+	return FindNode(nodes, name)
+}
+
 // DeclareNodeLost lets restarted stores vote without an answer from the store nodeID, which must be down.
 func (s *Session) DeclareNodeLost(ctx context.Context, nodeID kv.NodeID) error {
 	return s.Meta.Call(ctx, transport.MethodDeclareNodeLost, &pb.DeclareNodeLostRequest{NodeId: nodeID}, &pb.Empty{})

@@ -233,7 +233,7 @@ func (s *starter) probeCluster(ctx context.Context) error {
 		return fmt.Errorf("not every range has a leader: %s", strings.Join(status.Problems, "; "))
 	}
 	for _, node := range s.cluster.Nodes {
-		member, err := admin.FindNode(status.ListNodes(), node.Address)
+		member, err := admin.FindCurrentNode(status.ListNodes(), node.Address)
 		if !node.IsRemoved && !member.IsLive {
 			return errors.Join(fmt.Errorf("the meta leader has not heard from %s", node.Name), err)
 		}

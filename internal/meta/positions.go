@@ -60,7 +60,7 @@ func (m *member) describeLoggedState() *pb.MetaState {
 	return &pb.MetaState{
 		AppliedIndex: newest.AppliedIndex, Membership: newest.Membership, Nodes: newest.Nodes,
 		Positions: newest.Positions, LostNodeIds: newest.LostNodeIds,
-		AbsentMemberIds: newest.AbsentMemberIds, Witnesses: newest.Witnesses,
+		AbsentMemberIds: newest.AbsentMemberIds, Witnesses: newest.Witnesses, Genesis: newest.Genesis,
 	}
 }
 
@@ -208,7 +208,11 @@ func (s *Server) callWitness(ctx context.Context, store *pb.NodeRecord, position
 		NodeId: store.NodeId, Positions: positions.GetPositions(), WitnessedEntry: positions.GetWitnessedEntry(),
 	}
 	peer, response := s.pool.GetPeer(store.Address, transport.LaneRequest), &pb.LogPositions{}
-	if err := peer.Call(ctx, transport.MethodGetMetaPositions, request, response, probeTimeout); err != nil {
+	timeout := probeTimeout
+	if positions != nil {
+		timeout = witnessTimeout
+	}
+	if err := peer.Call(ctx, transport.MethodGetMetaPositions, request, response, timeout); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -42,8 +42,7 @@ func (l *leader) selectWitnesses(current state.State) (nodeIDs []kv.NodeID) {
 		}
 	}
 	currentIDs, _ := current.ListWitnessSets()
-	minCount := min(len(currentIDs), int(current.GetSettings().GetReplicaCount())) // The quorum stays that of a range.
-	if startedCount < current.GetWitnessQuorum(max(minCount, len(nodeIDs))) {
+	if startedCount < current.GetWitnessQuorum(max(len(currentIDs), len(nodeIDs))) {
 		return current.Witnesses.GetNodeIds()
 	}
 	return nodeIDs
@@ -57,12 +56,16 @@ func (l *leader) changeWitnesses(ctx context.Context, currentIDs, nextIDs []kv.N
 	if err := l.commitBarrier(ctx); err != nil {
 		return err
 	}
-	waitContext, cancel := context.WithTimeout(ctx, watchInterval)
-	defer cancel()
-	if err := l.waitForWitnesses(waitContext); err != nil {
-		return err
+	for index := l.getState().AppliedIndex; ; {
+		waitContext, cancel := context.WithTimeout(ctx, watchInterval)
+		err := l.waitForWitnessedIndex(waitContext, index)
+		isExpired := waitContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil {
+			return l.setWitnesses(ctx, &pb.WitnessSets{NodeIds: nextIDs})
+		} else if !isExpired || !slices.Equal(nextIDs, l.selectWitnesses(l.getState())) {
+			return err
+		}
 	}
-	return l.setWitnesses(ctx, &pb.WitnessSets{NodeIds: nextIDs})
 }
 
 func (l *leader) setWitnesses(ctx context.Context, sets *pb.WitnessSets) error {

@@ -19,7 +19,7 @@ import (
 const (
 	// voterWaitDuration is how long an entry waits for the last voter before the leader turns to the stores.
 	voterWaitDuration  = 10 * time.Millisecond
-	witnessTimeout     = 400 * time.Millisecond
+	witnessTimeout     = 10 * time.Second // It ends a call to a hung disk, so that the next round asks the other stores again.
 	minWitnessInterval = 200 * time.Microsecond
 	maxWitnessInterval = 10 * time.Millisecond
 )
@@ -45,7 +45,11 @@ func requireWitnesses[Request, Response any](
 
 // waitForWitnesses returns once every applied entry is witnessed.
 func (l *leader) waitForWitnesses(ctx context.Context) error {
-	index, startTime := l.getState().AppliedIndex, time.Now()
+	return l.waitForWitnessedIndex(ctx, l.getState().AppliedIndex)
+}
+
+func (l *leader) waitForWitnessedIndex(ctx context.Context, index uint64) error {
+	startTime := time.Now()
 	backoff := retry.Backoff{Initial: minWitnessInterval, Maximum: maxWitnessInterval}
 	for l.witnesses.witnessedIndex.Load() < index {
 		replicatedIndex, err := l.group.GetFullyReplicatedIndex(ctx, l.term)
@@ -73,12 +77,14 @@ func (l *leader) runWitnessRound() {
 		Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
 		WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
 	}
+	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
+	defer cancel()
 	witnessIDs := current.ListWitnesses()
 	results := make(chan kv.NodeID, len(witnessIDs)) // 0 for a failed call.
 	for _, nodeID := range witnessIDs {
 		// A store that counts as down may be waiting for this round to acknowledge its registration.
 		if !l.host.StartGoroutine(func() {
-			if l.savePositions(current.GetNode(nodeID), positions) != nil {
+			if l.savePositions(ctx, current.GetNode(nodeID), positions) != nil {
 				nodeID = 0
 			}
 			results <- nodeID
@@ -116,10 +122,8 @@ func (b statusBuilder) addMissingWitnesses(witnesses *witnessState) {
 	}
 }
 
-// savePositions repeats exchangePositions, for up to witnessTimeout, while store is writing earlier positions.
-func (l *leader) savePositions(store *pb.NodeRecord, positions *pb.LogPositions) error {
-	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
-	defer cancel()
+// savePositions repeats exchangePositions while store is writing earlier positions.
+func (l *leader) savePositions(ctx context.Context, store *pb.NodeRecord, positions *pb.LogPositions) error {
 	for {
 		err := l.exchangePositions(ctx, store, positions)
 		if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) || retry.Sleep(ctx, maxWitnessInterval) != nil {

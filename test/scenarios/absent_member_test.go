@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -30,7 +31,7 @@ func runWithLargeZone(t *testing.T, storeCount int, script func(s *scenario.Scen
 }
 
 func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
-	for _, storeCount := range []int{4, 5} {
+	for _, storeCount := range []int{4, 5, 6} {
 		t.Run(fmt.Sprint("store_count=", storeCount), func(t *testing.T) {
 			runWithLargeZone(t, storeCount, func(s *scenario.Scenario, zone []*testcluster.Node) {
 				for _, n := range zone {
@@ -287,5 +288,22 @@ func TestMemberThatOnlyTheLogListsCanBeDeclaredLost(t *testing.T) {
 		s.Require((&admin.Session{Connection: s.Admin}).DeclareMemberLost(s.Context, newID))
 		s.Require(retry.WaitUntil(s.Context, members[0].CheckHealth))
 		s.RestartNodes(append(s.ListStores(), members[2])...)
+	})
+}
+
+func TestSlowWitnessesStopNoRequest(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if frame.Method == transport.MethodGetMetaPositions {
+				return simnet.Action{Delay: 450 * time.Millisecond}
+			}
+			return simnet.Action{}
+		})
+		member := s.ListMetaMembers()[0]
+		member.Kill()
+		time.Sleep(5 * time.Second) // The oracle's last bound expires.
+		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
+		s.Require(member.Start())
 	})
 }

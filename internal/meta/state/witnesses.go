@@ -21,10 +21,10 @@ func (s State) ListWitnesses() []kv.NodeID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.ListWitnessSets()))))
 }
 
-// GetWitnessQuorum returns how many stores of a set with witnessCount witnesses must save the positions. That is more than
-// one of three equal zones, and at least the quorum of a range, so the rollback of a machine or a zone leaves one intact.
+// GetWitnessQuorum returns how many stores of a set with witnessCount witnesses must save the positions. It is the quorum
+// of a range, so it tolerates as many old store disks as a range does, and survives any fault that a range survives.
 func (s State) GetWitnessQuorum(witnessCount int) int {
-	return min(max(int(s.GetSettings().GetReplicaCount())/2, witnessCount/3)+1, witnessCount)
+	return min(int(s.GetSettings().GetReplicaCount())/2+1, witnessCount)
 }
 
 // HasIntactWitnesses reports whether each quorum of the witnesses includes an intact one that has answered. A store that

@@ -56,7 +56,10 @@ func TestST2SegmentIsRecycledOnlyAfterItsReleaseIsSynced(t *testing.T) {
 }
 
 // The test fails each write, sync, rename and directory sync of a run in turn. Later operations would succeed.
+// The operation fails after failureDelay of virtual time, when every other goroutine is idle. Otherwise the writer and the
+// recycler could start a sync before the other's error has reached the log.
 func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
+	const failureDelay = time.Millisecond
 	for failedIndex, wasInjected := int64(1), true; wasInjected; failedIndex++ {
 		synctest.Test(t, func(t *testing.T) {
 			fs := vfs.NewCrashableMem()
@@ -71,6 +74,7 @@ func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
 					laterSyncCount.Add(1)
 				}
 				if operationCount.Add(1) == failedIndex {
+					time.Sleep(failureDelay)
 					failedOperation.Store(&operation)
 					return syscall.EIO
 				}
@@ -85,10 +89,12 @@ func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
 			requireNoError(t, err)
 			g := l.GetGroup(1)
 			var acknowledged *raftpb.Entry
-			for synctest.Wait(); g.getLastIndex() < 40 && failedOperation.Load() == nil; {
+			for time.Sleep(2 * failureDelay); g.getLastIndex() < 40 && failedOperation.Load() == nil; {
 				entry := appendEntry(g, 1, 5000)
 				g.Truncate(entry.GetIndex() - min(2, entry.GetIndex()))
-				if trySync(l) {
+				var isSynced atomic.Bool
+				l.Sync(func() { isSynced.Store(true) })
+				if time.Sleep(2 * failureDelay); isSynced.Load() {
 					acknowledged = entry
 				}
 			}

@@ -10,13 +10,14 @@
     lists all groups. `wal.Salvage` skips damaged frames and segments if a later summary covers them, so no vote is ever forgotten.
   - A replica that lost entries starts a new term, because its leader would never send them again. It keeps the entries after them in
     a detached log, and votes only for logs as recent as that. Its checkpoint, a leader or any peer's committed entries fill the gap.
-  - It reports only its commit index to restarted peers. They would otherwise wait for a log that cannot be elected.
+  - It reports [the end of the detached log](bug-salvaged-log-hides-a-commit.md) to restarted peers.
   - A store whose log cannot be salvaged keeps its id until each of its ranges has proved a majority without it. It declares itself
     lost meanwhile, as its retirement did, because peers that crashed with it could otherwise never give that proof.
 - **Rejected:** trusting the groups that have no record after the damage. The damaged frames of two stores may hold the same commit.
 - **Not covered:**
   - No summary follows the last frame of a crashed node, the last segment, or a log of 68fe341. Adjacent damaged frames need a
     later summary of all groups. A lost last frame looks like an old disk, and retires the id if its position was recorded.
+    Two such stores take the majority from their ranges. No fix was attempted; `TestRangeSurvivesOldDisksOnTwoStores` is an expected failure.
   - Of several gaps in one group's log, the entries between the first and the last are dropped too.
 - **Cost:** ten varints in each frame for each group of the previous one, and at most 1/64 of the log for full summaries.
   `BenchmarkAppend` with 256 groups in each frame, three alternating runs on a busy machine: 1.13-1.32 µs of CPU for each entry

@@ -3,31 +3,39 @@ package multiraft
 import "github.com/perkv/perkv/internal/kv"
 
 // Damage can leave a group with no replica that is able to win an election, although its replicas together have every
-// entry. A committed entry is final, so a replica without a leader may take it from any other.
+// entry. A committed entry is final, so a replica without a leader may take it from any other. A replica that has lost
+// entries also takes those after the sender's commit index, which lags after a restart. Its query has reject set.
 
-func (g *Group) requestCommittedEntries(from kv.ReplicaID) {
+func (g *Group) requestCommittedEntries(from kv.ReplicaID) { g.requestEntriesAfter(from, g.commit) }
+
+func (g *Group) requestEntriesAfter(from kv.ReplicaID, index uint64) {
 	query := g.newMessage(msgEntryQuery, from)
-	query.index = g.commit
+	query.index, query.reject = max(index, g.commit), g.hasLostEntries()
 	g.loop.sendMessage(&query)
 }
 
-// sendCommittedEntries answers query if the log has the entry after query.index as a committed one.
+// sendCommittedEntries answers query if the log has the entry after query.index as a committed one, or query.reject is set.
 func (g *Group) sendCommittedEntries(query *message) {
 	g.handleReady()
 	logTerm, err := g.log.Term(query.index)
-	if err != nil || logTerm == 0 || query.index >= g.commit || g.leaderID != 0 {
+	endIndex := g.commit
+	if query.reject {
+		endIndex = g.lastIndex
+	}
+	if err != nil || logTerm == 0 || query.index >= endIndex || g.leaderID != 0 {
 		return
 	}
 	reply := g.newMessage(msgCommittedEntries, query.from)
 	reply.index, reply.logTerm, reply.commit = query.index, logTerm, g.commit
-	if reply.entries, err = g.log.Entries(query.index+1, g.commit+1, maxAppendSize); g.checkError(err) {
+	if reply.entries, err = g.log.Entries(query.index+1, endIndex+1, maxAppendSize); g.checkError(err) {
 		g.loop.sendMessage(&reply)
 	}
 }
 
 func (g *Group) appendCommittedEntries(m *message) {
-	if senderID := m.from; m.index == g.commit && g.appendPeerEntries(m) {
-		g.loop.runAfterSync(func() { g.requestCommittedEntries(senderID) })
+	senderID, endIndex := m.from, m.index+uint64(len(m.entries))
+	if (m.index == g.commit || g.hasLostEntries()) && g.appendPeerEntries(m) {
+		g.loop.runAfterSync(func() { g.requestEntriesAfter(senderID, endIndex) })
 	}
 }
 

@@ -199,9 +199,12 @@ func (f *fencer) addFences(peers []*peer) error {
 		g.handleReady()
 		index := min(g.followedIndex, g.lastIndex)
 		term, _ := g.log.Term(index)
+		if g.hasLostEntries() {
+			term, index = g.detachedLog.GetEnd()
+		}
 		end := &pb.RaftLogEnd{GroupId: g.id, ReplicaId: g.replicaID, Term: term, Index: index}
 		// With fewer than five voters, every quorum that lacks such a commit includes its leader.
-		isForEveryPeer := g.followedNodeID == 0 || len(g.membership.GetVoters()) >= 5
+		isForEveryPeer := g.followedNodeID == 0 || g.hasLostEntries() || len(g.membership.GetVoters()) >= 5
 		for _, p := range peers {
 			if fence := f.fences[p.nodeID]; (isForEveryPeer || p.nodeID == g.followedNodeID) && g.isEndAtRisk(end, p.nodeID) {
 				fence.UncommittedEnds = append(fence.UncommittedEnds, end)
@@ -215,7 +218,7 @@ func (f *fencer) addFences(peers []*peer) error {
 func (g *Group) isEndAtRisk(end *pb.RaftLogEnd, nodeID kv.NodeID) bool {
 	commitTerm, _ := g.log.Term(g.commit)
 	return end.Term != 0 && end.Term >= commitTerm &&
-		(g.membership == nil || kv.FindReplica(g.membership, nodeID) != 0)
+		(g.membership == nil || g.isRestoring.Load() || kv.FindReplica(g.membership, nodeID) != 0)
 }
 
 // dropCommittedEnds removes from each fence the ends that are no longer at risk.

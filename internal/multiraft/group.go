@@ -35,6 +35,7 @@ type Group struct {
 	view          atomic.Pointer[groupView]
 	isAuditQueued atomic.Bool
 	isReplaying   atomic.Bool
+	isRestoring   atomic.Bool     // The log has lost entries, which may hold a newer membership than the applied one.
 	isClaimed     bool            // AddGroup or a snapshot supplies a state machine. Guarded by Host.groupMutex.
 	openRequest   *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
 	queue         proposalQueue
@@ -115,6 +116,9 @@ func (g *Group) HasReplayedLog() bool { return !g.isReplaying.Load() }
 
 // checkReplayEnd relies on the fact that only a leader applies entries that its log has not synced.
 func (g *Group) checkReplayEnd() {
+	if g.isRestoring.Load() && !g.hasLostEntries() && g.appliedIndex >= g.commit {
+		g.isRestoring.Store(false)
+	}
 	if r := &g.recovered; g.isReplaying.Load() && g.stateMachine != nil {
 		mayHaveLed := r.vote == g.replicaID && (g.term != r.term || g.leaderID == 0)
 		g.isReplaying.Store(g.appliedTerm <= r.term && (mayHaveLed || g.appliedIndex < r.lastIndex))
@@ -161,6 +165,7 @@ func (g *Group) openReplica() {
 	if g.log.GetReplicaID() != g.replicaID {
 		g.log.SetReplicaID(g.replicaID)
 	}
+	g.isRestoring.Store(g.hasLostEntries())
 	g.host.metrics.replicaCount.Inc()
 	g.setMembership(nil)
 	g.restartRaft()

@@ -24,15 +24,21 @@ func (h *Host) serveEntries(_ context.Context, request, response *frame) (err er
 	h.groupMutex.RLock()
 	g := h.groups[query.groupID]
 	h.groupMutex.RUnlock()
-	if d.err != nil || g == nil || g.replicaID != query.to || query.index > g.recovered.lastIndex {
+	if d.err != nil || g == nil || g.replicaID != query.to {
 		return kv.NewError(pb.Code_CODE_NOT_FOUND, "node_id=%d has no entry of group_id=%d at index=%d",
 			h.config.NodeID, query.groupID, query.index)
 	}
 	log, reply := h.log.GetGroup(g.id), g.newMessage(raftpb.MsgApp, query.from)
 	reply.term, _, reply.commit = log.GetHardState()
-	reply.index = max(query.index, g.recovered.firstIndex-1)
+	if detached := log.GetDetachedLog(); detached != nil && query.index >= g.recovered.lastIndex && detached.IsMoreRecent(log.GetEnd()) {
+		log = detached
+		_, _, reply.commit = log.GetHardState()
+	}
+	firstIndex, _ := log.FirstIndex()
+	_, lastIndex := log.GetEnd()
+	reply.index = min(max(query.index, firstIndex-1), lastIndex)
 	reply.logTerm, _ = log.Term(reply.index)
-	reply.entries, err = log.Entries(reply.index+1, g.recovered.lastIndex+1, maxAppendSize)
+	reply.entries, err = log.Entries(reply.index+1, lastIndex+1, maxAppendSize)
 	*response = frame{from: request.to, to: request.from, body: appendMessage(nil, &reply)}
 	return err
 }

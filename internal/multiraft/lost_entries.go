@@ -13,6 +13,10 @@ func (g *Group) hasLostEntriesAfter(term, index uint64) bool {
 	return g.detachedLog != nil && g.detachedLog.IsMoreRecent(term, index)
 }
 
+func (g *Group) hasLostEntries() bool {
+	return g.detachedLog != nil && g.hasLostEntriesAfter(g.log.GetEnd())
+}
+
 // restoreLostEntries appends entries of the detached log if that contains the log's last entry. The result is a prefix of
 // the former log. Otherwise it asks the other members for the lost entries. The replica has no leader.
 func (g *Group) restoreLostEntries() {
@@ -42,7 +46,7 @@ func (g *Group) restoreLostEntries() {
 // releaseDetachedLog deletes the detached log once the replica is removed or its log is as recent. Each detached entry is
 // then in the log, in a checkpoint, or replaced by a later leader.
 func (g *Group) releaseDetachedLog() {
-	if g.detachedLog != nil && (g.isRemoved || !g.hasLostEntriesAfter(g.log.GetEnd())) {
+	if g.detachedLog != nil && (g.isRemoved || !g.hasLostEntries()) {
 		g.detachedLog.Remove(0)
 		g.detachedLog = nil
 	}

@@ -14,6 +14,9 @@ func (g *Group) hasOnlyItsLog() bool {
 
 // requestOffer answers a leader query. The commit hint lets the sender reach the start of this replica's log.
 func (g *Group) requestOffer(query *message) {
+	if g.restoreLostEntries(); g.hasLostEntries() { // The replica has no election timer, and knows no other member.
+		g.requestCommittedEntries(query.from)
+	}
 	g.handleReady()
 	hint, request := g.newMessage(msgCommitHint, query.from), g.newMessage(msgNotLeader, query.from)
 	hint.index, request.index, request.term, request.reject = g.commit, g.lastIndex, query.term, true

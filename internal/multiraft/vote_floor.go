@@ -32,7 +32,7 @@ func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLog
 			continue
 		}
 		voters := g.view.Load().voters
-		if !isRecovering && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
+		if !isRecovering && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
 		}
 		if g.recovered.vote == g.replicaID {

@@ -37,17 +37,13 @@ func (g *GroupLog) GetDetachedLog() *GroupLog {
 	return nil
 }
 
-// getReportedEnd is GetEnd for VisitLogEnds, and requires Log.mutex. A replica that has lost entries cannot campaign, so it
-// reports only what it knows to be committed, which another replica has too. The term is then a lower bound.
+// getReportedEnd is GetEnd for VisitLogEnds, and requires Log.mutex. It includes lost entries: the saved commit index lags,
+// so any of them may be committed.
 func (g *GroupLog) getReportedEnd() (term, index uint64) {
-	detached := g.log.groups[g.id|detachedGroupBit]
-	if detached == nil || !detached.IsMoreRecent(g.GetEnd()) {
-		return g.GetEnd()
+	if detached := g.log.groups[g.id|detachedGroupBit]; detached != nil && detached.IsMoreRecent(g.GetEnd()) {
+		return detached.GetEnd()
 	}
-	index = max(g.state.commit, detached.state.commit)
-	term, _ = g.Term(min(index, g.getLastIndex()))
-	detachedTerm, _ := detached.Term(index)
-	return max(term, detachedTerm), index
+	return g.GetEnd()
 }
 
 // detachLostEntries leaves g without lost entries. After a crash before its last record, the next Salvage repeats it.
@@ -57,8 +53,12 @@ func (g *GroupLog) detachLostEntries() {
 		return
 	}
 	last := len(g.locations) - 1
-	for !g.locations[last].isLost() && g.locations[last-1].term != 0 { // A log starts after an entry of a known term.
+	for !g.locations[last].isLost() {
 		last--
+	}
+	if g.locations[last].term == 0 && last+1 < len(g.locations) {
+		// A log starts after an entry with a term. If the next entry's term is not that term, no log matches at this index.
+		g.locations[last].term = g.locations[last+1].term
 	}
 	l, firstDropped, lastDropped := g.log, g.firstIndex+uint64(firstLost), g.firstIndex+uint64(last)
 	if g.isDetached() {

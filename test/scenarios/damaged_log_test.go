@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -112,8 +114,61 @@ func TestRunningStoreThatLosesAnEntryDoesNotVoteForAShorterLog(t *testing.T) {
 	})
 }
 
+// The commit of "a" is intact only in the salvaged log, directly after the lost entry, which both peers have.
+func TestSalvagedLogReportsTheCommitThatOnlyItHolds(t *testing.T) {
+	for _, engineFile := range []string{"none", ".sst", "MANIFEST"} {
+		t.Run("missing_engine_file="+engineFile, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				s.SetValues("old", "a")
+				for _, store := range s.ListStores() { // Stop flushes a table.
+					s.Require(errors.Join(store.Stop(), store.Start(), s.WaitUntilHealthy(s.Context)))
+				}
+				lostValue := setRandomValue(s, "b")
+				time.Sleep(time.Second)
+				holder, rolledBack, lagging := findReplicaStores(s)
+				lagging.Kill()
+				time.Sleep(2 * time.Second)
+				dropHeartbeats(s)
+				time.Sleep(10 * time.Millisecond)
+				oldDisk := rolledBack.CopyDisk()
+				s.SetValues("new", "a")
+				holder.Kill()
+				rolledBack.RestoreDisk(oldDisk)
+				s.Network.SetFilter(nil)
+				flipBitInFiles(s, holder, ".wal", lostValue)
+				if engineFile != "none" {
+					damageFiles(s, holder, engineFile, fileDamage{isRemoval: true})
+				}
+				s.RestartNodes(lagging, rolledBack, holder)
+				s.Require(checkKeyIsReadable(s, "a", "new"))
+			})
+		})
+	}
+}
+
+// Neither running store knows whether the lost entry is committed, and both are needed for a quorum.
+func TestLostEntryIsFetchedFromBeyondAPeersCommitIndex(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		damaged, holder, absent := findReplicaStores(s)
+		absent.Kill()
+		time.Sleep(2 * time.Second)
+		value := setRandomValue(s, "b")
+		holder.CutPower(0)
+		for _, key := range []string{"c", "d"} {
+			_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), "uncommitted", key)
+		}
+		damaged.Kill()
+		flipBitInFiles(s, damaged, ".wal", value)
+		s.RestartNodes(damaged, holder)
+		s.Require(errors.Join(checkKeyIsReadable(s, "b", string(value)), absent.Start()))
+		requireSalvageWithoutRetirement(s)
+	})
+}
+
 // Restarted peers wait for a log that is ahead of theirs, but this one cannot be elected.
 func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
+	var violation error
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		damaged, first, second := findReplicaStores(s)
@@ -125,9 +180,34 @@ func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
 		damaged.Kill()
 		flipBitInFiles(s, damaged, ".wal", []byte(strings.Repeat("c", 1000)))
 		s.RestartNodes(damaged, first, second)
-		s.Require(checkKeyIsReadable(s, "a", "old"))
+		violation = checkKeyIsReadable(s, "a", "old")
+		damagedID := s.FindNodeID(damaged)
+		s.Require(damaged.Stop())
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, damagedID) }))
+		s.Require(errors.Join(checkKeyIsReadable(s, "a", "old"), damaged.Start()))
 		requireSalvageWithoutRetirement(s)
 	})
+	knownbug.ExpectFailure(t, "a lost entry that no other replica has blocks its range", violation)
+}
+
+func TestRangeSurvivesOldDisksOnTwoStores(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		_, first, second := findReplicaStores(s)
+		firstOldDisk, secondOldDisk := first.CopyDisk(), second.CopyDisk()
+		s.SetValues("new", "a")
+		time.Sleep(time.Second)
+		firstDisk, secondDisk := stopAndCopyDisk(first), stopAndCopyDisk(second)
+		first.RestoreDisk(firstOldDisk)
+		second.RestoreDisk(secondOldDisk)
+		s.RestartNodes(first, second)
+		violation = checkKeyIsReadable(s, "a", "new")
+		first.RestoreDisk(firstDisk)
+		second.RestoreDisk(secondDisk)
+		s.RestartNodes(first, second)
+	})
+	knownbug.ExpectFailure(t, "two stores on old disks retire although the third has every commit", violation)
 }
 
 func TestStoresWithoutALogRetireOnlyOnceTheirRangesHaveAQuorum(t *testing.T) {

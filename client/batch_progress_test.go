@@ -1,12 +1,20 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/transport"
 )
 
 func TestOverlappingBatchesMakeProgress(t *testing.T) {
@@ -57,4 +65,94 @@ func TestBatchIsNotStarvedByTheGroupsOfItsHome(t *testing.T) {
 			f.requireSuccess(err)
 		}
 	})
+}
+
+// selectSpreadKeys returns keyCount random keys of walletCount.
+func selectSpreadKeys(walletCount, keyCount int) (keys [][]byte) {
+	for _, index := range rand.Perm(walletCount)[:keyCount] {
+		keys = append(keys, getSpreadKey(index))
+	}
+	return keys
+}
+
+func (f *fixture) incrementByBatch(timeout time.Duration, keys [][]byte) error {
+	var operations []client.Operation
+	for _, key := range keys {
+		operations = append(operations, client.AddInt64(key, 1))
+	}
+	_, err := f.client.ExecuteBatch(f.newDeadline(timeout), operations...)
+	return err
+}
+
+func TestOverlappingLargeBatchesSendNoRequestPerKey(t *testing.T) {
+	const batchCount, keyCount, walletCount = 8, 500, 1000
+	runWithDefaults(t, func(f *fixture) {
+		var requestCount atomic.Int64
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if !frame.IsReply() && (frame.Method == transport.MethodReserveKeys ||
+				frame.Method == transport.MethodUpdatePriority || frame.Method == transport.MethodYieldClaim) {
+				requestCount.Add(1)
+			}
+			return simnet.Action{}
+		})
+		var batches errgroup.Group
+		for index := range batchCount {
+			payer := f.findForeignKey("a", fmt.Sprint("/payer", index))
+			keys := append([][]byte{payer}, selectSpreadKeys(walletCount, keyCount)...)
+			batches.Go(func() error { return f.incrementByBatch(time.Minute, keys) })
+		}
+		f.requireSuccess(batches.Wait())
+		f.Logf("request_count=%d", requestCount.Load())
+		if count, limit := requestCount.Load(), int64(batchCount*keyCount/2); count > limit {
+			f.Fatalf("request_count=%d for reservations: expected at most %d", count, limit)
+		}
+	})
+}
+
+func TestOverlappingBatchesAndTransactionsMakeProgress(t *testing.T) {
+	const workerCount, keyCount, walletCount, timeout = 64, 8, 60, 4 * time.Second
+	runWithDefaults(t, func(f *fixture) {
+		f.runLoad(workerCount, 2*time.Second, func(workerIndex int) error {
+			keys := selectSpreadKeys(walletCount, keyCount)
+			if workerIndex%2 == 0 {
+				return f.incrementByBatch(timeout, keys)
+			}
+			ctx := f.newDeadline(timeout)
+			_, err := f.observer.RunTransaction(ctx, func(transaction *client.Transaction) error {
+				values, err := transaction.GetValues(ctx, keys)
+				for _, key := range keys {
+					err = errors.Join(err, transaction.SetValue(key, encodeInt64(decodeInt64(values[string(key)])+1)))
+				}
+				return err
+			})
+			return err
+		})
+	})
+}
+
+// Each busy key of a batch counts against the store's limit of 4,096 waits.
+func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
+	const batchCount, keyCount, walletCount, timeout = 1500, 16, 1000, 200 * time.Millisecond
+	var violation error
+	runWithDefaults(t, func(f *fixture) {
+		var batches errgroup.Group
+		for index := range batchCount {
+			keys := [][]byte{fmt.Append(nil, "a/payer", index)}
+			for _, walletIndex := range rand.Perm(walletCount)[:keyCount] {
+				keys = append(keys, fmt.Append(nil, "a/wallet", walletIndex))
+			}
+			batches.Go(func() error {
+				err := f.incrementByBatch(timeout, keys)
+				if errors.Is(err, client.ErrOverloaded) {
+					return err
+				}
+				if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+					f.Errorf("err=%v: expected a commit or a timeout", err)
+				}
+				return nil
+			})
+		}
+		violation = batches.Wait()
+	})
+	knownbug.ExpectFailure(t, "overlapping batches exhaust the wait limit", violation)
 }

@@ -30,7 +30,8 @@
 - **Not taken:** one common home for all batches with three hot keys. A prototype reached 6,300/s in the first row, but it depends on the ranks,
   so it does not cover a cold start.
 - **Remaining:** a reservation can still expire while its batch waits. In virtual time, 8 to 39% of such groups aborted and retried, with their age.
-  Cycles that include an interactive transaction still end by the timer.
+  See also [large batches](bug-large-batches-send-a-request-per-key.md), [transactions](bug-batches-and-transactions-wait-in-cycles.md)
+  and [the wait limit](bug-batches-exhaust-the-wait-limit.md).
 - **Cost:** two methods and three fields in wire 3, and a further round trip for a busy key. `bench wallet --skew merchant`, both builds side by
   side: 5,501, 6,267 and 6,846 transfers/s before; 5,220, 6,141 and 6,975 after.
 - **Tests:** `TestOverlappingBatchesMakeProgress`, `TestBatchIsNotStarvedByTheGroupsOfItsHome`, `TestHolderYieldsToABatchWhosePriorityBecomesOlder`.

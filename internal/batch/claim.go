@@ -48,12 +48,14 @@ type claim struct {
 	readerCount int // The members that wait for claimReady.
 	cellIndex   int // In the running group, or 0.
 
-	priority          kv.Timestamp // That of the oldest member, while isRequested.
-	competingPriority kv.Timestamp // See pb.ReservedKey.
-	mustYield         bool         // An older batch waits for the reservation that the request in flight returns.
-	wasBusy           bool         // The previous request skipped the key.
-	wasGranted        bool         // A request was granted, and none has failed since.
-	isProtected       bool         // home.protectedMember needs the claim.
+	priority           kv.Timestamp // That of the oldest member, while isRequested.
+	competingPriority  kv.Timestamp // See pb.ReservedKey.
+	mustYield          bool         // An older batch waits for the reservation that the request in flight returns.
+	mustYieldIfBlocked bool         // An older transaction waits for it.
+	isInBulkRequest    bool         // A member with usesBulkRequests has sent the latest request.
+	wasBusy            bool         // The previous request skipped the key.
+	wasGranted         bool         // A request was granted, and none has failed since.
+	isProtected        bool         // home.protectedMember needs the claim.
 }
 
 // isRequested reports whether c holds or waits for its reservation outside a group.
@@ -120,10 +122,10 @@ func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExch
 }
 
 // fetchClaims reserves and reads claims, which are in claimFetching: local keys by a direct call, and the others in one
-// parallel round of requests. Only a request for a single claim waits, since a home cannot yield the keys of a request in
-// flight. It reorders claims.
+// parallel round of requests. Only a request for a single claim or a bulk request waits, since a home cannot yield the
+// keys of a request in flight. It reorders claims.
 func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect bool) {
-	localCount, skipsBusyKeys := 0, len(claims) > 1
+	localCount, skipsBusyKeys := 0, len(claims) > 1 && !claims[0].isInBulkRequest
 	for index, c := range claims {
 		if h.Host.IsLeader(c.key) {
 			claims[index], claims[localCount] = claims[localCount], c
@@ -193,7 +195,7 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 			h.acceptRead(c)
 			hasOlderMember = hasOlderMember || c.priority < h.homeClaim.priority
 		} else {
-			c.state, c.wasGranted, c.wasBusy, c.mustYield = claimUnread, false, false, false
+			c.state, c.wasGranted, c.wasBusy, c.mustYield, c.mustYieldIfBlocked = claimUnread, false, false, false, false
 		}
 		h.dropUnusedClaim(c, &d)
 	}
@@ -212,9 +214,10 @@ func (h *home) acceptRead(c *claim) {
 	}
 	needsRequest := c.readerCount > 0 && (c.read.IsBusy || c.mustYield)
 	c.state, c.mustYield, c.wasBusy, c.wasGranted = claimReady, false, c.read.IsBusy, c.wasGranted || !c.read.IsBusy
-	if needsRequest {
+	if needsRequest || c.mustYieldIfBlocked && h.isClaimBlocked(c) {
 		h.refetchClaim(c)
 	}
+	c.mustYieldIfBlocked = false
 }
 
 // failReaders detaches the members that need a claim whose request has failed with err.
@@ -253,7 +256,7 @@ func (h *home) refetchClaim(c *claim) {
 	mayRedirect := !slices.ContainsFunc(h.members, func(m *member) bool {
 		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
 	})
-	c.state, c.priority = claimFetching, priority
+	c.state, c.priority, c.isInBulkRequest = claimFetching, priority, false
 	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, mayRedirect) })
 }
 

@@ -11,6 +11,7 @@
 //     after the batches that precede it in its group have committed.
 //  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
 //     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
+//     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
 package batch
 
 import (

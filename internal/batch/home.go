@@ -84,6 +84,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 			c = h.attachClaim(planKey.Key, m.needsReservation(index))
 			if c.state == claimUnread && c.readerCount > 0 {
 				c.state, c.priority, unread = claimFetching, m.priority, append(unread, c)
+				c.isInBulkRequest = m.usesBulkRequests()
 			} else if c.isRequested() && (m.priority < c.priority || c.memberCount == 1) {
 				h.setPriority(c, m.priority)
 			}

@@ -100,10 +100,14 @@ func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) 
 
 func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCount }
 
+func (m *member) usesBulkRequests() bool { return len(m.Keys) > maxQueuedKeyCount }
+
 // newTimeoutError leaves a large batch to its client once other writers have outrun it here in a repeated request. A
-// transaction can hold all of its reservations for as long as it needs. A batch behind older ones only awaits its turn.
+// transaction can hold all of its reservations for as long as it needs. A batch behind older ones only awaits its turn,
+// unless it has over maxQueuedKeyCount keys.
 func (m *member) newTimeoutError(cause error) *pb.Error {
-	if m.isLarge() && m.hasLostToOthers && !m.isBehindOlderBatch && m.request.Priority != 0 {
+	keepsWaiting := m.isBehindOlderBatch && !m.usesBulkRequests()
+	if m.isLarge() && m.hasLostToOthers && !keepsWaiting && m.request.Priority != 0 {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v",
 			m.request.BatchId, cause)
 	}

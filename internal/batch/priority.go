@@ -18,27 +18,34 @@ import (
 // maxBypassCount is the number of groups that may consume claims of a waiting member before they are kept for it.
 const maxBypassCount = 3
 
-// RequestYield calls YieldClaim on the leader of homeKey, in the background.
-func (e *Executor) RequestYield(homeKey, key []byte) {
+// maxQueuedKeyCount bounds the keys for which one batch waits in separate requests. Each such key costs several messages
+// for each competing batch, so a larger batch waits in one request for each range, and sends no priority updates.
+const maxQueuedKeyCount = 64
+
+// RequestYield calls YieldClaim on the leader of request.HomeKey, in the background.
+func (e *Executor) RequestYield(request *pb.YieldClaimRequest) {
 	e.goroutines.Go(func() {
-		ctx, request := e.Host.GetCallContext(), &pb.YieldClaimRequest{HomeKey: homeKey, Key: key}
-		if e.YieldClaim(ctx, request, nil) != nil {
+		ctx := e.Host.GetCallContext()
+		if !e.Host.IsLeader(request.HomeKey) || e.YieldClaim(ctx, request, nil) != nil {
 			_ = e.Router.Send(ctx, &routing.Call{
-				Method: transport.MethodYieldClaim, Request: request, Response: new(pb.Empty), Key: homeKey,
+				Method: transport.MethodYieldClaim, Request: request, Response: new(pb.Empty), Key: request.HomeKey,
 			})
 		}
 	})
 }
 
 // YieldClaim makes a home request a key again, and so queue behind its older waiters, unless the running group uses it.
+// Only a blocked claim yields to a transaction, so that groups and transactions still alternate.
 func (e *Executor) YieldClaim(ctx context.Context, request *pb.YieldClaimRequest, _ *pb.Empty) error {
 	shard := &e.shards[reservation.HashKey(request.HomeKey)%homeShardCount]
 	shard.mutex.Lock()
 	if h := shard.homes[string(request.HomeKey)]; h != nil {
 		switch c := h.claims[string(request.Key)]; {
 		case c == nil:
-		case c.state == claimReady:
+		case c.state == claimReady && (!request.IsInteractive || h.isClaimBlocked(c)):
 			h.refetchClaim(c)
+		case c.state == claimFetching && request.IsInteractive:
+			c.mustYieldIfBlocked = true
 		case c.state == claimFetching:
 			c.mustYield = true
 		}
@@ -47,9 +54,15 @@ func (e *Executor) YieldClaim(ctx context.Context, request *pb.YieldClaimRequest
 	return e.Host.CheckLeader(ctx, request.HomeKey)
 }
 
+// isClaimBlocked reports whether c, which is in claimReady, is held only for members that wait for other claims.
+func (h *home) isClaimBlocked(c *claim) bool {
+	return c.readerCount > 0 &&
+		!slices.ContainsFunc(h.members, func(m *member) bool { return m.isReady() && slices.Contains(m.claims, c) })
+}
+
 // setPriority changes the priority of c, which is in claimFetching or claimReady, here and in the queue of its key.
 func (h *home) setPriority(c *claim, priority kv.Timestamp) {
-	if c.priority == priority {
+	if c.priority == priority || c.isInBulkRequest {
 		return
 	}
 	c.priority = priority
@@ -69,7 +82,8 @@ func (h *home) sendPriority(key []byte) {
 		}
 		request, response := &pb.UpdatePriorityRequest{Key: key, Owner: h.owner, Priority: priority}, new(pb.UpdatePriorityResponse)
 		call := routing.Call{Method: transport.MethodUpdatePriority, Request: request, Response: response, Key: key}
-		if h.Host.UpdatePriority(ctx, request, response) != nil && h.Router.Send(ctx, &call) != nil {
+		isApplied := h.Host.IsLeader(key) && h.Host.UpdatePriority(ctx, request, response) == nil
+		if !isApplied && h.Router.Send(ctx, &call) != nil {
 			return
 		}
 		if response.IsFound {

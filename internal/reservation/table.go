@@ -9,8 +9,8 @@
 //     The other turns alternate between interactive writers and batches of other homes while both wait.
 //  3. A holder loses the key to any waiter after its TTL, and to an older waiter after a part of it. The oldest writer
 //     therefore acquires all of its keys, which rules out deadlock. A Lease extends only the TTL.
-//  4. Batches do not wait for that time: a holder from another home is asked to yield to an older batch at once, and its
-//     next request for the key queues behind that batch.
+//  4. A batch that holds a key other than its home key is asked to yield to an older writer at once, and its next
+//     request for the key queues behind that writer.
 package reservation
 
 import (
@@ -66,7 +66,7 @@ type Ticket struct {
 	Lease *Lease
 	// HomeKey is nil for a transaction.
 	HomeKey []byte
-	// RequestYield, which only batches set, is called with the HomeKey of a younger holder that they wait for. It must not block.
+	// RequestYield, if not nil, is called with the HomeKey of a younger batch that holds the key. It must not block.
 	RequestYield func(homeKey []byte)
 	// IsRepeated marks a further call for one request. As the holder, it keeps its current priority and does not yield.
 	IsRepeated bool

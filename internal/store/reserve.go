@@ -179,8 +179,9 @@ func (c *reserveCall) acquireRemainingKeys(ctx context.Context, startIndex int) 
 func (c *reserveCall) waitForKey(ctx context.Context, view *rangeView, key []byte, isHolder bool) (bool, error) {
 	if !isHolder {
 		ticket, executor := c.ticket, c.executor
-		if !ticket.IsInteractive {
-			ticket.RequestYield = func(homeKey []byte) { executor.RequestYield(homeKey, key) }
+		isInteractive := ticket.IsInteractive
+		ticket.RequestYield = func(homeKey []byte) {
+			executor.RequestYield(&pb.YieldClaimRequest{HomeKey: homeKey, Key: key, IsInteractive: isInteractive})
 		}
 		return c.reservations.Acquire(ctx, reservation.HashKey(key), ticket, c.deadline)
 	}

@@ -789,11 +789,12 @@ func (x *ReleaseKeysRequest) GetOwner() uint64 {
 	return 0
 }
 
-// YieldClaimRequest tells the leader of home_key that an older batch waits for key, which that home has reserved.
+// YieldClaimRequest tells the leader of home_key that an older writer waits for key, which that home has reserved.
 type YieldClaimRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HomeKey       []byte                 `protobuf:"bytes,1,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	IsInteractive bool                   `protobuf:"varint,3,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"` // The writer is a transaction.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +841,13 @@ func (x *YieldClaimRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *YieldClaimRequest) GetIsInteractive() bool {
+	if x != nil {
+		return x.IsInteractive
+	}
+	return false
 }
 
 // UpdatePriorityRequest changes the priority with which owner holds or waits for key.
@@ -1009,10 +1017,11 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x12competing_priority\x18\a \x01(\x06R\x11competingPriority\">\n" +
 	"\x12ReleaseKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x06R\x05owner\"@\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\"g\n" +
 	"\x11YieldClaimRequest\x12\x19\n" +
 	"\bhome_key\x18\x01 \x01(\fR\ahomeKey\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"[\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12%\n" +
+	"\x0eis_interactive\x18\x03 \x01(\bR\risInteractive\"[\n" +
 	"\x15UpdatePriorityRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +

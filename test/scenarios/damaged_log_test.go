@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -139,7 +140,12 @@ func TestSalvagedLogReportsTheCommitThatOnlyItHolds(t *testing.T) {
 				if engineFile != "none" {
 					damageFiles(s, holder, engineFile, fileDamage{isRemoval: true})
 				}
+				s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+					return simnet.Action{Drop: from == holder.Name && frame.Method == transport.FirstRaftMethod}
+				})
 				s.RestartNodes(lagging, rolledBack, holder)
+				time.Sleep(5 * time.Second) // The holder answers its peers, and cannot fetch the lost entry yet.
+				s.Network.SetFilter(nil)
 				s.Require(checkKeyIsReadable(s, "a", "new"))
 			})
 		})
@@ -153,15 +159,20 @@ func TestLostEntryIsFetchedFromBeyondAPeersCommitIndex(t *testing.T) {
 		damaged, holder, absent := findReplicaStores(s)
 		absent.Kill()
 		time.Sleep(2 * time.Second)
-		value := setRandomValue(s, "b")
+		s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: from == holder.Name && frame.Method == transport.FirstRaftMethod}
+		})
+		value := strings.Repeat("b", 1000)
+		_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), value, "b")
 		holder.CutPower(0)
+		s.Network.SetFilter(nil)
 		for _, key := range []string{"c", "d"} {
 			_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), "uncommitted", key)
 		}
 		damaged.Kill()
-		flipBitInFiles(s, damaged, ".wal", value)
+		flipBitInFiles(s, damaged, ".wal", []byte(value))
 		s.RestartNodes(damaged, holder)
-		s.Require(errors.Join(checkKeyIsReadable(s, "b", string(value)), absent.Start()))
+		s.Require(errors.Join(checkKeyIsReadable(s, "a", "old"), absent.Start()))
 		requireSalvageWithoutRetirement(s)
 	})
 }

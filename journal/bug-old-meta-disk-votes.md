@@ -41,7 +41,8 @@ old disk lists have a later position. The stores overwrite a file of constant si
   250 ms (`TestSlowWitnessesStopNoRequest`). The quorum is now that of a range, and a call has 10 s.
 
 **Limits.** Two cases remain outside the guarantee: old or damaged positions on a whole quorum of the witnesses, and an image from before the
-cluster's first stores, beside a peer that has been down since.
+cluster's first stores, beside a peer that has been down since. The first leaves the same disks as a power loss, after which meta must start without
+one member. `TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness` is its expected failure.
 
 **Cost.** While a member is down:
 - Each of those requests waits 10 ms and for a file sync on a quorum of the stores.

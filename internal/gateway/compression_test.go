@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/knownbug"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -104,4 +105,14 @@ func TestReadableRequestWithAnEncodingRollsBackOnlyItsTransaction(t *testing.T) 
 			requireSuccess(t, h.commitWithMutations(unrelated.TransactionId))
 		}
 	})
+}
+
+func TestDeflateRequestKeepsOtherTransactionsOpen(t *testing.T) {
+	var violation error
+	runGateway(t, gateway.Config{}, func(_ *testing.T, h *harness) {
+		unrelated, id := h.beginWithMutations(), h.beginWithMutations().TransactionId
+		_ = h.listCompressingSenders(deflateCompressor{})["grpc-go"](&pb.BufferMutationsRequest{TransactionId: id})
+		violation = h.commitWithMutations(unrelated.TransactionId)
+	})
+	knownbug.ExpectFailure(t, "an unreadable request ends every open transaction", violation)
 }

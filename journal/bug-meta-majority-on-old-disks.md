@@ -23,3 +23,6 @@ Their data is kept, and the newest directory of either restores the range.
 
 **Changed test.** `TestMemberAsksStoresBeforeItVotes` required the retirement while meta had no leader. It now requires the detection
 then, and the new id once meta has one.
+
+**A regression.** A model-run test put all three members on old disks. One that had started without the stores counted as intact, and a hold
+was lost. It now offers its log only once the witnesses have found it current (`TestNoMemberResumesBesideAHolderOnAnOldDisk`).

@@ -38,7 +38,8 @@ old disk lists have a later position. The stores overwrite a file of constant si
   and the previous case each lost an acknowledged hold. One witness is therefore no quorum, and restarted stores count only if all answer.
 - A model-run test found two regressions of this design. A quorum of over a third of the stores, meant to outlast the rollback of a zone,
   stopped the oracle after the loss of a zone with four of six stores. A timeout of 400 ms failed every round on stores whose syncs took
-  250 ms (`TestSlowWitnessesStopNoRequest`). The quorum is now that of a range, and a call has 10 s.
+  250 ms (`TestSlowWitnessesStopNoRequest`). The quorum is now that of a range, and a call has 10 s. An update of fences still had 1 s, so
+  with syncs of 350 ms none was lifted. It now has 3 s (`TestFenceIsLiftedDespiteSlowWitnesses`), which syncs of over about 700 ms would exceed.
 
 **Limits.** Two cases remain outside the guarantee: old or damaged positions on a whole quorum of the witnesses, and an image from before the
 cluster's first stores, beside a peer that has been down since. The first leaves the same disks as a power loss, after which meta must start without

@@ -157,7 +157,11 @@ func (m *member) listUnansweredWitnesses() []kv.NodeID {
 // hasEnoughWitnesses reports whether the witnesses prove that the log has lost no acknowledged entry. This member alone may
 // have missed a change of the witnesses.
 func (m *member) hasEnoughWitnesses() bool {
-	return m.diskCheck.hasQuorumState.Load() && m.getNewestState().HasIntactWitnesses(m.isConfirmedByStore, func(nodeID kv.NodeID) bool {
+	return m.diskCheck.hasQuorumState.Load() && m.isConfirmedByWitnesses()
+}
+
+func (m *member) isConfirmedByWitnesses() bool {
+	return m.getNewestState().HasIntactWitnesses(m.isConfirmedByStore, func(nodeID kv.NodeID) bool {
 		_, isRegistered := m.diskCheck.registeredStoreIDs.Load(nodeID)
 		return isRegistered
 	})

@@ -115,7 +115,11 @@ func (m *member) answerStaleMember(ctx context.Context, response *pb.ProbeMember
 	if l := m.leader.Load(); l != nil {
 		response.IsLeaderConfirmed = waitForCallback(ctx, l.ConfirmLeadership) == nil
 	}
+	// The member may have started without the stores, on a disk as old as the caller's.
 	if m.isStarted.Load() {
+		if m.askStores(); !m.isConfirmedByWitnesses() {
+			return
+		}
 		response.LoggedState, response.LastEntry = m.describeLoggedState(), m.host.GetLastEntry(groupID)
 	}
 }

@@ -28,8 +28,9 @@ const (
 	maxFenceSilence = 400 * time.Millisecond
 	// fenceRefreshInterval is the period of the checks for lost peers and for newly committed ends.
 	fenceRefreshInterval = 300 * time.Millisecond
-	fenceCallTimeout     = time.Second
-	finalFenceTimeout    = 500 * time.Millisecond
+	// fenceCallTimeout covers two rounds of meta's witnesses on disks that are not yet slow.
+	fenceCallTimeout  = 3 * time.Second
+	finalFenceTimeout = 500 * time.Millisecond
 )
 
 // fencer maintains the node's FenceRecord.

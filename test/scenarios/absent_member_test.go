@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/knownbug"
@@ -328,4 +330,63 @@ func TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness(t *testing.T) 
 		s.Require(leader.Start())
 	})
 	knownbug.ExpectFailure(t, "old disks on a member and a quorum of witnesses lose meta's state", violation)
+}
+
+func TestNoMemberResumesBesideAHolderOnAnOldDisk(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		members := s.ListMetaMembers()
+		oldDisks := []*vfs.MemFS{members[0].CopyDisk(), members[1].CopyDisk(), members[2].CopyDisk()}
+		createReportHold(s)
+		time.Sleep(3 * time.Second)
+		var newDisks []*vfs.MemFS
+		for index, member := range members {
+			member.Kill()
+			newDisks = append(newDisks, member.CopyDisk())
+			member.RestoreDisk(oldDisks[index])
+		}
+		isolateFromStores := func(member *testcluster.Node) {
+			for _, store := range s.ListStores() {
+				s.Network.PartitionHosts([]string{member.Name}, []string{store.Name})
+			}
+		}
+		for _, member := range members {
+			isolateFromStores(member)
+		}
+		s.RestartNodes(members...)
+		time.Sleep(4 * time.Second)
+		s.Network.HealPartitions()
+		isolateFromStores(members[0])
+		time.Sleep(10 * time.Second)
+		if strings.Contains(s.GetLogs(1<<20), "resuming on an old disk") {
+			t.Fatal("a member resumed on its old disk: expected it to wait")
+		}
+		s.Network.HealPartitions()
+		for index, member := range members {
+			member.RestoreDisk(newDisks[index])
+		}
+		s.RestartNodes(members...)
+	})
+}
+
+func TestFenceIsLiftedDespiteSlowWitnesses(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		_, returned, failed := findReplicaStores(s)
+		member := s.ListMetaMembers()[0]
+		member.Kill()
+		s.Network.IsolateHost(returned.Name)
+		time.Sleep(3 * time.Second)
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if frame.Method == transport.MethodGetMetaPositions {
+				return simnet.Action{Delay: 550 * time.Millisecond}
+			}
+			return simnet.Action{}
+		})
+		s.Network.HealPartitions()
+		time.Sleep(15 * time.Second)
+		failed.Kill()
+		s.RequireDuration(10*time.Second, func() { s.SetValues("new", "a") })
+		s.Network.SetFilter(nil)
+		s.RestartNodes(member, failed)
+	})
 }

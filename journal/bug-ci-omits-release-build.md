@@ -6,3 +6,4 @@
 - **Left out of that run:** tests in real time, whose deadlines the detector's slowdown would break, and three tests that take minutes.
 - **Not a bug:** the audit repeats `NewClient`, which once got no reply within 3 s at a load average of 105. The call makes one attempt on
   each endpoint, and docs/client.md now says so.
+- **Cost:** CI builds the tree a second time, with the race detector.

@@ -6,4 +6,5 @@
 - **Cause:** a quarantined replica does not know its voters, so it reported no log end. A store without an engine reported none at all.
 - **Fix:** both report the ends of their logs. A peer that lacks those entries waits, until the quarantined replica has
   [got a snapshot](bug-quarantined-replica-blocks-election.md), or until it has [copied the entries](bug-damaged-manifest-blocks-election.md).
+- **Cost:** the range is unavailable during that wait.
 - **Test:** `TestQuarantinedReplicaWithTheLongestLogIsElected`, `TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds`.

@@ -9,4 +9,5 @@
   - Cancelling a manual compaction after two failures of others left a store full in 5 of 20 runs, with GC still in a compaction.
   - Passes that never wait: with small rows, a store stayed full in `TestFullFollowersStopWritesAndDeletesFreeTheirSpace` in 17 of 18 runs.
 - **Remaining:** in 3 of the 8 runs a store was still full after 60 s. That had [other causes](bug-level-0-exceeds-reserve.md).
+- **Cost:** passes can run beside a compaction, and add a flush. Not measured.
 - **Test:** `TestBlockedCompactionDoesNotStopGC`.

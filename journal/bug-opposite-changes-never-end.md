@@ -5,4 +5,5 @@
 - **Cause:** a move promoted the replica that the drain had just demoted, and the reverse. A call ends only with its connection, so
   the callers' timeouts did not stop the cycle.
 - **Fix:** a call fails if a replica that it has promoted is a learner again.
+- **Cost:** the caller of the losing move gets an error, and may repeat it.
 - **Test:** `TestOppositeChangesEnd`.

@@ -6,4 +6,5 @@
 - **Cause:** a restarted replica is suspended if it forms a majority with unanswered voters. A quarantined one knows no voters.
 - **Fix:** a replica with a log and no membership takes no append while any required peer has not answered. It still takes a
   snapshot, whose membership then decides.
+- **Cost:** such a replica counts toward no majority until its peers answer or it has a snapshot.
 - **Test:** `TestRolledBackReplicaWithoutAStateMachineAcknowledgesNoDeposedLeader`.

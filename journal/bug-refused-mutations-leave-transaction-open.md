@@ -7,8 +7,7 @@
 - **Fix:** ids start with a random prefix of their gateway. The body of a request that changes a transaction is searched for
   open ids as it is read, and is read to its end after a refusal, in constant memory. Those transactions are aborted before
   the reply. grpc-go discards an oversized message unread, so these four methods read from its transport stream.
-- **Missed at first:** a model-run test of the fix showed that Connect skips the handler of a request whose timeout ends during its
-  upload (`TestRequestThatTimesOutInTransferRollsBackItsTransaction`). Every failed call now ends its transactions. So does
+- **Missed at first:** [a timeout during the upload](bug-upload-timeout-leaves-transaction-open.md), and
   [a compressed request](bug-compressed-request-leaves-transaction-open.md).
 - **Cost:** ids have 34 characters instead of 26. A refusal waits for the whole body. A refused `ExecuteCalls` also ends the
   transactions that it only reads. The effect on throughput was not measured.

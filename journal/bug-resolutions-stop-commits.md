@@ -10,4 +10,5 @@
 - **Result:** the longest gaps between commits were 184 and 133 ms, in one run each. The resolutions took 27.7 s instead of 25.4 s,
   and 0.9 s instead of 1.3 s.
 - **Limit:** the bounds apply to each client, so a key's queue still grows with the number of clients.
+- **Cost:** resolutions for one primary key took 9% longer in that run.
 - **Test:** `TestConcurrentResolutionsDoNotStopCommits`.

@@ -5,6 +5,6 @@
 - **Cause:** the final fence listed uncommitted entries against every peer. An unreached end made the answer of the fence's owner necessary, and the
   suspended replica refused the entries that would have reached it.
 - **Fix:** the ends bind only the leader that sent them, and as vote floors: the replica follows and elects any log that is as recent.
-- **Missed at first:** a model-run test of the fix showed that a second restart needed the answer again. The record now names such peers separately.
+- **Missed at first:** [a second restart](bug-second-restart-waits-for-a-stopped-store.md).
 - **Cost:** none. The range still waits if only the stopped store has those entries.
-- **Test:** `TestCrashJustBeforeAGracefulStopNeedsNoOperator`, `TestFencedEndsStayFloorsAfterASecondRestart`.
+- **Test:** `TestCrashJustBeforeAGracefulStopNeedsNoOperator`.

@@ -4,12 +4,16 @@
 - **Symptom:** a caller that compresses its larger requests buffered a debit, had its credit refused, and could commit the debit alone.
   The size was irrelevant: the gateway refuses every compressed request.
 - **Cause:** the search for transaction ids saw only compressed bytes, and grpc-go refused the encoding before any interceptor ran.
-- **Fix:** gzip is decompressed for that search, in constant memory, and still refused. Any other encoding, or invalid gzip, may name
-  any transaction, so the gateway ends all open ones before it replies. That needs the `client` role.
-- **Missed at first:** a model-run test of the fix showed that `GZIP`, or a label on a plain body, also ended all, and that gzip with an `Origin`
-  header ended none. Over HTTP, the content now decides (`TestReadableRequestWithAnEncodingRollsBackOnlyItsTransaction`). A compressed body
-  without any label names no transaction.
-- **Rejected:** ending only the transactions of the caller's connection or host. Connection pools and proxies spread one transaction over several.
-- **Cost:** a caller that keeps sending Brotli or deflate aborts the other callers' open transactions; a warning names the encoding.
-  Batches and running commits are unaffected. grpc-go calls a statistics handler for each request.
-- **Test:** `TestCompressedRequestRollsBackItsTransaction`.
+- **Fix:** the request is decompressed for that search, in bounded memory, and still refused. This covers gzip, deflate, Brotli, Zstandard, LZ4
+  and Snappy. The magic number decides before the label, and the undecoded bytes are searched too.
+- **Failed attempt:** decoding only gzip, and ending every open transaction after any other encoding or invalid gzip. One caller with
+  deflate then aborted the transactions of all others.
+- **Rejected:** ending the transactions of the caller's connection or host. Connection pools and proxies spread one transaction over several,
+  and put several callers on one.
+- **Other refusals without an id:** a private encoding, a compressed body without a label, headers above 64 KiB, an unknown path and an upload that
+  ends before its id. The gateway cannot tell these from a request that never arrived. They end nothing and their errors have no `ErrorDetail`,
+  for which docs/gateway.md prescribes a rollback.
+- **Cost:** two more modules, for Brotli and LZ4. Eight decoders with windows of up to 16 MiB run at a time, on at most 256 MiB of content each.
+  Requests without compression no longer pass a statistics handler. Not measured.
+- **Tests:** `TestCompressedRequestRollsBackItsTransaction`, `TestCompressedRequestIsSearchedAfterDecompression`,
+  `TestReadableRequestWithAnEncodingRollsBackOnlyItsTransaction`, `TestUnreadableRequestKeepsOtherTransactionsOpen`.

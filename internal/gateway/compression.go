@@ -2,84 +2,120 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"compress/flate"
 	"compress/gzip"
+	"compress/zlib"
 	"context"
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 
-	"google.golang.org/grpc/stats"
+	"github.com/andybalholm/brotli"
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/status"
 )
 
 // This file finds the transactions of a compressed request, which the gateway always refuses (invariant 4).
 
 const (
-	gzipEncoding = "gzip"
-	gzipPrefix   = "\x1f\x8b"
+	gzipEncoding    = "gzip"
+	magicSize       = 4         // The bytes that identify a format.
+	maxSearchedSize = 256 << 20 // Of the content of one request. It holds the largest transaction in base64.
+	// Formats other than gzip and deflate need a window of up to maxWindowSize, so only maxDecoderCount run at a time.
+	maxWindowSize   = 16 << 20
+	maxDecoderCount = 8
 )
 
-var opaqueEncodings = []string{"br", "compress", "deflate", "lz4", "snappy", "zstd"}
+var (
+	errCompressed       = errors.New("the request is compressed: expected no compression")
+	errCompressedStream = status.Error(codes.Unimplemented, errCompressed.Error())
+)
 
-var errCompressed = errors.New("the request is compressed: expected no compression")
+// refusedCompressor makes grpc-go pass a request with its name to admitStream, which could otherwise not read it.
+type refusedCompressor string
 
-func isCompression(encoding string) bool { return encoding != "" && encoding != "identity" }
+func (c refusedCompressor) Name() string                             { return string(c) }
+func (refusedCompressor) Compress(io.Writer) (io.WriteCloser, error) { return nil, errCompressed }
+func (refusedCompressor) Decompress(io.Reader) (io.Reader, error)    { return nil, errCompressed }
 
-// searchGzip writes the decompressed content of compressed to f, in constant memory.
-func (f *transactionFinder) searchGzip(compressed io.Reader) {
-	content, err := gzip.NewReader(compressed)
-	if err == nil {
-		_, err = io.Copy(f, content)
+func init() { // grpc-go has only a global registry, which it reads without a lock.
+	for _, name := range []refusedCompressor{"br", "deflate", "lz4", "s2", "snappy", "zstd"} {
+		encoding.RegisterCompressor(name)
 	}
-	// After a failed transfer, the ids in a part of the content count, as they do without compression.
-	if _, isCorrupt := errors.AsType[flate.CorruptInputError](err); isCorrupt || errors.Is(err, gzip.ErrHeader) {
-		f.unreadableEncoding = gzipEncoding
+}
+
+func isCompression(name string) bool { return name != "" && name != "identity" }
+
+// getStreamEncoding returns the header grpc-encoding of the grpc-go stream of ctx.
+func getStreamEncoding(ctx context.Context) string {
+	return grpc.ServerTransportStreamFromContext(ctx).(interface{ RecvCompress() string }).RecvCompress()
+}
+
+// newSmallDecoder returns nil unless the input has the magic of gzip, or name is "deflate", with or without a zlib header.
+func newSmallDecoder(compressed io.Reader, magic []byte, name string) (io.Reader, error) {
+	switch {
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		return gzip.NewReader(compressed)
+	case name != "deflate":
+		return nil, nil
+	case len(magic) >= 2 && magic[0]&0x0f == 8 && (int(magic[0])<<8|int(magic[1]))%31 == 0: // RFC 1950.
+		return zlib.NewReader(compressed)
+	}
+	return flate.NewReader(compressed), nil
+}
+
+// newLargeDecoder is newSmallDecoder for the formats with a large window. No decoder starts a goroutine.
+func newLargeDecoder(compressed io.Reader, magic []byte, name string) (io.Reader, error) {
+	switch {
+	case string(magic) == "\x28\xb5\x2f\xfd":
+		return zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowSize))
+	case string(magic) == "\x04\x22\x4d\x18":
+		return lz4.NewReader(compressed), nil
+	case string(magic) == "\xff\x06\x00\x00":
+		return s2.NewReader(compressed), nil // It also reads Snappy.
+	case name == "br":
+		return brotli.NewReader(compressed), nil
+	}
+	return nil, nil
+}
+
+// searchCompressed reads compressed to its end. It searches the content, and also the bytes themselves, because the
+// encoding name may be wrong and formats without entropy coding contain the ids as literals. The ids in a part count too.
+func (f *transactionFinder) searchCompressed(ctx context.Context, compressed io.Reader, name string) {
+	input := bufio.NewReader(io.TeeReader(compressed, &transactionFinder{table: f.table, ids: f.ids}))
+	defer func() { _, _ = io.Copy(io.Discard, input) }()
+	magic, _ := input.Peek(magicSize)
+	name = strings.ToLower(name)
+	content, err := newSmallDecoder(input, magic, name)
+	if content == nil && err == nil {
+		if f.table.decoderSlots.Acquire(ctx, 1) != nil {
+			return // The caller has gone, so it gets no refusal.
+		}
+		defer f.table.decoderSlots.Release(1)
+		content, err = newLargeDecoder(input, magic, name)
+	}
+	if content != nil && err == nil {
+		_, _ = io.CopyN(f, content, maxSearchedSize)
 	}
 }
 
 // searchCompressedBody reads the body of request only if that is compressed.
 func (f *transactionFinder) searchCompressedBody(request *http.Request) (isCompressed bool) {
-	encoding := request.Header.Get("Content-Encoding")
-	if !isCompression(encoding) {
-		if encoding = request.Header.Get("Grpc-Encoding"); !isCompression(encoding) {
+	name := request.Header.Get("Content-Encoding")
+	if !isCompression(name) {
+		if name = request.Header.Get("Grpc-Encoding"); !isCompression(name) {
 			return false
 		}
 		var header [messageHeaderSize]byte
-		if _, err := io.ReadFull(request.Body, header[:]); err != nil || header[0] != 1 {
-			_, _ = f.Write(header[:]) // Libraries leave a short message uncompressed, and refusalWriter searches it.
-			return true
-		}
+		_, _ = io.ReadFull(request.Body, header[:]) // A failure also ends the next read.
 	}
-	body := bufio.NewReader(request.Body)
-	if prefix, _ := body.Peek(len(gzipPrefix)); string(prefix) == gzipPrefix {
-		f.searchGzip(body)
-	} else if slices.Contains(opaqueEncodings, strings.ToLower(encoding)) {
-		f.unreadableEncoding = encoding
-	} else { // A wrong label, such as a character set.
-		_, _ = io.Copy(f, body)
-	}
+	f.searchCompressed(request.Context(), request.Body, name)
 	return true
-}
-
-// encodingObserver is a stats.Handler, the only hook that precedes grpc-go's refusal of an unknown encoding.
-type encodingObserver struct{ service *service }
-
-func (encodingObserver) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
-func (encodingObserver) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return ctx
-}
-func (encodingObserver) HandleConn(context.Context, stats.ConnStats) {}
-
-func (o encodingObserver) HandleRPC(_ context.Context, event stats.RPCStats) {
-	header, isHeader := event.(*stats.InHeader)
-	if !isHeader || !isCompression(header.Compression) || header.Compression == gzipEncoding {
-		return
-	}
-	finder := o.service.newTransactionFinder(header.FullMethod, getGRPCRole(header.LocalAddr))
-	if finder != nil && len(header.Header["origin"]) == 0 {
-		finder.unreadableEncoding = header.Compression
-		finder.abortTransactions()
-	}
 }

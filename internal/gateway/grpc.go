@@ -40,7 +40,7 @@ func (s *service) newGRPCServer() *grpc.Server {
 	}
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: encoding.GetCodecV2("proto"), Budget: &s.readBudget}),
-		grpc.StreamInterceptor(s.admitStream), grpc.StatsHandler(encodingObserver{s}),
+		grpc.StreamInterceptor(s.admitStream),
 		// With it, a gzip request reaches receiveMessage.
 		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement is global.
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
@@ -117,14 +117,18 @@ func (s *service) admitStream(
 	role, origins := getGRPCRole(caller.LocalAddr), metadata.ValueFromIncomingContext(ctx, "origin")
 	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
 	metered.finder = s.newTransactionFinder(info.FullMethod, role)
-	if err := s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge); err != nil {
+	err := convertToStatus(s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge))
+	if name := getStreamEncoding(ctx); err == nil && isCompression(name) && name != gzipEncoding {
+		err = errCompressedStream // Even if its message is not compressed, because grpc-go would compress the reply.
+	}
+	if err != nil {
 		if metered.finder != nil {
 			metered.releaseBytes()
 			defer time.AfterFunc(transferTimeout, ctx.Value(cancelKey{}).(context.CancelFunc)).Stop()
 			_ = metered.finder.receiveMessage(ctx, nil) // The ids in a part of the message count too.
 			metered.finder.abortTransactions()
 		}
-		return convertToStatus(err)
+		return err
 	}
 	return next(server, metered)
 }

@@ -70,9 +70,7 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}
 			defer refusal.abortIfRefused() // A gRPC error may consist of headers alone.
 			writer, ctx = refusal, context.WithValue(ctx, refusalWriterKey{}, refusal)
-			if isCompressed := finder.searchCompressedBody(request); errors.Is(err, client.ErrPermissionDenied) {
-				finder.unreadableEncoding = "" // A web page may end only a transaction whose id it knows.
-			} else if isCompressed {
+			if finder.searchCompressedBody(request) && !errors.Is(err, client.ErrPermissionDenied) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnimplemented, errCompressed))
 				return
 			}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 
@@ -27,8 +26,6 @@ type transactionFinder struct {
 	table  *transactionTable
 	ids    map[string]struct{}
 	suffix []byte // Of the written bytes. It may hold the start of an id.
-	// unreadableEncoding is set if the request may name any transaction, because its compression hides the ids.
-	unreadableEncoding string
 }
 
 // newTransactionFinder returns nil for a procedure that changes no open transaction, or that role may not call.
@@ -66,14 +63,6 @@ func (f *transactionFinder) findIDs(data []byte) {
 }
 
 func (f *transactionFinder) abortTransactions() {
-	if f.unreadableEncoding != "" {
-		if count := f.table.abortAllTransactions(); count > 0 {
-			f.table.config.Logger.Warn("rolled back every open transaction, because a compressed request hides its "+
-				"transaction_id: turn off compression in the caller", "encoding", fmt.Sprintf("%.32s", f.unreadableEncoding),
-				"transaction_count", count)
-		}
-		f.unreadableEncoding = ""
-	}
 	for id := range f.ids {
 		f.table.abortTransaction(id)
 	}
@@ -122,9 +111,9 @@ func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Me
 	}
 	if encoded.IsCompressed {
 		if f != nil {
-			f.searchGzip(encoded)
+			f.searchCompressed(ctx, encoded, getStreamEncoding(ctx))
 		}
-		return status.Error(codes.Unimplemented, errCompressed.Error())
+		return errCompressedStream
 	}
 	var data []byte
 	for offset := 0; offset < encoded.Size; offset += receiveChunkSize {

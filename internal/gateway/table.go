@@ -5,11 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/perkv/perkv/client"
 )
@@ -42,7 +42,8 @@ type openTransaction struct {
 // transactionTable holds the open transactions, by unguessable id.
 type transactionTable struct {
 	config       Config
-	idPrefix     string // Random, so that transactionFinder can search for ids.
+	idPrefix     string              // Random, so that transactionFinder can search for ids.
+	decoderSlots *semaphore.Weighted // Of the searches for ids in compressed requests.
 	bufferedSize atomic.Int64
 
 	mutex        sync.Mutex
@@ -50,7 +51,10 @@ type transactionTable struct {
 }
 
 func newTransactionTable(config Config) *transactionTable {
-	return &transactionTable{config: config, idPrefix: rand.Text()[:idPrefixSize], transactions: map[string]*openTransaction{}}
+	return &transactionTable{
+		config: config, idPrefix: rand.Text()[:idPrefixSize], decoderSlots: semaphore.NewWeighted(maxDecoderCount),
+		transactions: map[string]*openTransaction{},
+	}
 }
 
 // addTransaction returns the new entry with its slot taken. The caller calls releaseTransaction.
@@ -134,17 +138,6 @@ func (t *transactionTable) abortTransaction(id string) {
 	if open := t.findTransaction(id); open != nil && !open.isAborted.Swap(true) {
 		go t.expireTransaction(open)
 	}
-}
-
-// abortAllTransactions is abortTransaction for every open transaction.
-func (t *transactionTable) abortAllTransactions() (transactionCount int) {
-	t.mutex.Lock()
-	ids := slices.Collect(maps.Keys(t.transactions))
-	t.mutex.Unlock()
-	for _, id := range ids {
-		t.abortTransaction(id)
-	}
-	return len(ids)
 }
 
 func (t *transactionTable) releaseTransaction(open *openTransaction) {

@@ -25,6 +25,9 @@ const (
 	// Requests that count as more than maxSmallRequestSize leave a quarter of the budget to the others.
 	maxSmallRequestSize  = 2 * requestOverhead
 	maxLargeInFlightSize = maxInFlightSize / 4 * 3
+	// An ExecuteCalls of up to maxSmallCallsSize, without the overhead of its calls, may use half of that quarter.
+	maxSmallCallsSize    = 512 << 10
+	maxCallsInFlightSize = maxInFlightSize / 8 * 7
 
 	reflectionPrefix = "/grpc.reflection." // Of the procedures of gRPC reflection.
 )
@@ -36,6 +39,9 @@ type requestCharge struct {
 	inFlightSize *atomic.Int64
 	chargedSize  int64
 	readCharges  []*coordinator.ReadCharge
+
+	isExecuteCalls bool
+	callOverhead   int64 // The part of chargedSize that admitCalls adds.
 }
 
 // requestChargeKey is the context key of the *requestCharge of a request.
@@ -52,9 +58,11 @@ func addWithinLimit(total *atomic.Int64, size, limit int64) (isAdded bool) {
 }
 
 func (c *requestCharge) chargeBytes(size int) error {
-	chargedSize, limit := c.chargedSize+int64(size), int64(maxInFlightSize)
-	if chargedSize > maxSmallRequestSize {
-		limit = maxLargeInFlightSize
+	chargedSize, limit := c.chargedSize+int64(size), int64(maxLargeInFlightSize)
+	if chargedSize <= maxSmallRequestSize {
+		limit = maxInFlightSize
+	} else if c.isExecuteCalls && chargedSize-c.callOverhead <= maxSmallCallsSize {
+		limit = maxCallsInFlightSize
 	}
 	if !addWithinLimit(c.inFlightSize, int64(size), limit) {
 		return fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, limit)
@@ -87,6 +95,7 @@ func (s *service) admitRequest(procedure string, role security.Role, origins []s
 	if err := s.checkPermission(procedure, role, origins); err != nil {
 		return err
 	}
+	charge.isExecuteCalls = procedure == pb.GatewayExecuteCallsProcedure
 	return charge.chargeBytes(requestOverhead)
 }
 

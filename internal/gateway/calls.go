@@ -44,7 +44,9 @@ func admitCalls(ctx context.Context, callCount int) error {
 	if callCount > maxCallCount {
 		return fmt.Errorf("%w: the request has %d calls: the limit is %d", client.ErrTooLarge, callCount, maxCallCount)
 	}
-	return ctx.Value(requestChargeKey{}).(*requestCharge).chargeBytes(callCount * requestOverhead)
+	charge := ctx.Value(requestChargeKey{}).(*requestCharge)
+	charge.callOverhead = int64(callCount) * requestOverhead
+	return charge.chargeBytes(int(charge.callOverhead))
 }
 
 func newErrorResult(err error) *pb.CallResult_Error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,6 +86,50 @@ func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
 		synctest.Wait()
 		_, err := h.executeOperations(newSetOperation("a", "1"))
 		requireSuccess(t, err)
+		for protocol, invoke := range h.listInvokers() {
+			for _, callCount := range []int{1, 128} {
+				if err := invoke(newBatchCalls(callCount, "1")); err != nil {
+					t.Errorf("%d small calls over %s returned %v: expected success", callCount, protocol, err)
+				}
+			}
+		}
+		_, err = h.ExecuteCalls(t.Context(), newBatchCalls(1, strings.Repeat("v", 1<<20)))
+		requireReason(t, err, pb.Reason_REASON_OVERLOADED)
+	})
+}
+
+// newBatchCalls returns callCount batches, each of which sets three keys to value.
+func newBatchCalls(callCount int, value string) *pb.ExecuteCallsRequest {
+	request := &pb.ExecuteCallsRequest{}
+	for index := range callCount {
+		batch := &pb.ExecuteBatchRequest{}
+		for _, prefix := range []string{"ledger/", "payer/", "payee/"} {
+			batch.Operations = append(batch.Operations, newSetOperation(fmt.Sprint(prefix, index), value))
+		}
+		request.Calls = append(request.Calls, &pb.Call{Request: &pb.Call_ExecuteBatch{ExecuteBatch: batch}})
+	}
+	return request
+}
+
+func TestExecuteCallsLeavesMemoryForSingleCalls(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		begun := h.beginWithMutations()
+		h.cluster.Network.IsolateHost("gateway")
+		read := &pb.Call{Request: &pb.Call_GetValues{GetValues: &pb.GetValuesRequest{Keys: [][]byte{[]byte("a")}}}}
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for callCount := 128; callCount > 0; callCount /= 2 { // The first requests exceed the budget, and the others fill it.
+			for range max(callCount/2, 4) {
+				request := &pb.ExecuteCallsRequest{Calls: slices.Repeat([]*pb.Call{read}, callCount)}
+				requests.Go(func() { _, _ = h.ExecuteCalls(t.Context(), request) })
+				synctest.Wait()
+			}
+		}
+		_, err := h.BufferMutations(t.Context(), &pb.BufferMutationsRequest{
+			TransactionId: begun.TransactionId, Mutations: []*pb.Mutation{newSetMutation("a", strings.Repeat("v", 60<<10))},
+		})
+		requireSuccess(t, err)
+		h.cluster.Network.HealPartitions()
 	})
 }
 

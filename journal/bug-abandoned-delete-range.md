@@ -6,8 +6,8 @@
 - **Cause:** the request has no timestamp, and each of its transactions deleted whatever existed at a new one.
 - **Fix:** the version of the region epoch is now a timestamp. client-go reloads its region at the start of each
   `DeleteRange` and sends that epoch, so the front end has a bound from within the call, however late the request arrives. It
-  deletes only keys that existed at the bound and have no newer version. Another client may send a cached epoch, so the first
-  request that meets a newer row gets `EpochNotMatch`; only its retry with a later epoch may keep rows and succeed.
+  deletes only keys that existed at the bound and have no newer version. Another client may send a cached epoch, so a
+  request that meets a newer row gets `EpochNotMatch`; only a retry with a later epoch may keep rows and succeed.
   `--timeout` now applies to each step, so a long deletion no longer restarts.
 - **Failed attempt:** telling a newer version from a lock record by the conflict's timestamp. A hot key always had a version
   above the start timestamp, and the test with steady writes took 13 to 20 s instead of 2. The store now reports

@@ -47,7 +47,8 @@ func (s *storeService) deleteRange(
 }
 
 // deleteSpan returns errStaleEpoch if it would keep a row that may precede the call, because the epoch may come from
-// the client's cache. Only a caller that is still waiting retries, with an epoch from within its call.
+// the client's cache. Only a caller that is still waiting retries. If steady writes cause maxSuccessiveRefusalCount
+// refusals, the next epoch is assumed to be from within the call.
 func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) error {
 	arrivalTS, err := s.fetchTimestamp(ctx, s.RequestTimeout)
 	if err != nil {
@@ -55,7 +56,7 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 	}
 	deletion := spanDeletion{
 		Config: &s.Config, startKey: request.StartKey, endKey: request.EndKey,
-		boundTS: request.Context.GetRegionEpoch().GetVersion(), keyLimit: deleteKeyCount,
+		boundTS: request.Context.GetRegionEpoch().GetVersion(), arrivalTS: arrivalTS, keyLimit: deleteKeyCount,
 		turn: &s.deletionTurns[s.epochRefusals.hashSpan(request)%deletionTurnCount],
 	}
 	switch {
@@ -64,11 +65,11 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 			deletion.boundTS, arrivalTS)
 	case deletion.boundTS == 0: // arrivalTS is no bound, because it may follow the end of the call.
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "region_epoch.version is 0: expected the epoch from a region look-up")
-	default:
-		deletion.isBoundWithinCall = s.epochRefusals.takeRefusal(request, deletion.boundTS)
 	}
+	refusalCount := s.epochRefusals.takeRefusal(request, deletion.boundTS)
+	deletion.isBoundWithinCall = refusalCount >= maxSuccessiveRefusalCount
 	if err = deletion.deleteRows(ctx); errors.Is(err, errStaleEpoch) {
-		s.epochRefusals.addRefusal(request, arrivalTS)
+		s.epochRefusals.addRefusal(request, arrivalTS, refusalCount+1)
 	}
 	return err
 }
@@ -90,7 +91,8 @@ type spanDeletion struct {
 	*Config
 	startKey, endKey  []byte
 	boundTS           kv.Timestamp
-	isBoundWithinCall bool // Otherwise a newer row ends the deletion with errStaleEpoch.
+	arrivalTS         kv.Timestamp // Every row that precedes the call is at or below it.
+	isBoundWithinCall bool         // Otherwise a row in (boundTS, arrivalTS] ends the deletion with errStaleEpoch.
 
 	turn           *deletionTurn
 	keyLimit       int    // Of the next transaction. It shrinks while keys are overwritten.
@@ -156,7 +158,7 @@ func (d *spanDeletion) deleteFirstKeys(ctx context.Context) (isFinished bool, er
 func (d *spanDeletion) listKeys(ctx context.Context, readTS kv.Timestamp) (keys [][]byte, err error) {
 	scan := coordinator.Scan{
 		ReadTS: readTS, StartKey: d.startKey, EndKey: d.endKey, Limit: d.keyLimit, IsKeyOnly: true,
-		PageTimeout: d.RequestTimeout,
+		PageTimeout: d.RequestTimeout, MaxCommitTS: d.arrivalTS,
 	}
 	if d.isBoundWithinCall {
 		scan.MaxCommitTS = d.boundTS

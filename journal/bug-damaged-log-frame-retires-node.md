@@ -18,7 +18,6 @@
   - No summary follows the last frame of a crashed node, the last segment, or a log of 68fe341. Adjacent damaged frames need a
     later summary of all groups. A lost last frame looks like an old disk, and retires the id if its position was recorded.
     Two such stores take the majority from their ranges. No fix was attempted; `TestRangeSurvivesOldDisksOnTwoStores` is an expected failure.
-  - Of several gaps in one group's log, the entries between the first and the last are dropped too.
 - **Cost:** ten varints in each frame for each group of the previous one, and at most 1/64 of the log for full summaries.
   `BenchmarkAppend` with 256 groups in each frame, three alternating runs on a busy machine: 1.13-1.32 µs of CPU for each entry
   before, 1.27-1.57 µs after. Each start reads a damaged log twice until its segment is recycled.
@@ -33,7 +32,7 @@
 | A replica, its log and its span | A committed membership excludes it, or addresses a later replica id. Every split in its log is resolved. |
 | A replica's data and log, for a snapshot | The snapshot is a committed state, and every split in the log is resolved. |
 | A prefix of a log; a segment | A flushed checkpoint covers it; a synced release record names it. |
-| A detached log | The replica's log is as recent, or the replica is removed. |
+| A detached log | The replica's log is as recent and has its commit index, or the replica is removed. |
 | A damaged spare segment | It follows an unsealed segment, and has no verifiable first frame. The second condition was missing. |
 | Quarantined records and tables | Each quarantined replica has a snapshot, or is removed. |
 | Tables outside the manifest; staged files | The verified, synced manifest does not list them. |

@@ -41,7 +41,9 @@ type testCluster struct {
 
 // testNode outlives the crashes of its process.
 type testNode struct {
-	requiredPeerIDs []kv.NodeID // If not nil, the peers of the next start, which a store would get from meta.
+	requiredPeerIDs  []kv.NodeID // If not nil, the peers of the next start, which a store would get from meta.
+	beforeStart      func(*Host) // If not nil, it runs between the calls of AddGroup and Start.
+	minSnapshotIndex uint64      // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
 
 	cluster    *testCluster
 	id         kv.NodeID
@@ -173,6 +175,9 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		if err := p.addGroup(groupID, state, false); err != nil && !errors.Is(err, ErrReplicaRemoved) {
 			return err
 		}
+	}
+	if n.beforeStart != nil {
+		n.beforeStart(p.host)
 	}
 	return p.host.Start(context.Background(), recorded...)
 }

@@ -14,20 +14,26 @@ func (g *Group) requestEntriesAfter(from kv.ReplicaID, index uint64) {
 	g.loop.sendMessage(&query)
 }
 
-// sendCommittedEntries answers query if the log has the entry after query.index as a committed one, or query.reject is set.
+// sendCommittedEntries answers query if the log or a detached log has the entry after query.index as a committed one, or
+// query.reject is set.
 func (g *Group) sendCommittedEntries(query *message) {
 	g.handleReady()
-	logTerm, err := g.log.Term(query.index)
-	endIndex := g.commit
-	if query.reject {
-		endIndex = g.lastIndex
+	log := findEntriesAfter(g.log, query.index)
+	logTerm, err := log.Term(query.index)
+	_, endIndex := log.GetEnd()
+	_, _, commit := log.GetHardState()
+	if log == g.log {
+		commit = g.commit
+	}
+	if !query.reject {
+		endIndex = min(endIndex, commit)
 	}
 	if err != nil || logTerm == 0 || query.index >= endIndex || g.leaderID != 0 {
 		return
 	}
 	reply := g.newMessage(msgCommittedEntries, query.from)
-	reply.index, reply.logTerm, reply.commit = query.index, logTerm, g.commit
-	if reply.entries, err = g.log.Entries(query.index+1, endIndex+1, maxAppendSize); g.checkError(err) {
+	reply.index, reply.logTerm, reply.commit = query.index, logTerm, commit
+	if reply.entries, err = log.Entries(query.index+1, endIndex+1, maxAppendSize); g.checkError(err) {
 		g.loop.sendMessage(&reply)
 	}
 }

@@ -201,6 +201,8 @@ func (g *Group) attachStateMachine(checkpoint Checkpoint, stateMachine StateMach
 	previous := g.GetLeadership()
 	leaderID, leaderIncarnation := g.leaderID, g.election.leaderIncarnation
 	g.restartRaft()
+	for g.appendDetachedEntries() { // The recovery must replay their splits.
+	}
 	g.checkReplayEnd()
 	if g.GetLeadership() == previous {
 		stateMachine.SetLeadership(previous)

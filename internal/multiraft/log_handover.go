@@ -29,11 +29,9 @@ func (h *Host) serveEntries(_ context.Context, request, response *frame) (err er
 			h.config.NodeID, query.groupID, query.index)
 	}
 	log, reply := h.log.GetGroup(g.id), g.newMessage(raftpb.MsgApp, query.from)
-	reply.term, _, reply.commit = log.GetHardState()
-	if detached := log.GetDetachedLog(); detached != nil && query.index >= g.recovered.lastIndex && detached.IsMoreRecent(log.GetEnd()) {
-		log = detached
-		_, _, reply.commit = log.GetHardState()
-	}
+	reply.term, _, _ = log.GetHardState()
+	log = findEntriesAfter(log, query.index)
+	_, _, reply.commit = log.GetHardState()
 	firstIndex, _ := log.FirstIndex()
 	_, lastIndex := log.GetEnd()
 	reply.index = min(max(query.index, firstIndex-1), lastIndex)

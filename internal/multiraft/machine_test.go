@@ -264,6 +264,9 @@ func (p *testProcess) ReceiveSnapshot(groupID uint64, checkpoint Checkpoint, hea
 	if !bytes.HasPrefix(header, []byte("header")) {
 		return nil, fmt.Errorf("header=%q is wrong", header)
 	}
+	if groupID == 1 && checkpoint.Index < p.node.minSnapshotIndex {
+		return nil, fmt.Errorf("index=%d: expected at least %d", checkpoint.Index, p.node.minSnapshotIndex)
+	}
 	state := listState{Index: checkpoint.Index, Term: checkpoint.Term, Membership: checkpoint.Membership}
 	return &listSnapshot{header: string(header), machine: &listMachine{process: p, groupID: groupID, state: state}}, nil
 }

@@ -154,7 +154,7 @@ func (h *Host) awaitRecovery() {
 	_ = h.pollUntil(h.ctx, pollInterval, func() (bool, error) {
 		addedGroupCount, isReplaying := h.addedGroupCount.Load(), false
 		err := h.visitGroups(func(g *Group) {
-			isReplaying = isReplaying || g.hasUnappliedCommits() && g.appliedIndex < g.recovered.lastIndex
+			isReplaying = isReplaying || g.hasUnappliedCommits() && (g.appliedIndex < g.recovered.lastIndex || g.isRestoring.Load())
 		})
 		if cleanPassCount++; err != nil || isReplaying || h.addedGroupCount.Load() != addedGroupCount {
 			cleanPassCount = 0

@@ -5,7 +5,8 @@ import "github.com/perkv/perkv/internal/kv"
 // A replica that has lost its state machine keeps its log, which may be the most recent of a group without a leader. It
 // then grants no vote and cannot campaign. Any member therefore offers it a snapshot of its own applied state. The
 // receiver takes it only if its log continues from there, so no entry, term or vote changes. The member
-// also fetches the replica's committed entries, because a snapshot from before one of its splits is refused.
+// also fetches the replica's committed entries, because a snapshot from before one of its splits is refused. A replica that has
+// lost entries also takes a snapshot beyond its log, and continues from there with a detached log.
 
 // hasOnlyItsLog reports whether the replica had entries at the start, and got no state machine from the recovery.
 func (g *Group) hasOnlyItsLog() bool {
@@ -22,6 +23,9 @@ func (g *Group) requestOffer(query *message) {
 	hint.index, request.index, request.term, request.reject = g.commit, g.lastIndex, query.term, true
 	hint.logTerm, _ = g.log.Term(g.commit)
 	request.logTerm, _ = g.log.Term(g.lastIndex)
+	if g.hasLostEntries() {
+		request.logTerm, request.index = g.detachedLog.GetEnd()
+	}
 	g.loop.sendMessage(&hint)
 	g.loop.sendMessage(&request)
 }
@@ -41,7 +45,9 @@ func (g *Group) offerSnapshot(request *message) {
 
 // checkOffer is checkNeed for an offered snapshot.
 func (s *incomingSnapshot) checkOffer() (bool, error) {
-	if g := s.group; !g.hasOnlyItsLog() || !g.containsEntry(s.checkpoint.Index, s.checkpoint.Term) {
+	g := s.group
+	replacesLostEntries := g.hasLostEntries() && s.checkpoint.Index > g.lastIndex
+	if !g.hasOnlyItsLog() || !replacesLostEntries && !g.containsEntry(s.checkpoint.Index, s.checkpoint.Term) {
 		return false, errSnapshotObsolete
 	}
 	return true, nil

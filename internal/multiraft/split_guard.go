@@ -54,6 +54,9 @@ func (g *Group) checkSplitsResolved(sink SnapshotSink) error {
 	if g.stateMachine == nil || g.isExcluded || g.host.config.DecodeSplit == nil {
 		return nil
 	}
+	if g.appendDetachedEntries() {
+		return fmt.Errorf("%w: the log is being restored up to index=%d", errSplitUnresolved, g.lastIndex)
+	}
 	for index := g.commit + 1; index <= g.lastIndex; {
 		entries, err := g.log.Entries(index, g.lastIndex+1, maxApplySize)
 		if !g.checkError(err) {

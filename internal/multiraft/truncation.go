@@ -96,8 +96,11 @@ func (h *Host) truncateLog(retainedSize, excessSize int64) error {
 	}
 	return h.visitGroups(func(g *Group) {
 		g.truncateLog(pinnedIndexes[g.id], checkpointIndexes[g], excessSize)
-		if g.releaseDetachedLog(); g.detachedLog != nil && pinnedIndexes[g.detachedLog.GetID()] != 0 {
-			g.rewriteLog(g.detachedLog)
+		g.releaseDetachedLog()
+		for _, detached := range g.log.ListDetachedLogs() {
+			if pinnedIndexes[detached.GetID()] != 0 {
+				g.rewriteLog(detached)
+			}
 		}
 	})
 }

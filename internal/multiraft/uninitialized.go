@@ -11,7 +11,7 @@ import (
 type UninitializedReplica struct {
 	GroupID    uint64
 	ReplicaID  kv.ReplicaID
-	SplitIndex uint64 // Of the last committed split in its log, or 0.
+	SplitIndex uint64 // Of the last committed entry in its log that is a split or is lost, or 0.
 }
 
 // ListUninitializedReplicas must be called after AddGroup for the stored replicas, and before Start.
@@ -25,14 +25,19 @@ func (h *Host) ListUninitializedReplicas() (replicas []UninitializedReplica, err
 	h.groupMutex.RUnlock()
 	for i := range replicas {
 		log := h.log.GetGroup(replicas[i].GroupID)
-		_, _, commit := log.GetHardState()
-		if err := visitEntries(log, 0, commit, func(entry *raftpb.Entry) error {
-			if len(h.decodeSplits([]*raftpb.Entry{entry})) > 0 {
-				replicas[i].SplitIndex = entry.GetIndex()
+		for _, part := range append(log.ListDetachedLogs(), log) {
+			_, _, commit := part.GetHardState()
+			if firstIndex, _ := part.FirstIndex(); part != log {
+				replicas[i].SplitIndex = max(replicas[i].SplitIndex, min(firstIndex-1, commit))
 			}
-			return nil
-		}); err != nil {
-			return nil, classifyFailure(err)
+			if err := visitEntries(part, 0, commit, func(entry *raftpb.Entry) error {
+				if len(h.decodeSplits([]*raftpb.Entry{entry})) > 0 {
+					replicas[i].SplitIndex = max(replicas[i].SplitIndex, entry.GetIndex())
+				}
+				return nil
+			}); err != nil {
+				return nil, classifyFailure(err)
+			}
 		}
 	}
 	return replicas, nil

@@ -21,6 +21,7 @@ type GroupLog struct {
 
 	// Guarded by Log.mutex.
 	cachedEntries    []*raftpb.Entry // A suffix of the entries.
+	detachedLogs     []*GroupLog     // Removed ones included.
 	isInCacheList    bool
 	pinnedSegment    uint32 // The segment of locations[0], or 0.
 	stateSegment     uint32 // The segment of the last state record, or 0.

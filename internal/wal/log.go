@@ -272,6 +272,10 @@ func (l *Log) getOrCreateGroup(groupID uint64) *GroupLog {
 	if g == nil {
 		g = &GroupLog{log: l, id: groupID, firstIndex: 1}
 		l.groups[groupID] = g
+		if g.isDetached() {
+			owner := l.getOrCreateGroup(groupID % detachedIDStep)
+			owner.detachedLogs = append(owner.detachedLogs, g)
+		}
 	}
 	return g
 }

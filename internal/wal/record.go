@@ -14,10 +14,11 @@ import (
 //	state, reset: kind groupID replicaID tombstone term vote commit truncatedIndex truncatedTerm
 //	release:      kind firstLiveSegment
 //	summary:      kind firstSequence count {groupID state lastIndex lastTerm}...
+//	move:         kind groupID firstDroppedIndex firstMovedIndex detachedLogID
 //	detach:       kind groupID firstDroppedIndex firstMovedIndex
 //
 // A state record holds the whole groupState, so that replay can start at any segment. It drops the entries up to
-// truncatedIndex; a reset record drops all.
+// truncatedIndex; a reset record drops all. A detach record, which is only read, is a move to the group's first detached log.
 const (
 	recordEntries = iota + 1
 	recordState
@@ -25,6 +26,7 @@ const (
 	recordRelease
 	recordSummary
 	recordDetach
+	recordMove
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 	maxEntryHeaderSize   = 1 + binary.MaxVarintLen64 + binary.MaxVarintLen32
 	maxStateRecordSize   = 1 + 8*binary.MaxVarintLen64
 	maxReleaseRecordSize = 1 + binary.MaxVarintLen32
-	maxDetachRecordSize  = 1 + 3*binary.MaxVarintLen64
+	maxMoveRecordSize    = 1 + 4*binary.MaxVarintLen64
 	maxRecordSize        = 2 << 30 // Keeps every offset within 32 bits.
 )
 
@@ -141,13 +143,17 @@ func (l *Log) replayRecords(payload []byte, start address, gap *replayGap) error
 			l.recycler.firstLiveSegment.Store(uint32(firstLive))
 		case recordSummary:
 			l.replaySummary(&decoder, gap)
-		case recordDetach:
+		case recordDetach, recordMove:
 			g, firstDropped, firstMoved := l.getOrCreateGroup(decoder.readVarint()), decoder.readVarint(), decoder.readVarint()
-			if g.isDetached() || firstDropped == 0 || firstMoved < firstDropped {
+			detachedID := g.id | detachedGroupBit
+			if kind == recordMove {
+				detachedID = decoder.readVarint()
+			}
+			if detachedID == g.id || detachedID&detachedGroupBit == 0 || firstDropped == 0 || firstMoved < firstDropped {
 				return errMalformedRecord
 			}
 			gap.discardUnprovenEntries(g, 0, 0)
-			g.applyDetach(firstDropped, firstMoved)
+			g.applyDetach(l.getOrCreateGroup(detachedID), firstDropped, firstMoved)
 		default:
 			return fmt.Errorf("unknown record kind %d", kind)
 		}

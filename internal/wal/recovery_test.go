@@ -154,6 +154,27 @@ func TestDamagedSpareSegmentIsReplaced(t *testing.T) {
 	})
 }
 
+// A block of zeros at the end of a sealed segment hides its seal, so the next segment follows an unsealed one.
+func TestDamagedSegmentWithFramesIsNoSpare(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := openLog(t, newTestConfig(fs))
+	var sealOffset uint32
+	for l.getLastSegment().number == 1 {
+		sealOffset = l.syncedEnd.offset
+		appendSyncedEntries(t, l, 1, 100)
+	}
+	requireNoError(t, l.Close())
+	clear(getSegmentContent(t, fs, 1)[sealOffset:])
+	getSegmentContent(t, fs, 2)[20] ^= 1
+	reopened, err := Open(newTestConfig(fs))
+	if err == nil {
+		requireNoError(t, reopened.Close())
+	}
+	if !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error=%v, expected ErrCorrupt, because segment 2 has a frame", err)
+	}
+}
+
 func TestST4BitFlipAfterOpenStopsLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()

@@ -10,7 +10,7 @@ import (
 )
 
 // Salvage opens a log for which Open has returned ErrCorrupt. It skips damaged frames and segments if later summaries
-// prove the state and the last entry of every group. A group that has lost entries gets a detached log. Without that
+// prove the state and the last entry of every group. A group that has lost entries gets detached logs. Without that
 // proof, Salvage returns ErrCorrupt and modifies no segment. The damage stays until its segment is recycled.
 func Salvage(config Config) (*Log, error) {
 	l, err := recoverLog(config, (*recovery).salvageSegments)

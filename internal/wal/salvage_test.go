@@ -86,7 +86,9 @@ func requireSalvagedGroup(t *testing.T, g *GroupLog, expected modelGroup) {
 	if len(entries) < len(expected.entries) {
 		state.term, state.vote, state.commit = state.term+1, state.replicaID, min(state.commit, g.getLastIndex())
 		lastLog = g.GetDetachedLog()
-		entries = append(entries, readAllEntries(t, lastLog)...)
+		for _, detached := range g.ListDetachedLogs() {
+			entries = append(entries, readAllEntries(t, detached)...)
+		}
 	}
 	last := newEntry(state.truncatedIndex, state.truncatedTerm, 0)
 	if count := len(expected.entries); count > 0 {
@@ -154,7 +156,9 @@ func runSalvageRounds(t *testing.T, random *rand.Rand) (detachedCount int) {
 			if g := l.GetGroup(uint64(groupID)); g.GetDetachedLog() != nil {
 				detachedCount++
 				g.Append(slices.Clone(expected[groupID].entries[len(g.locations):]))
-				g.GetDetachedLog().Remove(0)
+				for _, detached := range g.ListDetachedLogs() {
+					detached.Remove(0)
+				}
 			}
 		}
 	}
@@ -194,4 +198,30 @@ func TestSalvageRefusesAGapThatNoSummaryCovers(t *testing.T) {
 	if _, err := Salvage(newTestConfig(damaged)); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error=%v, expected ErrCorrupt, because the vote of group_id=2 and its summary are lost", err)
 	}
+}
+
+// The second round damages a detached log, and an entry that precedes every gap.
+func TestSalvageKeepsEveryIntactEntry(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := openLog(t, newTestConfig(fs))
+	appendSyncedEntries(t, l, 20, 100)
+	locations, expected := slices.Clone(l.GetGroup(1).locations), readAllEntries(t, l.GetGroup(1))
+	for _, lostIndexes := range [][]uint64{{5, 12, 16}, {2, 8}, nil} {
+		requireNoError(t, errors.Join(l.StartIncarnation(), l.Close()))
+		for _, index := range lostIndexes {
+			getSegmentContent(t, fs, locations[index-1].segment)[locations[index-1].offset] ^= 1
+		}
+		expected = slices.DeleteFunc(expected, func(entry *raftpb.Entry) bool { return slices.Contains(lostIndexes, entry.GetIndex()) })
+		var err error
+		l, err = Salvage(newTestConfig(fs))
+		requireNoError(t, err)
+		entries := readAllEntries(t, l.GetGroup(1))
+		for _, detached := range l.GetGroup(1).ListDetachedLogs() {
+			entries = append(entries, readAllEntries(t, detached)...)
+		}
+		if !areEntriesEqual(entries, expected) {
+			t.Errorf("lost_indexes=%v left entry_count=%d: expected the %d intact entries", lostIndexes, len(entries), len(expected))
+		}
+	}
+	requireNoError(t, l.Close())
 }

@@ -6,8 +6,15 @@
 - **Cause:** a replica with lost entries reported only its saved commit index, which lags. Its peers got no vote floor.
 - **Fix:** its answers and fences have the end of the detached log. It fetches the lost entries also from beyond a peer's commit index, and
   keeps the intact entry that follows them.
-- **Cost, open:** if no other replica has a lost entry, the range waits. That state cannot be told from a commit that was damaged on both of its
-  holders, so an automatic release could lose it silently. Stopping the damaged store and `node declare-lost` end the wait, if the other two run.
-  Beside a lost third store no command does.
-- **Tests:** `TestSalvagedLogReportsTheCommitThatOnlyItHolds`, `TestLostEntryIsFetchedFromBeyondAPeersCommitIndex`.
-  `TestLostUncommittedEntryBlocksNoElection` is now an expected failure, and asserts the remedy.
+- **Regression:** a lost entry that no other replica had then blocked its range, after one disk fault. The replica now discards its
+  detached logs if their commit index is below the gap, and every other voter answers twice with a log that is not more recent. A commit
+  would be on one of them.
+- **Cost:** that proof trusts the other voters' disks. A commit is lost without an error if both of its holders lose it: one in a damaged frame,
+  before it has saved the commit index, and the other in syncs that no node had recorded. The same already holds if both lose their last frames.
+- **Open:** beside an absent voter, the range waits. `node declare-lost` does not count as its answer, because stores also declare themselves
+  lost, and the two detected faults would then lose a commit silently (`TestLostEntryIsKeptWhileItsOtherHolderIsAbsent`). The states are
+  indistinguishable, so only a new command that accepts the loss could end the wait.
+  `TestLostUncommittedEntryBlocksNoElectionBesideALostStore` is an expected failure.
+- **Tests:** `TestSalvagedLogReportsTheCommitThatOnlyItHolds`, whose three cases each failed in 3 of 3 runs without the reported end;
+  `TestLostEntryIsFetchedFromBeyondAPeersCommitIndex`, `TestLostUncommittedEntryBlocksNoElection`, and those of
+  `internal/multiraft/uncommitted_loss_test.go`.

@@ -130,6 +130,7 @@ func (g *Group) startCampaign() {
 	g.skipForgottenTerms()
 	if g.detachedLog != nil {
 		g.restoreLostEntries()
+		g.startLossCheck()
 	}
 	g.election.remainingTicks = electionTicks + g.getRankDelay()
 	lastTerm, _ := g.log.Term(g.lastIndex)

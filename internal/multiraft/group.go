@@ -71,6 +71,7 @@ type Group struct {
 	appliedIndex, appliedTerm uint64
 	checkpointIndex           uint64 // Written, but not necessarily flushed.
 	entryCopyCount            int    // Calls of copyEntries in flight.
+	isCheckingLoss            bool   // See startLossCheck.
 	isOffering                bool   // See offerSnapshot.
 	isWaitingForSlot          bool   // The group is in snapshotTransfers.waiting.
 

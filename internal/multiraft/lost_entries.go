@@ -9,7 +9,8 @@ import (
 // end of its log, and keeps the entries after the lost ones in detached logs. Group.detachedLog is the last of them.
 //
 // Invariant: until its log is as recent as detachedLog, a replica votes as if it had lost nothing, and does not
-// campaign. It gets there through a leader, or once its checkpoint or a peer has replaced the lost entries.
+// campaign. It gets there through a leader, or once its checkpoint or a peer has replaced the lost entries. The only other
+// end of that state is the proof of startLossCheck.
 
 // hasLostEntriesAfter reports whether the log was more recent than term and index before it lost entries.
 func (g *Group) hasLostEntriesAfter(term, index uint64) bool {

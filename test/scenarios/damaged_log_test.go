@@ -177,28 +177,41 @@ func TestLostEntryIsFetchedFromBeyondAPeersCommitIndex(t *testing.T) {
 	})
 }
 
+// loseUncommittedEntry kills every store, and damages an entry that only the first one has.
+func loseUncommittedEntry(s *scenario.Scenario) (damaged, first, second *testcluster.Node) {
+	s.SetValues("old", "a")
+	damaged, first, second = findReplicaStores(s)
+	first.Kill()
+	second.Kill()
+	for _, key := range []string{"b", "c", "d"} {
+		_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), strings.Repeat(key, 1000), key)
+	}
+	damaged.Kill()
+	flipBitInFiles(s, damaged, ".wal", []byte(strings.Repeat("c", 1000)))
+	return damaged, first, second
+}
+
 // Restarted peers wait for a log that is ahead of theirs, but this one cannot be elected.
 func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
-	var violation error
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		damaged, first, second := findReplicaStores(s)
-		first.Kill()
-		second.Kill()
-		for _, key := range []string{"b", "c", "d"} {
-			_ = s.WriteValues(s.WithTimeout(50*time.Millisecond), strings.Repeat(key, 1000), key)
-		}
-		damaged.Kill()
-		flipBitInFiles(s, damaged, ".wal", []byte(strings.Repeat("c", 1000)))
-		s.RestartNodes(damaged, first, second)
-		violation = checkKeyIsReadable(s, "a", "old")
-		damagedID := s.FindNodeID(damaged)
-		s.Require(damaged.Stop())
-		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, damagedID) }))
-		s.Require(errors.Join(checkKeyIsReadable(s, "a", "old"), damaged.Start()))
+		s.RestartNodes(loseUncommittedEntry(s))
+		s.Require(checkKeyIsReadable(s, "a", "old"))
 		requireSalvageWithoutRetirement(s)
 	})
-	knownbug.ExpectFailure(t, "a lost entry that no other replica has blocks its range", violation)
+}
+
+// The running stores cannot tell this state from one in which the lost store had committed the entry.
+func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		damaged, intact, lost := loseUncommittedEntry(s)
+		lostID := s.FindNodeID(lost)
+		s.RestartNodes(damaged, intact)
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, lostID) }))
+		violation = checkKeyIsReadable(s, "a", "old")
+		s.Require(errors.Join(lost.Start(), checkKeyIsReadable(s, "a", "old")))
+	})
+	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", violation)
 }
 
 func TestRangeSurvivesOldDisksOnTwoStores(t *testing.T) {

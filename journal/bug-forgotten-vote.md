@@ -12,9 +12,17 @@ voted for A.
 below it. A meta member that continues without voters that form a majority with it raises the term by 2^20 first. Witnessing each vote instead
 would leave meta without a leader, and so without `status`, while the stores are down.
 
-**Limits.** Not covered: a second rollback to the same image before anything is witnessed, and, with five voters, a candidate that answers
-no query but still collects votes after B's restart.
+Two cases remained, which tests then reproduced:
 
-**Cost.** One more election when a meta member restarts beside an absent one.
+| Case | Fix |
+| --- | --- |
+| A meta member skipped terms beside one absent member, and returned on the same image beside the other. It skipped to the same term. | The witnesses save the position of its new incarnation first, so they detect that image. A store that meta cannot call saves the reply to its report. |
+| With five voters, a candidate that answered no query held the forgotten vote, and could still collect its third. | Every replica that continues without the answer of a voter skips terms. A voter syncs skipped terms before it answers a pre-vote in them, so a majority reports them after a further rollback. |
 
-**Tests.** `TestTermOfADispensablePeerGetsNoSecondLeader`, `TestForgottenVoteAmongFiveVotersElectsNoSecondLeader`.
+**Limit.** A member that continues because of `node declare-lost` asks no witness. A second rollback to the same image then needs a
+second member of three to be absent.
+
+**Cost.** One more election when a meta member restarts beside an absent one, or a replica of four or more voters beside one that crashed
+with it. That meta member votes about 0.5 s later, which is the wait of a start for absent peers, and needs witnesses that can write. Not measured.
+
+**Tests.** `TestSecondRollbackOfAMetaMemberElectsNoSecondLeaderInATerm`, and those of `internal/multiraft/forgotten_terms_test.go`.

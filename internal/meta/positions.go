@@ -25,6 +25,7 @@ type diskCheck struct {
 	// storeAnswers maps a store's id to false while a call is in progress, and to true once it has found the log current.
 	storeAnswers       sync.Map
 	registeredStoreIDs sync.Map // Its keys are the stores that were registered when they answered.
+	startAnswers       sync.Map // Like storeAnswers, for the stores that have saved the position of this incarnation.
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
 
@@ -170,13 +171,16 @@ func (m *member) isConfirmedByWitnesses() bool {
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.
 func (m *member) isPeerDispensable(nodeID kv.NodeID) bool {
 	m.askStores()
-	return m.hasEnoughWitnesses() || m.canSkipVoter(nodeID)
+	return m.hasEnoughWitnesses() && m.isStartWitnessed() || m.canSkipVoter(nodeID)
 }
 
 // receivePositionReport takes the answer of a store that askStores may not reach, because its address has changed.
-func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositionsRequest, _ *pb.Empty) error {
+func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositionsRequest, reply *pb.LogPositions) error {
 	if m := s.member.Load(); m != nil {
-		return m.receiveStorePositions(request.NodeId, &pb.LogPositions{Positions: request.Positions})
+		if err := m.receiveStorePositions(request.NodeId, &pb.LogPositions{Positions: request.Positions}); err != nil {
+			return err
+		}
+		m.exchangeStartPositions(request, reply)
 	}
 	return nil
 }

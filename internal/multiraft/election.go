@@ -24,6 +24,7 @@ const (
 // election is the state with which a replica that does not lead decides when to campaign.
 type election struct {
 	leaderIncarnation uint64 // Of the leader's node, when the leader last sent a message.
+	syncedTerm        uint64 // A lower bound of the durable term. See syncSkippedTerms.
 	remainingTicks    int
 	campaignTick      int
 	abstentionTicks   int  // See stepDownAndAbstain.

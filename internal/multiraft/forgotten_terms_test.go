@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -61,5 +62,83 @@ func TestForgottenVoteAmongFiveVotersElectsNoSecondLeader(t *testing.T) {
 		c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: kv.GetNodeID(m.from) == 3} })
 		c.startNodes(2, 3, 4, 5)
 		c.requireLeaderAfterTerm(term)
+	})
+}
+
+// restartFiveVoters returns once every node of a new group has crashed before any campaign, and nodes 1 to 5 run again.
+func (c *testCluster) restartFiveVoters() {
+	c.bootstrapGroup(1, 3, 1, 2, 4, 5)
+	for _, nodeID := range c.listNodeIDs() {
+		c.nodes[nodeID].crash(simnet.CrashSilently)
+	}
+	c.filterMessages(func(*message) simnet.Action { return simnet.Action{Drop: true} })
+	c.startNodes(c.listNodeIDs()...)
+}
+
+// forgetPendingVote lets candidateID collect the vote of node 2 and no other. It then isolates the candidate, and restarts node 2
+// from oldDisk. It returns the candidate's term.
+func (c *testCluster) forgetPendingVote(candidateID kv.NodeID, oldDisk *vfs.MemFS) (term uint64) {
+	c.filterMessages(func(m *message) simnet.Action {
+		from, to := kv.GetNodeID(m.from), kv.GetNodeID(m.to)
+		isPreVote := m.kind == raftpb.MsgPreVote && from == candidateID || m.kind == raftpb.MsgPreVoteResp
+		return simnet.Action{Drop: !isPreVote && (from != candidateID || to != 2) && (from != 2 || to != candidateID || m.kind == raftpb.MsgPreVote)}
+	})
+	c.waitUntil(time.Second*10, "the vote of node_id=2", func() (hasVoted bool) {
+		c.inspectGroup(1, 2, func(g *Group) { term, hasVoted = g.term, kv.GetNodeID(g.vote) == candidateID })
+		return hasVoted
+	})
+	time.Sleep(time.Millisecond) // The candidate receives the vote.
+	c.network.IsolateHost(getHostName(candidateID))
+	c.inspectGroup(1, candidateID, func(g *Group) { g.election.remainingTicks = 1 << 20 })
+	c.filterMessages(func(*message) simnet.Action { return simnet.Action{Drop: true} })
+	for _, nodeID := range c.listNodeIDs(candidateID) { // A running peer would remember the position of node 2.
+		c.nodes[nodeID].crash(simnet.CrashSilently)
+	}
+	c.nodes[2].disk = oldDisk.CrashClone(vfs.CrashCloneCfg{})
+	c.startNodes(c.listNodeIDs(candidateID)...)
+	return term
+}
+
+// findTermWithoutNode returns the term of a leader that is elected without nodeID, whose vote a pending candidate can still get.
+func (c *testCluster) findTermWithoutNode(nodeID kv.NodeID) uint64 {
+	c.filterMessages(func(m *message) simnet.Action {
+		return simnet.Action{Drop: kv.GetNodeID(m.from) == nodeID || kv.GetNodeID(m.to) == nodeID}
+	})
+	return c.waitForLeader(1, 30*time.Second).group.GetTerm()
+}
+
+func TestPendingCandidateAmongFiveVotersSharesItsTermWithNoLeader(t *testing.T) {
+	for _, discardsConflicts := range []bool{false, true} {
+		t.Run(fmt.Sprint("discards_conflicts=", discardsConflicts), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.discardsConflicts = discardsConflicts
+				c.restartFiveVoters()
+				pendingTerm := c.forgetPendingVote(1, c.nodes[2].disk.CrashClone(vfs.CrashCloneCfg{}))
+				if term := c.findTermWithoutNode(3); term <= pendingTerm {
+					t.Errorf("the leader has term=%d: expected more than term=%d, which node_id=1 can win", term, pendingTerm)
+				}
+			})
+		})
+	}
+}
+
+// Node 2 skips terms beside the absent node 1, and tells only node 5. Its old disk lacks those terms.
+func TestPendingCandidateInSkippedTermsSharesItsTermWithNoLeader(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.restartFiveVoters()
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.nodes[2].crash(simnet.CrashSilently)
+		oldDisk := c.nodes[2].disk.CrashClone(vfs.CrashCloneCfg{})
+		c.startNodes(2)
+		c.filterMessages(func(m *message) simnet.Action {
+			return simnet.Action{Drop: kv.GetNodeID(m.from) != 2 || kv.GetNodeID(m.to) != 5}
+		})
+		c.waitUntil(10*time.Second, "skipped terms on node_id=5", func() bool {
+			return c.findMachine(1, 5).group.GetTerm() > skippedTermCount
+		})
+		pendingTerm := c.forgetPendingVote(5, oldDisk)
+		if term := c.findTermWithoutNode(3); term <= pendingTerm {
+			t.Errorf("the leader has term=%d: expected more than term=%d, which node_id=5 can win", term, pendingTerm)
+		}
 	})
 }

@@ -96,7 +96,7 @@ func (g *Group) handleMessage(m *message) {
 			// The candidate has not learnt of this replica's demotion. If this log is the longer one, neither can win.
 			g.sendCommitHint(m.from)
 		}
-		if !g.admitPreVote(m) || g.isBelowVoteFloor(m.logTerm, m.index) {
+		if !g.admitPreVote(m) || g.isBelowVoteFloor(m.logTerm, m.index) || !g.syncSkippedTerms(m) {
 			return
 		}
 	case raftpb.MsgVote:

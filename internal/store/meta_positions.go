@@ -75,13 +75,13 @@ func (m *metaPositions) servePositions(
 	return m.writePositions()
 }
 
-// startReports sends the positions to every member until stop is called. Restarted members need them to elect the leader
-// that registers the store, and cannot ask a store whose address has changed.
+// startReports sends the saved positions to every member, and saves its reply, until stop is called. Restarted members need
+// both to elect the leader that registers the store, and cannot ask a store whose address has changed.
 func (m *metaPositions) startReports(
 	ctx context.Context, pool *transport.Pool, meta *metaclient.Client, joinAddresses []string,
 ) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	request := &pb.MetaPositionsRequest{NodeId: m.directory.GetIdentity().NodeID, Positions: m.listPositions()}
+	nodeID, loaded := m.directory.GetIdentity().NodeID, m.listPositions()
 	addresses := slices.Clone(joinAddresses)
 	for _, member := range meta.GetCluster().Members {
 		addresses = append(addresses, member.Address)
@@ -89,9 +89,16 @@ func (m *metaPositions) startReports(
 	var reporters sync.WaitGroup
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		reporters.Go(func() {
-			for request.NodeId != 0 && retry.Sleep(ctx, metaPositionsReportInterval) == nil {
-				peer := pool.GetPeer(address, transport.LaneRequest)
-				_ = peer.Call(ctx, transport.MethodReportMetaPositions, request, &pb.Empty{}, callTimeout) // It is repeated.
+			for saved := loaded; nodeID != 0 && retry.Sleep(ctx, metaPositionsReportInterval) == nil; {
+				peer, reply := pool.GetPeer(address, transport.LaneRequest), new(pb.LogPositions)
+				request := &pb.MetaPositionsRequest{NodeId: nodeID, Positions: saved}
+				if peer.Call(ctx, transport.MethodReportMetaPositions, request, reply, callTimeout) != nil || len(reply.Positions) == 0 {
+					continue
+				}
+				m.mergePositions(reply.Positions, nil)
+				if merged := m.listPositions(); m.writePositions() == nil {
+					saved = merged
+				}
 			}
 		})
 	}

@@ -67,7 +67,7 @@ const (
 	MethodDeclareNodeLost  Method = 92 // DeclareNodeLostRequest, Empty.
 
 	MethodDeclareMemberLost   Method = 93 // DeclareNodeLostRequest, Empty. Any member serves it.
-	MethodReportMetaPositions Method = 94 // MetaPositionsRequest, Empty. Any member serves it.
+	MethodReportMetaPositions Method = 94 // MetaPositionsRequest, LogPositions to save. Any member serves it.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

@@ -15,7 +15,7 @@ A restarted member waits, with no timeout, for the other voters, for an intact w
 [docs/replication.md](../docs/replication.md#restarts) has the rules. A member whose committed entries conflict with the
 leader's installs the leader's snapshot: such entries were never acknowledged.
 
-The witnesses are a set of stores in the replicated state. It follows the stores that are up by a joint change, so the witnesses that any
+The witnesses are a set of stores in the replicated state. It changes by a joint change, so the witnesses that any
 old disk lists have a later position. The stores overwrite a file of constant size, which works on a full disk.
 
 **Failed attempts.**
@@ -36,19 +36,27 @@ old disk lists have a later position. The stores overwrite a file of constant si
   loss after which one member and some stores stay down, so that case must wait too.
 - A majority of the stores counted a store from the same machine image as the member. A model's review suspected it; on real processes, it
   and the previous case each lost an acknowledged hold. One witness is therefore no quorum, and restarted stores count only if all answer.
-- A model-run test found two regressions of this design. A quorum of over a third of the stores, meant to outlast the rollback of a zone,
-  stopped the oracle after the loss of a zone with four of six stores. A timeout of 400 ms failed every round on stores whose syncs took
-  250 ms (`TestSlowWitnessesStopNoRequest`). The quorum is now that of a range, and a call has 10 s. An update of fences still had 1 s, so
-  with syncs of 350 ms none was lifted. It now has 3 s (`TestFenceIsLiftedDespiteSlowWitnesses`), which syncs of over about 700 ms would exceed.
+- In a cluster without witnesses, a member [skipped one that had been absent](bug-meta-image-predates-the-stores.md).
 
-**Limits.** Two cases remain outside the guarantee: old or damaged positions on a whole quorum of the witnesses, and an image from before the
-cluster's first stores, beside a peer that has been down since. The first leaves the same disks as a power loss, after which meta must start without
-one member. `TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness` is its expected failure.
+**Regressions**, each with its own file: [a large quorum](bug-witness-quorum-exceeds-a-range.md), [slow](bug-slow-witnesses-fail-every-round.md)
+[witnesses](bug-slow-witnesses-block-fences.md), and a witness that [returns](bug-returning-store-is-no-witness.md),
+[retires](bug-retired-witness-blocks-its-successor.md), [hangs](bug-hung-witness-blocks-the-others.md) or [is cut off](bug-witness-cut-off-from-meta.md).
+
+**Limit: old or damaged positions on a whole quorum of the witnesses.** No fix is possible while meta must outlive one machine. Take machines A, B and C,
+each with a member and a store, and compare two runs:
+
+1. Member C and store C go down. Images are taken of member B and of stores A and B. Meta acknowledges a hold, which is then on members A and B and on
+   stores A and B. Member A goes down, the three images are restored, and all other nodes start.
+2. The same, but everything loses power at the time of the images, and no hold is created. Member A is destroyed.
+
+Every running node has the same disk and receives the same messages in both. Meta must serve in the second, which lost a minority, and so serves without
+the hold in the first. Only a further copy of the hold's position could tell them apart, and every running node had one.
+`TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness` is the expected failure.
 
 **Cost.** While a member is down:
 - Each of those requests waits 10 ms and for a file sync on a quorum of the stores.
-- The oracle stops if the leader reaches no such quorum. With three machines, that includes the loss of a second one followed by the return of
-  only the first. That state has the same disks as a rollback that would lose commits, so the operator must declare the second store lost.
+- The oracle stops if the leader reaches no such quorum. With three machines, that includes the loss of a second one followed by the
+  [return of only the first](bug-returning-store-is-no-witness.md).
 - After a power loss or a stop of the whole cluster, meta waits for the operator if a store stays down too.
 
 **Changed tests.** `TestMetaDiskFromJustBeforeAStoreOutageIsDetected` required a hold with one of three stores, which

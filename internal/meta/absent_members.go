@@ -9,15 +9,10 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// canSkipVoter reports whether the member may vote with no answer from nodeID or the witnesses: nodeID is declared lost,
-// or the cluster has never had witnesses and the leader had found one of the two members absent.
+// canSkipVoter reports whether the member may vote with no answer from nodeID or the witnesses.
 func (m *member) canSkipVoter(nodeID kv.NodeID) bool {
-	if _, isLost := m.diskCheck.lostNodeIDs.Load(nodeID); isLost {
-		return true
-	}
-	newest := m.getNewestState()
-	return (slices.Contains(newest.AbsentMemberIds, nodeID) || slices.Contains(newest.AbsentMemberIds, m.nodeID)) &&
-		newest.Witnesses == nil && m.hasStoreAnswer()
+	_, isLost := m.diskCheck.lostNodeIDs.Load(nodeID)
+	return isLost
 }
 
 // declareMemberLost needs no leader. The declaration lasts for this process.

@@ -162,7 +162,6 @@ func (l *leader) runTicks(ctx context.Context) {
 		tick.Sample.UptimeMs = l.clock.readUptimeMs()
 		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
 		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
-		tick.AbsentMemberIds, _ = l.host.ListUnreachablePeers()
 		tick.IsFirstRangeReported = l.hasRangeReport.Load()
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint

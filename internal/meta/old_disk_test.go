@@ -49,6 +49,46 @@ func TestOldDiskThatListsNoStoreDoesNotVote(t *testing.T) {
 	})
 }
 
+// TestImageFromBeforeTheFirstStoresLosesNoAcknowledgedID copies a disk while the later holder of the id is absent.
+func TestImageFromBeforeTheFirstStoresLosesNoAcknowledgedID(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		c.initializeCluster(nil)
+		time.Sleep(time.Second)
+		holder, lagging, rolledBack := c.members[0], c.members[1], c.members[2]
+		c.network.IsolateHost(holder.host)
+		time.Sleep(5 * time.Second)
+		c.network.HealPartitions()
+		c.network.IsolateHost(lagging.host)
+		oldDisk := rolledBack.copyDisk()
+		allocateRangeID := func() (uint64, bool) {
+			response := &pb.AllocateRangeIdsResponse{}
+			for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+				if isAnswered, err := callAnyMember(c.pool, c.listAddresses(), transport.MethodAllocateRangeIDs,
+					&pb.AllocateRangeIdsRequest{Count: 1}, response); isAnswered && err == nil {
+					return response.FirstRangeId, true
+				}
+			}
+			return 0, false
+		}
+		firstID, isAllocated := allocateRangeID()
+		if !isAllocated {
+			c.Fatal("two of three members allocated no range id")
+		}
+		holder.crashProcess()
+		rolledBack.crashProcess()
+		rolledBack.disk = oldDisk
+		rolledBack.startProcess()
+		c.network.HealPartitions()
+		if rangeID, isAllocated := allocateRangeID(); isAllocated {
+			c.Fatalf("allocated range_id=%d after range_id=%d: expected no leader without the holder", rangeID, firstID)
+		}
+		holder.startProcess()
+		if rangeID, _ := allocateRangeID(); rangeID <= firstID {
+			c.Errorf("range_id=%d: expected more than %d", rangeID, firstID)
+		}
+	})
+}
+
 func TestRangeIDsExceedEveryReportedID(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		const reportedID = 5000

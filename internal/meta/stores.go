@@ -37,6 +37,7 @@ const crashLoopRunCount = 3
 type storeActivity struct {
 	reachability
 	contactUptimeMs    uint64              // Of the last heartbeat, or of the first registration.
+	witnessUptimeMs    uint64              // Of the last answer to a round of the witnesses, or 0.
 	leaderUptimeMs     uint64              // From when the store may receive leaders.
 	statistics         *pb.StoreStatistics // Nil before the first heartbeat of the term and after a restart.
 	position           *pb.LogPosition
@@ -112,7 +113,7 @@ func (t *storeTable) recordRegistration(nodeID kv.NodeID, isRestart bool, uptime
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := t.getActivityLocked(nodeID)
-	activity := storeActivity{contactUptimeMs: uptimeMs, position: previous.position}
+	activity := storeActivity{contactUptimeMs: uptimeMs, witnessUptimeMs: previous.witnessUptimeMs, position: previous.position}
 	if isRestart {
 		// A process that fails while it opens its files registers at every start, so that is no sign of life.
 		activity.contactUptimeMs, activity.restartUptimeMs = previous.contactUptimeMs, uptimeMs
@@ -167,6 +168,14 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 	for _, position := range request.PeerPositions {
 		t.recordPositionLocked(position.NodeId, position)
 	}
+}
+
+func (t *storeTable) recordWitnessAnswer(nodeID kv.NodeID, uptimeMs uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	activity := t.getActivityLocked(nodeID)
+	activity.witnessUptimeMs = uptimeMs
+	t.activities[nodeID] = activity
 }
 
 func (t *storeTable) recordPositionLocked(nodeID kv.NodeID, position *pb.LogPosition) {

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
@@ -10,8 +11,9 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// The witnesses follow the stores that are up, so that a restart beside a dead store needs no operator. An old disk lists
-// old witnesses, so a change is joint: both sets apply until its first entry is witnessed. Timeouts only select the next set.
+// While a member lags, the witnesses follow the stores that are up, so that a restart beside a dead store needs no operator.
+// An old disk lists old witnesses, so a change is joint: both sets apply until its first entry is witnessed. Timeouts only
+// select the next set.
 
 // witnessSilenceMs is below downDelayMs, because a member that restarts before the change may wait for the silent stores.
 const witnessSilenceMs = 1000
@@ -26,26 +28,58 @@ func (l *leader) runWitnessChanges(ctx context.Context) {
 	}
 }
 
-// selectWitnesses returns the stores that send heartbeats, or the current witnesses if too few of them have started.
+// selectWitnesses returns the next witnesses, or the current ones if too few of those stores have started.
 func (l *leader) selectWitnesses(current state.State) (nodeIDs []kv.NodeID) {
-	startedCount := 0 // A store without a position may still wait for its id, and saves no positions until then.
+	// A silent store that is no witness cannot make up for the loss of one when it returns. It is therefore left out only
+	// if a restarted member would wait for it, or if its ranges are repaired. A new leader cannot tell yet whether a member lags.
+	if len(l.listLaggingMembers()) > 0 || time.Since(l.startTime).Milliseconds() < witnessSilenceMs {
+		nodeIDs = l.listRunningStores(current)
+	} else {
+		nodeIDs = l.listUnrepairedStores(current)
+	}
+	// A store without a position may still wait for its id, and saves no positions until then.
+	startedIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID kv.NodeID) bool { return current.GetPosition(nodeID) == nil })
+	currentIDs, _ := current.ListWitnessSets()
+	if len(startedIDs) < current.GetWitnessQuorum(max(len(currentIDs), len(nodeIDs))) {
+		return current.Witnesses.GetNodeIds()
+	}
+	return nodeIDs
+}
+
+// listRunningStores returns the stores that have sent a heartbeat or answered as a witness within witnessSilenceMs.
+func (l *leader) listRunningStores(current state.State) (nodeIDs []kv.NodeID) {
 	uptimeMs := l.clock.readUptimeMs()
 	for store := range current.ListStores() {
 		// A new leader counts every store as just heard, which must not bring back a former witness.
 		activity := l.stores.getActivity(store.NodeId)
 		_, isWitness := slices.BinarySearch(current.Witnesses.GetNodeIds(), store.NodeId)
 		isCandidate := isWitness || activity.statistics != nil || current.GetPosition(store.NodeId) == nil
-		if isCandidate && !state.IsRetired(store) && activity.getSilenceMs(uptimeMs) < witnessSilenceMs {
-			if nodeIDs = append(nodeIDs, store.NodeId); current.GetPosition(store.NodeId) != nil {
-				startedCount++
-			}
+		isRunning := uptimeMs < max(activity.contactUptimeMs, activity.witnessUptimeMs)+witnessSilenceMs
+		if isCandidate && isRunning && !state.IsRetired(store) {
+			nodeIDs = append(nodeIDs, store.NodeId)
 		}
 	}
-	currentIDs, _ := current.ListWitnessSets()
-	if startedCount < current.GetWitnessQuorum(max(len(currentIDs), len(nodeIDs))) {
-		return current.Witnesses.GetNodeIds()
-	}
 	return nodeIDs
+}
+
+// listUnrepairedStores returns the stores that ranges may count on: those that are not silent for the repair delay, or all if
+// those are too few for a repair.
+func (l *leader) listUnrepairedStores(current state.State) []kv.NodeID {
+	uptimeMs, settings := l.clock.readUptimeMs(), current.GetSettings()
+	var allIDs, recentIDs []kv.NodeID
+	for store := range current.ListStores() {
+		if state.IsRetired(store) || current.IsNodeLost(store.NodeId) {
+			continue
+		}
+		allIDs = append(allIDs, store.NodeId)
+		if l.stores.getActivity(store.NodeId).getSilenceMs(uptimeMs) < max(downDelayMs, settings.StoreRepairDelayMs) {
+			recentIDs = append(recentIDs, store.NodeId)
+		}
+	}
+	if len(recentIDs) < int(settings.ReplicaCount) {
+		return allIDs
+	}
+	return recentIDs
 }
 
 func (l *leader) changeWitnesses(ctx context.Context, currentIDs, nextIDs []kv.NodeID) error {

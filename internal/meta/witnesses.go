@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -19,7 +20,7 @@ import (
 const (
 	// voterWaitDuration is how long an entry waits for the last voter before the leader turns to the stores.
 	voterWaitDuration  = 10 * time.Millisecond
-	witnessTimeout     = 10 * time.Second // It ends a call to a hung disk, so that the next round asks the other stores again.
+	witnessTimeout     = 10 * time.Second // It ends a round, and so reports the stores with hung disks.
 	minWitnessInterval = 200 * time.Microsecond
 	maxWitnessInterval = 10 * time.Millisecond
 )
@@ -29,6 +30,11 @@ type witnessState struct {
 	isRoundActive  atomic.Bool
 	witnessedIndex atomic.Uint64
 	missingIDs     atomic.Pointer[[]kv.NodeID] // Of the last round, unless an entry has been witnessed since.
+}
+
+type witnessResult struct {
+	nodeID kv.NodeID
+	err    error
 }
 
 // requireWitnesses is requireLeader for a request whose effect must survive an old disk.
@@ -77,32 +83,69 @@ func (l *leader) runWitnessRound() {
 		Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
 		WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
 	}
+	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. The barrier proves that a
+	// quorum still holds the entries.
+	if l.savePositionsOnQuorum(current, positions) && l.commitBarrier(l.ctx) == nil {
+		l.witnesses.witnessedIndex.Store(current.AppliedIndex)
+	}
+}
+
+// savePositionsOnQuorum reports whether a quorum of the witnesses of current has saved positions. It gives up after
+// witnessTimeout, and when the witnesses change.
+func (l *leader) savePositionsOnQuorum(current state.State, positions *pb.LogPositions) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
 	defer cancel()
-	witnessIDs := current.ListWitnesses()
-	results := make(chan kv.NodeID, len(witnessIDs)) // 0 for a failed call.
-	for _, nodeID := range witnessIDs {
+	results, unansweredIDs := make(chan witnessResult), current.ListWitnesses()
+	for _, nodeID := range unansweredIDs {
 		// A store that counts as down may be waiting for this round to acknowledge its registration.
-		if !l.host.StartGoroutine(func() {
-			if l.savePositions(ctx, current.GetNode(nodeID), positions) != nil {
-				nodeID = 0
-			}
-			results <- nodeID
-		}) {
-			return
+		if !l.host.StartGoroutine(func() { l.repeatWitnessCalls(ctx, nodeID, positions, results) }) {
+			return false
 		}
 	}
-	for savedIDs := []kv.NodeID(nil); current.ListMissingWitnesses(savedIDs) != nil; savedIDs = append(savedIDs, <-results) {
-		if len(savedIDs) == len(witnessIDs) {
+	for savedIDs := []kv.NodeID(nil); current.ListMissingWitnesses(savedIDs) != nil; {
+		select {
+		case <-ctx.Done():
 			l.witnesses.missingIDs.Store(new(current.ListMissingWitnesses(savedIDs)))
-			return
+			return false
+		case result := <-results:
+			if !l.getState().HasSameWitnesses(current) {
+				return false
+			} else if slices.Contains(savedIDs, result.nodeID) {
+				continue
+			}
+			unansweredIDs = slices.DeleteFunc(unansweredIDs, func(nodeID kv.NodeID) bool { return nodeID == result.nodeID })
+			if result.err == nil {
+				savedIDs = append(savedIDs, result.nodeID)
+			} else {
+				l.offerProxies(result.nodeID, savedIDs) // The store may still reach its peers, and so keep its ranges available.
+			}
+			if missingIDs := current.ListMissingWitnesses(slices.Concat(savedIDs, unansweredIDs)); missingIDs != nil {
+				l.witnesses.missingIDs.Store(&missingIDs)
+			}
 		}
 	}
 	l.witnesses.missingIDs.Store(nil)
-	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. This commit proves that a
-	// quorum still holds the entries.
-	if l.commitBarrier(l.ctx) == nil {
-		l.witnesses.witnessedIndex.Store(current.AppliedIndex)
+	return true
+}
+
+// repeatWitnessCalls calls the store nodeID until ctx ends, so that no hung store delays the next attempt at another. Once the
+// store has saved positions, the calls only show selectWitnesses that it runs.
+func (l *leader) repeatWitnessCalls(ctx context.Context, nodeID kv.NodeID, positions *pb.LogPositions, results chan<- witnessResult) {
+	for interval := maxWitnessInterval; ; {
+		err := l.exchangePositions(ctx, l.getState().GetNode(nodeID), positions)
+		if err == nil {
+			l.stores.recordWitnessAnswer(nodeID, l.clock.readUptimeMs())
+			positions, interval = nil, probeInterval
+		}
+		if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) { // Otherwise the store is writing earlier positions.
+			select {
+			case results <- witnessResult{nodeID, err}:
+			case <-ctx.Done():
+			}
+		}
+		if retry.Sleep(ctx, interval) != nil {
+			return
+		}
 	}
 }
 
@@ -118,16 +161,6 @@ func (b statusBuilder) addMissingWitnesses(witnesses *witnessState) {
 			b.addProblem("no transaction can start, because a meta member lags and store %d at %s does not save meta's log "+
 				"positions: restore either node; if the store's disk is lost for good, run `perkv node declare-lost %[1]d`",
 				nodeID, b.current.GetNode(nodeID).GetAddress())
-		}
-	}
-}
-
-// savePositions repeats exchangePositions while store is writing earlier positions.
-func (l *leader) savePositions(ctx context.Context, store *pb.NodeRecord, positions *pb.LogPositions) error {
-	for {
-		err := l.exchangePositions(ctx, store, positions)
-		if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) || retry.Sleep(ctx, maxWitnessInterval) != nil {
-			return err
 		}
 	}
 }

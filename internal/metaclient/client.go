@@ -26,6 +26,7 @@ import (
 const (
 	connectTimeout  = 3 * time.Second
 	callTimeout     = 3 * time.Second
+	slowCallTimeout = 12 * time.Second // Of the attempts after a timeout. It covers a leader whose witnesses have slow disks.
 	probeTimeout    = time.Second
 	probeInterval   = 20 * time.Millisecond // Minimum time between two searches for the leader.
 	refreshInterval = 3 * time.Second       // Period of the member list refresh.
@@ -101,8 +102,12 @@ func (c *Client) GetCluster() *pb.GetClusterResponse { return c.cluster.Load() }
 func (c *Client) Call(ctx context.Context, method transport.Method, request, response transport.Message) error {
 	backoff := retry.Backoff{Initial: initialBackoff, Maximum: maximumBackoff}
 	var cause error
+	timeout := callTimeout
+	if method == transport.MethodUpdateFences { // Its version lets only the first attempt succeed.
+		timeout = slowCallTimeout
+	}
 	for ctx.Err() == nil {
-		err := c.CallOnce(ctx, method, request, response)
+		err := c.callLeader(ctx, method, request, response, timeout)
 		if err == nil {
 			return nil
 		}
@@ -112,7 +117,9 @@ func (c *Client) Call(ctx context.Context, method transport.Method, request, res
 		if !IsTransient(err) {
 			return err
 		}
-		cause = err
+		if cause = err; errors.Is(err, transport.ErrTimeout) {
+			timeout = slowCallTimeout
+		}
 		if backoff.Wait(ctx) == nil {
 			retry.ResetResponse(response)
 		}
@@ -122,6 +129,10 @@ func (c *Client) Call(ctx context.Context, method transport.Method, request, res
 
 // CallOnce makes one attempt on the presumed leader. A failure starts the search for another leader.
 func (c *Client) CallOnce(ctx context.Context, method transport.Method, request, response transport.Message) error {
+	return c.callLeader(ctx, method, request, response, callTimeout)
+}
+
+func (c *Client) callLeader(ctx context.Context, method transport.Method, request, response transport.Message, timeout time.Duration) error {
 	if c.lifetime.Err() != nil {
 		return ErrClosed
 	}
@@ -129,7 +140,7 @@ func (c *Client) CallOnce(ctx context.Context, method transport.Method, request,
 	peer := c.pool.GetPeer(leader.address, transport.LaneBulk)
 	err := peer.CheckReachable()
 	if err == nil {
-		err = peer.Call(ctx, method, request, response, callTimeout)
+		err = peer.Call(ctx, method, request, response, timeout)
 	}
 	// A caller whose deadlines are shorter than the transport's failure detection must find a new leader too.
 	if err != nil && !errors.Is(err, context.Canceled) {

@@ -29,8 +29,10 @@ const (
 	// fenceRefreshInterval is the period of the checks for lost peers and for newly committed ends.
 	fenceRefreshInterval = 300 * time.Millisecond
 	// fenceCallTimeout covers two rounds of meta's witnesses on disks that are not yet slow.
-	fenceCallTimeout  = 3 * time.Second
-	finalFenceTimeout = 500 * time.Millisecond
+	fenceCallTimeout = 3 * time.Second
+	// slowFenceCallTimeout applies after a timeout, unless the node is cut off from meta and must try a relay.
+	slowFenceCallTimeout = 15 * time.Second
+	finalFenceTimeout    = 500 * time.Millisecond
 )
 
 // fencer maintains the node's FenceRecord.
@@ -45,6 +47,7 @@ type fencer struct {
 	fences      map[kv.NodeID]*pb.PeerFence // For the next update. The values are immutable.
 	saved       *pb.FenceRecord             // Without its version. Nil while the outcome of an update is unknown.
 	needsSync   bool                        // The next update relies on records that the log may not have synced.
+	hasTimedOut bool                        // The last update exceeded its timeout.
 	refreshTime time.Time
 }
 
@@ -147,8 +150,13 @@ func (f *fencer) updateRecord(isStopping bool) error {
 	if err := f.addFences(f.selectFences(isStopping)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, fenceCallTimeout)
+	timeout := fenceCallTimeout
+	if f.hasTimedOut && h.canRecordFences() {
+		timeout = slowFenceCallTimeout
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
+	defer func() { f.hasTimedOut = ctx.Err() != nil }()
 	if err := f.saveRecord(ctx); err != nil || !isRefreshDue || len(h.ListPendingPeers()) == 0 {
 		return err
 	}

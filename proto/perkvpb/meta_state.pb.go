@@ -628,11 +628,10 @@ type MetaState struct {
 	FirstRange           *RangeDescriptor       `protobuf:"bytes,16,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
 	IsFirstRangeReported bool                   `protobuf:"varint,17,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
 	Layout               *PlacementLayout       `protobuf:"bytes,18,opt,name=layout,proto3" json:"layout,omitempty"`
-	HoldChanges          []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                       // The last change of each name above hold_change_floor. Ascending by name.
-	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"`        // Changes with a request_ts up to it are refused.
-	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`                    // Ascending by node_id.
-	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`             // Stores for which no restarted store waits.
-	AbsentMemberIds      []uint32               `protobuf:"varint,32,rep,packed,name=absent_member_ids,json=absentMemberIds,proto3" json:"absent_member_ids,omitempty"` // Meta members that the leader did not reach at the last tick.
+	HoldChanges          []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                // The last change of each name above hold_change_floor. Ascending by name.
+	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"` // Changes with a request_ts up to it are refused.
+	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`             // Ascending by node_id.
+	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`      // Stores for which no restarted store waits.
 	Witnesses            *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	FirstOracleBound     uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"` // It can be 0 in a cluster that was created with data directory format 1.
 	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                              // Only in the state file, where it reserves disk space.
@@ -824,13 +823,6 @@ func (x *MetaState) GetLostNodeIds() []uint32 {
 	return nil
 }
 
-func (x *MetaState) GetAbsentMemberIds() []uint32 {
-	if x != nil {
-		return x.AbsentMemberIds
-	}
-	return nil
-}
-
 func (x *MetaState) GetWitnesses() *WitnessSets {
 	if x != nil {
 		return x.Witnesses
@@ -913,7 +905,6 @@ type MetaTick struct {
 	DownStores           []*DownStore           `protobuf:"bytes,3,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
 	SettledTs            uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
 	IsFirstRangeReported bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
-	AbsentMemberIds      []uint32               `protobuf:"varint,30,rep,packed,name=absent_member_ids,json=absentMemberIds,proto3" json:"absent_member_ids,omitempty"`
 	PausesRetention      bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // A range is unavailable: the time since the last tick does not count towards the GC retention.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -982,13 +973,6 @@ func (x *MetaTick) GetIsFirstRangeReported() bool {
 		return x.IsFirstRangeReported
 	}
 	return false
-}
-
-func (x *MetaTick) GetAbsentMemberIds() []uint32 {
-	if x != nil {
-		return x.AbsentMemberIds
-	}
-	return nil
 }
 
 func (x *MetaTick) GetPausesRetention() bool {
@@ -1782,7 +1766,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xe1\t\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xbb\t\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1810,14 +1794,13 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
-	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x12*\n" +
-	"\x11absent_member_ids\x18  \x03(\rR\x0fabsentMemberIds\x128\n" +
+	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x128\n" +
 	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12,\n" +
 	"\x12first_oracle_bound\x18< \x01(\x04R\x10firstOracleBound\x12\x18\n" +
-	"\apadding\x18F \x01(\fR\apaddingJ\x04\b!\x10\"\"L\n" +
+	"\apadding\x18F \x01(\fR\apaddingJ\x04\b \x10!J\x04\b!\x10\"\"L\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
-	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xe4\x02\n" +
+	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xbe\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1825,9 +1808,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"downStores\x12\x1d\n" +
 	"\n" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
-	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12*\n" +
-	"\x11absent_member_ids\x18\x1e \x03(\rR\x0fabsentMemberIds\x12)\n" +
-	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\"k\n" +
+	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12)\n" +
+	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetentionJ\x04\b\x1e\x10\x1f\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xf3\b\n" +

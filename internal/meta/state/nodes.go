@@ -73,6 +73,10 @@ func (d Draft) registerNode(registration *pb.NodeRegistration) error {
 		return nil
 	}
 	d.retirePredecessors(node, registration.ReplacedNodeId)
+	// The directory has given up that id. If it were still a witness, this registration could wait for it for good.
+	if d.IsReplacedStore(registration.ReplacedNodeId) {
+		d.addLostNode(registration.ReplacedNodeId)
+	}
 	node.NodeId = kv.NodeID(len(d.Nodes) + 1)
 	d.Nodes = append(slices.Clip(d.Nodes), node)
 	return nil

@@ -60,7 +60,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
 		FirstOracleBound: s.FirstOracleBound,
 		FenceRecords:     s.FenceRecords, LostNodeIds: s.LostNodeIds,
-		AbsentMemberIds: s.AbsentMemberIds, Witnesses: s.Witnesses,
+		Witnesses: s.Witnesses,
 	}}}
 }
 
@@ -123,7 +123,7 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 		d.pauseRetention(uptimeMs - d.UptimeMs)
 	}
 	d.UptimeMs = uptimeMs
-	d.DownStores, d.AbsentMemberIds = tick.DownStores, tick.AbsentMemberIds
+	d.DownStores = tick.DownStores
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
 	d.raisePositions(tick.Positions)
 	d.clearReturnedNodes()

@@ -21,8 +21,15 @@ func (s State) ListWitnesses() []kv.NodeID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.ListWitnessSets()))))
 }
 
+// HasSameWitnesses reports whether ListWitnessSets has the same results for s and other.
+func (s State) HasSameWitnesses(other State) bool {
+	currentIDs, nextIDs := s.ListWitnessSets()
+	otherCurrentIDs, otherNextIDs := other.ListWitnessSets()
+	return slices.Equal(currentIDs, otherCurrentIDs) && slices.Equal(nextIDs, otherNextIDs)
+}
+
 // GetWitnessQuorum returns how many stores of a set with witnessCount witnesses must save the positions. It is the quorum
-// of a range, so it tolerates as many old store disks as a range does, and survives any fault that a range survives.
+// of a range, so it tolerates as many old or absent stores as a range does.
 func (s State) GetWitnessQuorum(witnessCount int) int {
 	return min(int(s.GetSettings().GetReplicaCount())/2+1, witnessCount)
 }

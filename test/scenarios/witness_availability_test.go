@@ -1,0 +1,152 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+// TestWitnessOnAnOldDiskRegistersUnderANewID rolls back one of the last two witnesses while a meta member is down.
+func TestWitnessOnAnOldDiskRegistersUnderANewID(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		member, stores := s.ListMetaMembers()[0], s.ListStores()
+		member.Kill()
+		stores[2].Kill()
+		restoreDisk := copyDisks(stores[1])
+		s.SetValues("new", "a")
+		time.Sleep(5 * time.Second) // Meta records the stores' positions, and selects the two witnesses.
+		restoreDisk()
+		s.Require(stores[1].Start())
+		time.Sleep(5 * time.Second) // The store retires its id.
+		s.Require(stores[2].Start())
+		s.Require(s.WriteValues(s.WithTimeout(10*time.Second), "after the rollback", "a"))
+		s.Require(member.Start())
+	})
+}
+
+func TestStoreOutageThatOverlapsTheLossOfAMachineStopsNoTimestamps(t *testing.T) {
+	for _, outageDuration := range []time.Duration{2 * time.Second, 70 * time.Second} {
+		t.Run(fmt.Sprint("outage_duration=", outageDuration), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				s.SetValues("old", "a")
+				member, stores := s.ListMetaMembers()[0], s.ListStores()
+				s.Network.IsolateHost(stores[2].Name)
+				time.Sleep(outageDuration)
+				member.CutPower(0)
+				stores[0].CutPower(0)
+				time.Sleep(3 * time.Second)
+				s.Network.HealPartitions()
+				s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+				s.RestartNodes(member, stores[0])
+			})
+		})
+	}
+}
+
+// TestStoreThatReturnsAfterTheLossOfAMachineIsAWitness also restarts the meta leader while the store is down.
+func TestStoreThatReturnsAfterTheLossOfAMachineIsAWitness(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		stores := s.ListStores()
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		s.Require(stores[2].Stop())
+		leader.Kill()
+		time.Sleep(5 * time.Second)
+		s.Require(leader.Start())
+		time.Sleep(3 * time.Second)
+		leader.CutPower(0)
+		stores[0].CutPower(0)
+		time.Sleep(2 * time.Second)
+		s.Require(stores[2].Start())
+		s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+		s.RestartNodes(leader, stores[0])
+	})
+}
+
+func TestWitnessThatIsCutOffFromMetaIsCalledThroughAnother(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		members, stores := s.ListMetaMembers(), s.ListStores()
+		members[0].CutPower(0)
+		stores[0].CutPower(0)
+		time.Sleep(4 * time.Second)
+		s.Network.PartitionHosts([]string{members[1].Name, members[2].Name}, []string{stores[1].Name})
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+		}
+		s.RestartNodes(members[0], stores[0])
+	})
+}
+
+func TestMachineOutageThatOverlapsTheLossOfAnotherStopsNoTimestamps(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		members, stores := s.ListMetaMembers(), s.ListStores()
+		lostID := s.FindNodeID(stores[0])
+		s.Network.IsolateHost(members[2].Name)
+		s.Network.IsolateHost(stores[2].Name)
+		time.Sleep(5 * time.Second)
+		members[0].CutPower(0)
+		stores[0].CutPower(0)
+		s.Network.HealPartitions()
+		if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
+			s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", lostID))
+			s.Require(declareNodeLost(s, lostID))
+			s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+		}
+		s.RestartNodes(members[0], stores[0])
+	})
+	knownbug.ExpectFailure(t, "the loss of one of the last two witnesses stops the oracle", violation)
+}
+
+// TestHungWitnessDelaysNoQuorumOfTheOthers fails the calls to one witness for a second, while those to another never end.
+func TestHungWitnessDelaysNoQuorumOfTheOthers(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		member, stores := s.ListMetaMembers()[0], s.ListStores()
+		member.Kill()
+		time.Sleep(3 * time.Second)
+		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodGetMetaPositions && to == stores[0].Name}
+		})
+		stores[1].Kill()
+		time.Sleep(time.Second)
+		s.Require(stores[1].Start())
+		s.Require(s.WriteValues(s.WithTimeout(3*time.Second), "new", "a"))
+		s.Require(member.Start())
+	})
+}
+
+// TestStoreReturnsWhileWitnessRoundsExceedTheCallTimeout delays each round by as much as two syncs of 1.2 s would.
+func TestStoreReturnsWhileWitnessRoundsExceedTheCallTimeout(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		_, returned, failed := findReplicaStores(s)
+		member := s.ListMetaMembers()[0]
+		member.Kill()
+		returned.Kill()
+		time.Sleep(3 * time.Second)
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if frame.Method == transport.MethodGetMetaPositions && frame.IsReply() {
+				return simnet.Action{Delay: 2400 * time.Millisecond}
+			}
+			return simnet.Action{}
+		})
+		s.Require(returned.Start())
+		s.Require(retry.WaitUntil(s.WithTimeout(time.Minute), returned.CheckHealth))
+		time.Sleep(20 * time.Second) // The other stores lift their fences.
+		failed.Kill()
+		s.Require(s.WriteValues(s.WithTimeout(20*time.Second), "new", "a"))
+		s.Network.SetFilter(nil)
+		s.RestartNodes(member, failed)
+	})
+}

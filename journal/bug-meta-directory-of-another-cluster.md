@@ -9,5 +9,5 @@
 - **Fix:** each of them counts the answers. A member stops checking once it has had a leader and a peer, since otherwise a stale
   `--join` and a partition would stop a healthy one.
 - **Cost:** a new client waits for the answers of a majority of its endpoints, or for 3 s, or for half of its deadline.
-- **Remaining:** a new client that reaches the foreign member and no other endpoint binds to it.
+- **Remaining:** a new client that reaches the foreign member and no other endpoint binds to it, [until another answers](bug-client-stays-in-another-cluster.md).
 - **Tests:** `test/scenarios/foreign_meta_test.go`.

@@ -28,12 +28,14 @@ func Open(
 	if network == nil {
 		network = transport.TCPNetwork{}
 	}
-	pool := transport.NewPool(transport.PoolConfig{Network: network, TLS: tlsConfig})
+	poolConfig := transport.PoolConfig{Network: network, TLS: tlsConfig}
+	pool := transport.NewPool(poolConfig)
 	meta, err := metaclient.Connect(ctx, pool, endpoints, 0)
 	if err != nil {
 		pool.Close()
 		return nil, err
 	}
+	meta.StartClusterCheck(poolConfig)
 	router := routing.NewRouter(pool, meta)
 	return &Connection{Pool: pool, Meta: meta, Router: router, Coordinator: coordinator.NewCoordinator(router, meta)}, nil
 }

@@ -47,6 +47,8 @@ type Client struct {
 	cluster   atomic.Pointer[pb.GetClusterResponse]
 	leader    atomic.Pointer[member] // Never nil. Any member, while the leader is unknown.
 
+	firstEndpoint string // The one whose answer Connect has used.
+
 	probeMutex    sync.Mutex
 	lastProbeTime time.Time
 
@@ -79,7 +81,7 @@ func Connect(
 		return nil, err
 	}
 	pool.SetClusterID(cluster.ClusterId)
-	c := &Client{pool: pool, endpoints: slices.Concat(endpoints, knownAddresses)}
+	c := &Client{pool: pool, endpoints: slices.Concat(endpoints, knownAddresses), firstEndpoint: address}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.cluster.Store(cluster)
 	c.batcher.planner.seed = maphash.MakeSeed()

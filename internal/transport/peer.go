@@ -119,6 +119,9 @@ func (p *Peer) Send(method Method, message Message) error { return p.sendFrame(m
 
 // sendFrame queues message as the request of call, or as a one-way message if call is nil.
 func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) error {
+	if refusal := p.pool.refusal.Load(); refusal != nil {
+		return refusal
+	}
 	size, err := measureMessage(method, message)
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // PoolConfig configures a Pool.
@@ -36,6 +38,7 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	clusterID  atomic.Uint64
+	refusal    atomic.Pointer[pb.Error]
 	local      atomic.Pointer[localServer]
 	waiters    sync.Pool // Of chan callResult, with capacity 1 and empty.
 
@@ -62,6 +65,9 @@ func (p *Pool) SetClusterID(clusterID uint64) {
 		peer.announceClusterID()
 	}
 }
+
+// SetRefusal makes every later message to another process fail with err, which has CODE_NOT_SENT. Nil ends the refusal.
+func (p *Pool) SetRefusal(err *pb.Error) { p.refusal.Store(err) }
 
 // SetLocalServer makes Call to address invoke server's Handle handlers on the caller's goroutine, without encoding.
 // StartCall and Send reach server through a pipe.

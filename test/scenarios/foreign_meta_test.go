@@ -1,15 +1,21 @@
 package scenarios
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // runWithForeignMember calls script with a stopped meta member of another cluster: first of one whose only member elects
@@ -97,5 +103,55 @@ func TestNewMetaMemberJoinsTheClusterOfMostPeers(t *testing.T) {
 		s.Require(err)
 		_, err = s.GetNodeID(s.WithTimeout(30*time.Second), added)
 		s.Require(err)
+	})
+}
+
+// connectWithOnlyFirstEndpoint returns a client whose other endpoints are unreachable until the partitions heal.
+func connectWithOnlyFirstEndpoint(s *scenario.Scenario, endpoints ...string) *client.Client {
+	for _, endpoint := range endpoints[1:] {
+		host, _, _ := strings.Cut(endpoint, ":")
+		s.Network.PartitionHosts([]string{"new-client"}, []string{host})
+	}
+	database, err := client.NewClient(connection.WithNetwork(s.Context, s.GetHostNetwork("new-client")), client.Config{Endpoints: endpoints})
+	s.Require(err)
+	return database
+}
+
+func TestClientStopsOnceItsOtherEndpointsNameAnotherCluster(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		var otherIDs [2]atomic.Uint64
+		endpoints := []string{s.Endpoints[0]}
+		for index := range otherIDs {
+			host := fmt.Sprint("other-", index)
+			server, err := transport.NewServer(transport.ServerConfig{Network: s.GetHostNetwork(host), Address: host + ":1"})
+			s.Require(err)
+			defer server.Close()
+			transport.HandleFunc(server, transport.MethodGetCluster, func(_ context.Context, _ *pb.Empty, response *pb.GetClusterResponse) error {
+				response.ClusterId = otherIDs[index].Load()
+				return nil
+			})
+			endpoints = append(endpoints, host+":1")
+		}
+		database := connectWithOnlyFirstEndpoint(s, endpoints...)
+		defer database.Close()
+		ownID := s.Admin.Meta.GetCluster().ClusterId
+		for step, test := range []struct {
+			clusterIDs [2]uint64
+			isRefused  bool
+		}{
+			{[2]uint64{0, 0}, false}, {[2]uint64{ownID + 1, ownID + 1}, true}, {[2]uint64{ownID + 1, 0}, true},
+			{[2]uint64{ownID + 1, ownID}, false}, {[2]uint64{ownID + 1, ownID + 1}, false}, // The majority is final.
+		} {
+			for index, clusterID := range test.clusterIDs {
+				otherIDs[index].Store(clusterID)
+			}
+			s.Network.HealPartitions()
+			time.Sleep(5 * time.Second)
+			_, err := database.ExecuteBatch(s.WithTimeout(5*time.Second), client.SetValue([]byte("a"), nil))
+			isRefused := errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "belong to different clusters")
+			if isRefused != test.isRefused || !isRefused && err != nil {
+				s.T.Errorf("the write of step %d returned %v: expected is_refused=%t", step, err, test.isRefused)
+			}
+		}
 	})
 }

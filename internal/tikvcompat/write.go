@@ -22,8 +22,12 @@ import (
 const (
 	minimumLockTTL = 100 * time.Millisecond
 	usualLockTTL   = 3500 * time.Millisecond // Above what client-go adds to the age of a small transaction.
+	uploadLockTTL  = 20 * time.Second        // What client-go's own heartbeats add.
 	maximumLockTTL = 2 * time.Minute
 )
+
+// fullPrewriteSize is the size at which client-go divides a transaction into prewrites.
+const fullPrewriteSize = 16 << 10
 
 // admitWrite checks the caller's cluster id and role, and that the oracle has issued timestamp.
 func (s *storeService) admitWrite(ctx context.Context, options *kvrpcpb.Context, timestamp kv.Timestamp) error {
@@ -66,9 +70,12 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 	isAdmitted := err == nil
 	isLarge := max(request.TxnSize, uint64(len(mutations))) > coordinator.MaxSmallKeyCount
 	if isAdmitted {
+		lockTTL := s.convertLockTTL(ctx, request.StartVersion, request.LockTtl)
+		if request.Size() >= fullPrewriteSize {
+			lockTTL = s.keepUploadAlive(ctx, request, lockTTL)
+		}
 		_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, coordinator.Prewrite{
-			StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock,
-			LockTTL: s.convertLockTTL(ctx, request.StartVersion, request.LockTtl), IsLarge: isLarge,
+			StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock, LockTTL: lockTTL, IsLarge: isLarge,
 		}, mutations)
 	}
 	if err == nil {
@@ -89,6 +96,21 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 		_ = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, keys) // Remaining locks expire.
 	}
 	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}
+}
+
+// keepUploadAlive takes a prewrite for a heartbeat, and returns lockTTL, lengthened for a slow transaction. client-go sends
+// no heartbeat below 32 MiB, because TiKV rolls an expired lock back only if a request meets it.
+func (s *storeService) keepUploadAlive(ctx context.Context, request *kvrpcpb.PrewriteRequest, lockTTL time.Duration) time.Duration {
+	lockTTL = max(lockTTL, min(s.getTransactionAge(request.StartVersion), uploadLockTTL))
+	ctx, cancel := context.WithTimeout(ctx, epochTimeout)
+	defer cancel()
+	_ = s.sendKeepAlive(ctx, request.PrimaryLock, request.StartVersion, kv.ConvertToMilliseconds(lockTTL)) // It may have no lock yet.
+	return lockTTL
+}
+
+func (s *storeService) sendKeepAlive(ctx context.Context, primaryKey []byte, startTS kv.Timestamp, ttlMS uint32) error {
+	return s.Cluster.Router.CallKey(ctx, primaryKey, transport.MethodKeepAlive,
+		&pb.KeepAliveRequest{PrimaryKey: primaryKey, StartTs: startTS, LockTtlMs: ttlMS}, &pb.Empty{})
 }
 
 func convertMutations(request *kvrpcpb.PrewriteRequest) ([]*pb.Mutation, error) {
@@ -192,9 +214,7 @@ func (s *storeService) keepLockAlive(
 	err := s.admitWrite(ctx, request.Context, request.StartVersion)
 	ttlMS, status := uint32(s.convertLockTTL(ctx, request.StartVersion, request.AdviseLockTtl).Milliseconds()), &pb.CheckStatusResponse{}
 	if err == nil {
-		err = s.Cluster.Router.CallKey(ctx, request.PrimaryLock, transport.MethodKeepAlive, &pb.KeepAliveRequest{
-			PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion, LockTtlMs: ttlMS,
-		}, &pb.Empty{})
+		err = s.sendKeepAlive(ctx, request.PrimaryLock, request.StartVersion, ttlMS)
 	}
 	if err == nil {
 		status, err = s.fetchStatus(ctx, &pb.CheckStatusRequest{PrimaryKey: request.PrimaryLock, StartTs: request.StartVersion})

@@ -1,6 +1,7 @@
 package tikvcompat
 
 import (
+	"fmt"
 	"hash/maphash"
 	"testing"
 	"time"
@@ -43,6 +44,35 @@ func TestLockOfAnOldTransactionExpiresOnAnIdleFrontEnd(t *testing.T) {
 		_, err = cluster.MustNewClient(t).ExecuteBatch(t.Context(), client.SetValue(key, nil))
 		if waitTime := time.Since(startTime); err != nil || waitTime < ttl-time.Second || waitTime > ttl+time.Second {
 			t.Fatalf("a write ended after %s with error %v: expected success after about %s", waitTime, err, ttl)
+		}
+	})
+}
+
+func TestPrewritesKeepASlowUploadAlive(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const ttl, prewriteCount = 3 * time.Second, 20
+		service, primaryKey := startService(t, cluster, time.Second), []byte("0")
+		defer service.Cluster.Close()
+		startTS, err := service.Cluster.Meta.GetTimestamp(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index := range prewriteCount {
+			if response := service.prewriteKeys(t.Context(), &kvrpcpb.PrewriteRequest{
+				StartVersion: startTS, PrimaryLock: primaryKey, LockTtl: uint64(ttl.Milliseconds()),
+				Mutations: []*kvrpcpb.Mutation{{Key: fmt.Append(nil, index), Value: make([]byte, 16<<10)}},
+			}); response.Size() > 0 {
+				t.Fatal(response)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		request := &kvrpcpb.CheckTxnStatusRequest{PrimaryKey: primaryKey, LockTs: startTS}
+		if status := service.checkStatus(t.Context(), request); status.LockTtl == 0 {
+			t.Fatalf("the status after the upload is %q: expected a live lock", status)
+		}
+		time.Sleep(20 * time.Second)
+		if status := service.checkStatus(t.Context(), request); status.LockTtl != 0 {
+			t.Fatalf("the status 22 s after the last prewrite is %q: expected a rollback", status)
 		}
 	})
 }

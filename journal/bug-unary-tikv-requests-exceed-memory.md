@@ -11,7 +11,8 @@
 - **A regression,** found by a model-run test: a compressed message reserves the maximum size, so two slow ones blocked a third client for 8 s.
   They now share 64 MiB chunk by chunk, and beyond that wait for each other outside the queue
   (`TestWaitingCompressedMessageDelaysNoSmallerOne`).
-- **Not changed:** requests to the PD and etcd services, which carry no rows, are bounded only singly.
+- **Missed at first:** requests to the PD and etcd services were bounded only singly, so eight look-ups with keys of 100 MiB took 1,572 MiB. They
+  now share the budget of the unary requests, and took 578 to 640 MiB in three runs. The health service takes at most 16 KiB.
 - **Cost:** a large unary request can get `ResourceExhausted`. Large writes of different clients wait for each other, also for those
   to an unavailable range, until these reach `--timeout`.
 - **Test:** `TestTiKVFrontEndStaysWithinMemoryLimit`.

@@ -1,10 +1,7 @@
 package tikvcompat
 
 import (
-	"context"
-
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -30,16 +27,4 @@ func (c *Config) checkHeader(header *pdpb.RequestHeader) error {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil
-}
-
-// interceptUnaryCall applies checkHeader to every unary call of the placement driver.
-func (c *Config) interceptUnaryCall(
-	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
-) (any, error) {
-	if message, hasHeader := request.(interface{ GetHeader() *pdpb.RequestHeader }); hasHeader {
-		if err := c.checkHeader(message.GetHeader()); err != nil {
-			return nil, err
-		}
-	}
-	return handler(ctx, request)
 }

@@ -53,11 +53,7 @@ func estimateDecodingOverhead(data []byte, value any) (int64, error) {
 }
 
 func (messageCodec) Unmarshal(buffers mem.BufferSlice, value any) error {
-	data := buffers.Materialize()
-	if _, err := estimateDecodingOverhead(data, value); err != nil {
-		return err
-	}
-	return decodeMessage(data, value)
+	return decodeMessage(buffers.Materialize(), value)
 }
 
 func decodeMessage(data []byte, value any) error {

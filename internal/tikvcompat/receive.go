@@ -5,21 +5,16 @@ import (
 	"context"
 	"errors"
 	"io"
-	"reflect"
-	"strings"
 
-	"github.com/pingcap/kvproto/pkg/tikvpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/coordinator"
-	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/grpcrequest"
 )
 
-// This file charges the requests to the store before it allocates them. The generated handlers cannot.
+// This file charges the requests before it allocates them. The generated handlers cannot.
 
 const (
 	receiveChunkSize = 64 << 10
@@ -28,46 +23,6 @@ const (
 )
 
 var errRequestTooLarge = status.Errorf(codes.ResourceExhausted, "the request exceeds %d bytes", maxMessageSize)
-
-// registerMethods replaces tikvpb.RegisterTikvServer. BatchCommands is the only supported stream.
-func (s *storeService) registerMethods(server *grpc.Server) {
-	generated := grpc.NewServer()
-	defer generated.Stop()
-	tikvpb.RegisterTikvServer(generated, s)
-	for name, info := range generated.GetServiceInfo() {
-		description := &grpc.ServiceDesc{ServiceName: name, Streams: []grpc.StreamDesc{{
-			StreamName: "BatchCommands", ClientStreams: true, ServerStreams: true,
-			Handler: func(_ any, stream grpc.ServerStream) error {
-				return s.BatchCommands(&grpc.GenericServerStream[tikvpb.BatchCommandsRequest, tikvpb.BatchCommandsResponse]{
-					ServerStream: stream,
-				})
-			},
-		}}}
-		for _, method := range info.Methods {
-			if !method.IsClientStream && !method.IsServerStream {
-				description.Methods = append(description.Methods, s.describeUnaryMethod(method.Name))
-			}
-		}
-		server.RegisterService(description, nil)
-	}
-}
-
-func (s *storeService) describeUnaryMethod(name string) grpc.MethodDesc {
-	method := reflect.ValueOf(s).MethodByName(strings.ToUpper(name[:1]) + name[1:])
-	requestType := method.Type().In(1).Elem()
-	serveCall := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		_, charge := s.unaryBudget.StartCharge(ctx)
-		defer charge.Release()
-		request := reflect.New(requestType)
-		if err := s.receiveRequest(ctx, unaryCharge{charge}, request.Interface()); err != nil {
-			return nil, err
-		}
-		results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
-		err, _ := reflect.TypeAssert[error](results[1])
-		return grpcreply.NewReply(ctx, results[0].Interface()), err
-	}
-	return grpc.MethodDesc{MethodName: name, Handler: serveCall}
-}
 
 // receiveRequest is RecvMsg for the grpc-go stream of ctx.
 func (s *storeService) receiveRequest(ctx context.Context, charge requestCharge, request any) error {

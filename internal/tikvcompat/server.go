@@ -21,9 +21,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/meta_storagepb"
-	"github.com/pingcap/kvproto/pkg/pdpb"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -43,6 +40,7 @@ const (
 	silenceTimeout        = 10 * time.Second // After which a connection that answers no ping is closed.
 	maxMessageSize        = 256 << 20        // Of a request, and of the rows of one response.
 	maxReadSize           = 384 << 20        // Of the rows of all responses. Encoding takes as much again.
+	maxHealthRequestSize  = 16 << 10         // Only the health service uses RecvMsg of grpc-go.
 	maxStreamCount        = 1024             // Concurrent calls on one connection.
 	windowSize            = 4 << 20          // A fixed flow-control window saves gRPC's bandwidth probes.
 )
@@ -66,9 +64,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: messageCodec{}, Budget: &store.readBudget}),
-		grpc.WaitForHandlers(true), grpc.UnaryInterceptor(config.interceptUnaryCall),
+		grpc.WaitForHandlers(true),
 		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement also affects the gateway.
-		grpc.MaxRecvMsgSize(maxMessageSize), grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.MaxRecvMsgSize(maxHealthRequestSize), grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.InitialWindowSize(windowSize), grpc.InitialConnWindowSize(windowSize),
 		// A paused client would keep the memory of its responses.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceTimeout / 2, Timeout: silenceTimeout / 2}),
@@ -82,13 +80,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		})
 		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
 	}
-	server, driver := grpc.NewServer(options...), &placementDriver{Config: config}
-	pdpb.RegisterPDServer(server, driver)
-	store.registerMethods(server)
-	etcd := &etcdService{driver: driver}
-	etcdserverpb.RegisterKVServer(server, etcd)
-	etcdserverpb.RegisterClusterServer(server, etcd)
-	meta_storagepb.RegisterMetaStorageServer(server, &metaStorageService{driver: driver})
+	server := grpc.NewServer(options...)
+	store.registerServices(server)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 
 	defer server.Stop()

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/txnkv"
@@ -197,6 +198,14 @@ func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
 		_ = stream.SendMsg(message) // Recv reports its failure.
 		return getError(stream.Recv())
 	}
+	lookUp := encodeRequest(&pdpb.BatchScanRegionsRequest{Ranges: slices.Repeat([]*pdpb.KeyRange{{}}, 1_500_000)})
+	query := encodeRequest(&pdpb.QueryRegionRequest{Keys: [][]byte{make([]byte, 8<<20)}})
+	sendLookUp := func(index int) error {
+		if index%2 == 0 {
+			return connection.Invoke(ctx, "/pdpb.PD/BatchScanRegions", lookUp, &pdpb.BatchScanRegionsResponse{})
+		}
+		return connection.Invoke(ctx, "/pdpb.PD/QueryRegion", query, &pdpb.QueryRegionResponse{})
+	}
 	writeSmall := func() error {
 		transaction, err := tikv.Begin()
 		if err != nil {
@@ -216,5 +225,6 @@ func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
 		memoryLoad{"request of empty mutations", 1, sendPrewrite(16_000_000, &kvrpcpb.Mutation{}), limitErrors},
 		memoryLoad{"concurrent unary requests", 48, sendPrewrite(1_500_000, &kvrpcpb.Mutation{}), limitErrors},
 		memoryLoad{"concurrent streams", 24, sendStreamMessage, ""},
+		memoryLoad{"concurrent region look-ups", 48, sendLookUp, limitErrors},
 	)
 }

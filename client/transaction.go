@@ -18,6 +18,7 @@ type Transaction struct {
 	reservationOwner uint64
 	contendedKey     []byte // Of the previous attempt's conflict.
 	hasToken         bool   // GetCommitToken has fixed the primary.
+	isRetryable      bool   // RunTransaction repeats it after an abort, unless hasToken is set.
 	insertError      error  // A failed InsertValue, which Commit repeats.
 
 	commitFloorTS kv.Timestamp // Of the token. Constant once hasToken or hasOutcome is set.
@@ -145,11 +146,16 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	if t.contendedKey != nil && !t.hasToken {
 		t.buffer.selectPrimary(t.contendedKey) // Its lock then ends with the commit, not two round trips later.
 	}
+	var outageTimeout time.Duration
+	if t.isRetryable && !t.hasToken {
+		outageTimeout = retryOutageTimeout
+	}
 	t.snapshot.client.limiter.StartCall()
 	defer t.snapshot.client.limiter.FinishCall()
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
 		ReservationOwner: t.reservationOwner, IsFirstStep: !t.snapshot.hasRead.Load() && t.attemptCount == 0,
+		OutageTimeout: outageTimeout,
 	})
 	if err != nil {
 		if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {

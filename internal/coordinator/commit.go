@@ -23,6 +23,7 @@ type Transaction struct {
 	IsFirstStep      bool          // The transaction has read nothing, so an overloaded store may refuse its prewrite.
 	AttemptCount     int           // Earlier aborted attempts. Each lengthens the lock TTL.
 	PrewriteTimeout  time.Duration // If positive, the transaction aborts when its prewrites take longer.
+	OutageTimeout    time.Duration // If positive, it also aborts when one of its ranges has no leader for that long.
 }
 
 // commitState is one run of Commit.
@@ -42,11 +43,17 @@ func (c *Coordinator) Commit(ctx context.Context, transaction *Transaction) (kv.
 			transaction.StartTS)
 	}
 	state := c.newCommitState(transaction)
+	if transaction.PrewriteTimeout == 0 {
+		if err := c.waitForFailingRanges(ctx, transaction.StartTS, state.mutations); err != nil {
+			return 0, removeUnknownCode(err)
+		}
+	}
 	crashPoint := getCrashPoint(ctx)
 	c.startKeepAlive(&state.keepAlive)
 	defer c.stopKeepAlive(&state.keepAlive)
 
-	if err := c.prewriteTransaction(ctx, state, transaction.PrewriteTimeout, crashPoint); err != nil {
+	prewriteContext := routing.WithOutageTimeout(ctx, transaction.OutageTimeout)
+	if err := c.prewriteTransaction(prewriteContext, state, transaction.PrewriteTimeout, crashPoint); err != nil {
 		c.rollBackPrewrites(&state.prewriteState)
 		return 0, removeUnknownCode(err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -28,7 +29,7 @@ const (
 func (w *Writer) reserveWriteSet(ctx context.Context, ttl time.Duration) error {
 	ttl += time.Duration(len(w.heldKeys)) * ttlPerKey
 	w.startRenewals(ctx, MaxTTL+ttl)
-	waitContext, cancel := context.WithTimeout(ctx, MaxTTL+ttl)
+	waitContext, cancel := context.WithTimeout(routing.WithOutageTimeout(ctx, w.OutageTimeout), MaxTTL+ttl)
 	defer cancel()
 	for { // An older writer may have taken a key during a wait, so only a pass without a refusal counts.
 		hadRefusal, err := w.reserveChunks(waitContext, min(ttl, maxLeasedTTL))

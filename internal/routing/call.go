@@ -103,8 +103,12 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 	defer gate.Close()
 	retryCount, internalCount, overloadCount, timeoutFactor := 0, 0, 0, 1
 	hasWaited := false // One redirect after each wait is followed at once.
+	var outage outageTimer
 	for {
 		if cause != nil {
+			if err := outage.recordFailure(ctx, call.Key, cause); err != nil {
+				return err
+			}
 			coded := kv.ConvertError(cause)
 			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:

@@ -17,7 +17,7 @@
 - **Not covered:**
   - No summary follows the last frame of a crashed node, the last segment, or a log of 68fe341. Adjacent damaged frames need a
     later summary of all groups. A lost last frame looks like an old disk, and retires the id if its position was recorded.
-    Two such stores take the majority from their ranges. No fix was attempted; `TestRangeSurvivesOldDisksOnTwoStores` is an expected failure.
+    See [old disks on two stores](bug-old-disks-on-two-stores.md).
 - **Cost:** ten varints in each frame for each group of the previous one, and at most 1/64 of the log for full summaries.
   `BenchmarkAppend` with 256 groups in each frame, three alternating runs on a busy machine: 1.13-1.32 µs of CPU for each entry
   before, 1.27-1.57 µs after. Each start reads a damaged log twice until its segment is recycled.

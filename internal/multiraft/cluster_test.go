@@ -43,7 +43,8 @@ type testCluster struct {
 type testNode struct {
 	requiredPeerIDs  []kv.NodeID // If not nil, the peers of the next start, which a store would get from meta.
 	beforeStart      func(*Host) // If not nil, it runs between the calls of AddGroup and Start.
-	minSnapshotIndex uint64      // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
+	resumption       *pb.ResumptionRecord
+	minSnapshotIndex uint64 // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
 
 	cluster    *testCluster
 	id         kv.NodeID
@@ -151,7 +152,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
-		DecodeSplit: c.decodeSplit, DiscardsConflicts: c.discardsConflicts,
+		DecodeSplit: c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,
 	}
 	if n.requiredPeerIDs != nil {
 		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {

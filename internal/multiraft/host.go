@@ -58,7 +58,7 @@ type Config struct {
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
 	DiscardsConflicts bool
-	// Resumption, if not nil, lets a node with one group keep its id after ErrRolledBack. Every later start needs it too.
+	// Resumption, if not nil, lets a node keep its id after ErrRolledBack. Every later start needs it too.
 	Resumption *pb.ResumptionRecord
 	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
 	// used only without UpdateFences, and must not block.
@@ -157,6 +157,7 @@ func OpenHost(config Config) (*Host, error) {
 	for range max(config.LoopCount, 1) {
 		h.loops = append(h.loops, newLoop(h))
 	}
+	h.applyFinalLogs()
 	h.recoverGroups()
 	h.config.Server.ObservePartialMessages(methodMessages, h.recordPartialFrame)
 	h.handleFrames(methodMessages, h.receiveMessages)

@@ -70,9 +70,9 @@ func findEntriesAfter(log *wal.GroupLog, index uint64) *wal.GroupLog {
 	return log
 }
 
-// getDetachedCommit returns the highest commit index of the detached logs.
-func (g *Group) getDetachedCommit() (commit uint64) {
-	for _, detached := range g.log.ListDetachedLogs() {
+// getDetachedCommit returns the highest commit index of the detached logs of log.
+func getDetachedCommit(log *wal.GroupLog) (commit uint64) {
+	for _, detached := range log.ListDetachedLogs() {
 		_, _, detachedCommit := detached.GetHardState()
 		commit = max(commit, detachedCommit)
 	}
@@ -82,7 +82,7 @@ func (g *Group) getDetachedCommit() (commit uint64) {
 // releaseDetachedLog deletes the detached logs once the replica is removed, or its log is as recent and has their commit
 // index. Each detached entry is then in the log, in a checkpoint, or replaced by a later leader.
 func (g *Group) releaseDetachedLog() {
-	if g.detachedLog != nil && (g.isRemoved || !g.hasLostEntries() && g.commit >= g.getDetachedCommit()) {
+	if g.detachedLog != nil && (g.isRemoved || !g.hasLostEntries() && g.commit >= getDetachedCommit(g.log)) {
 		g.removeDetachedLogs()
 	}
 }
@@ -91,8 +91,6 @@ func (g *Group) removeDetachedLogs() {
 	if !g.isRemoved {
 		g.writeCommitIndex()
 	}
-	for _, detached := range g.log.ListDetachedLogs() {
-		detached.Remove(0)
-	}
+	g.log.RemoveDetachedLogs()
 	g.detachedLog = nil
 }

@@ -44,7 +44,7 @@ func (g *Group) startLossCheck() {
 // mayDiscardLostEntries reports whether the next entry of the log is lost, is not known to be committed, and needs another of
 // g.voters for its commit.
 func (g *Group) mayDiscardLostEntries() bool {
-	if !g.hasLostEntries() || g.getDetachedCommit() > g.lastIndex || g.voters.hasQuorum(g.voters.selfMask) {
+	if !g.hasLostEntries() || getDetachedCommit(g.log) > g.lastIndex || g.voters.hasQuorum(g.voters.selfMask) {
 		return false
 	}
 	firstDetached, _ := findEntriesAfter(g.log, g.lastIndex).FirstIndex()

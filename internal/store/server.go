@@ -97,7 +97,7 @@ func (s *Server) Run(ctx context.Context) error {
 		if s.corruption = nil; errors.Is(err, mvcc.ErrCorrupt) {
 			s.corruption = err
 		}
-		if errors.Is(err, errRegistrationLost) || errors.Is(err, multiraft.ErrLogDamaged) || s.corruption != nil {
+		if errors.Is(err, errRegistrationLost) || errors.Is(err, errResumed) || errors.Is(err, multiraft.ErrLogDamaged) || s.corruption != nil {
 			s.config.Logger.Warn("registering again", "cause", err)
 			if err := s.openListener(); err != nil {
 				return err
@@ -171,6 +171,8 @@ func (s *Server) runNode(ctx context.Context) error {
 	if errors.Is(err, multiraft.ErrLogLost) {
 		current.tasks.Go(current.declareLogLost)
 		return current.awaitRetirement(ctx, err)
+	} else if errors.Is(err, multiraft.ErrRolledBack) {
+		return current.resumeOldDisk(ctx, err)
 	} else if err != nil {
 		return err
 	}

@@ -172,6 +172,10 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 	clusterID, memoryLimit := s.directory.GetIdentity().ClusterID, s.config.MemoryLimit
 	segmentSize, maxLogSize := s.getLogSizes()
+	resumption, err := s.loadResumption()
+	if err != nil {
+		return err
+	}
 	s.host, err = multiraft.OpenHost(multiraft.Config{
 		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
 		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
@@ -182,6 +186,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,
+		Resumption:        resumption,
 		StopRecord:        s.loadStopRecord(),
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 		GetReadDelay:      getReadDelay, DecodeSplit: s.decodeSplit,
@@ -235,6 +240,7 @@ func (s *store) closeComponents() {
 		err = s.host.Close() // Ends the waits of the handlers.
 	}
 	if err == nil && s.isStopping.Load() {
+		s.host.RecordFinalLogs()
 		err = s.saveStopRecord()
 	}
 	s.listener.Close() // Waits for the handlers.

@@ -78,13 +78,34 @@ func (g *GroupLog) addDetachedLog(index, term, commit uint64) *GroupLog {
 	return detached
 }
 
-// startNextTerm follows a loss of entries, because the leader of the current term never sends an acknowledged entry again.
-func (g *GroupLog) startNextTerm() { g.SetHardState(g.state.term+1, g.state.replicaID, g.commit) }
+// RemoveDetachedLogs removes every detached log of g.
+func (g *GroupLog) RemoveDetachedLogs() {
+	for _, detached := range g.ListDetachedLogs() {
+		detached.Remove(0)
+	}
+}
+
+// startTermAfter follows a loss of entries, because the leader of term never sends an acknowledged entry again.
+func (g *GroupLog) startTermAfter(term uint64) { g.SetHardState(term+1, g.state.replicaID, g.commit) }
+
+// RecordLoss puts g into the state that Salvage would leave if g had once had term and commit, and had ended at lastTerm and
+// lastIndex. It is idempotent.
+func (g *GroupLog) RecordLoss(term, commit, lastTerm, lastIndex uint64) {
+	g.log.mutex.Lock()
+	endTerm, endIndex := g.getReportedEnd()
+	g.log.mutex.Unlock()
+	if lastTerm > endTerm || lastTerm == endTerm && lastIndex > endIndex {
+		g.addDetachedLog(lastIndex, lastTerm, commit)
+	}
+	if g.state.term <= term {
+		g.startTermAfter(term)
+	}
+}
 
 // detachLostEntries leaves g without lost entries. After a crash before its last record, the next Salvage repeats it.
 func (g *GroupLog) detachLostEntries() {
 	if !g.isDetached() && slices.ContainsFunc(g.locations, entryLocation.isLost) {
-		g.startNextTerm()
+		g.startTermAfter(g.state.term)
 	}
 	for last := len(g.locations) - 1; last >= 0; last-- {
 		if !g.locations[last].isLost() {

@@ -927,20 +927,158 @@ func (x *EntryId) GetIndex() uint64 {
 	return 0
 }
 
-// ResumptionRecord lets a node with one Raft group keep its id on an old disk.
+// FinalLog is the state of one group's log when its node had stopped.
+type FinalLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"` // 0 if the node had no replica.
+	Tombstone     uint64                 `protobuf:"varint,3,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalLog) Reset() {
+	*x = FinalLog{}
+	mi := &file_perkvpb_common_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalLog) ProtoMessage() {}
+
+func (x *FinalLog) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalLog.ProtoReflect.Descriptor instead.
+func (*FinalLog) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FinalLog) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FinalLog) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *FinalLog) GetTombstone() uint64 {
+	if x != nil {
+		return x.Tombstone
+	}
+	return 0
+}
+
+func (x *FinalLog) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *FinalLog) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *FinalLog) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *FinalLog) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+type FinalLogs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logs          []*FinalLog            `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalLogs) Reset() {
+	*x = FinalLogs{}
+	mi := &file_perkvpb_common_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalLogs) ProtoMessage() {}
+
+func (x *FinalLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalLogs.ProtoReflect.Descriptor instead.
+func (*FinalLogs) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FinalLogs) GetLogs() []*FinalLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+// ResumptionRecord lets a node keep its id on an old disk.
 type ResumptionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offsets are added to the log's position, so that it exceeds every recorded one.
-	IncarnationOffset uint64   `protobuf:"varint,1,opt,name=incarnation_offset,json=incarnationOffset,proto3" json:"incarnation_offset,omitempty"`
-	SequenceOffset    uint64   `protobuf:"varint,2,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
-	VoteFloor         *EntryId `protobuf:"bytes,3,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"` // A log that is as recent has every acknowledged entry that the disk has lost.
+	IncarnationOffset uint64     `protobuf:"varint,1,opt,name=incarnation_offset,json=incarnationOffset,proto3" json:"incarnation_offset,omitempty"`
+	SequenceOffset    uint64     `protobuf:"varint,2,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
+	VoteFloor         *EntryId   `protobuf:"bytes,3,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`  // A log that is as recent has every acknowledged entry that the disk has lost.
+	FinalLogs         *FinalLogs `protobuf:"bytes,20,opt,name=final_logs,json=finalLogs,proto3" json:"final_logs,omitempty"` // A store has these instead of vote_floor, which is for a node with one group.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ResumptionRecord) Reset() {
 	*x = ResumptionRecord{}
-	mi := &file_perkvpb_common_proto_msgTypes[12]
+	mi := &file_perkvpb_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1090,7 @@ func (x *ResumptionRecord) String() string {
 func (*ResumptionRecord) ProtoMessage() {}
 
 func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[12]
+	mi := &file_perkvpb_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1103,7 @@ func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionRecord.ProtoReflect.Descriptor instead.
 func (*ResumptionRecord) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumptionRecord) GetIncarnationOffset() uint64 {
@@ -985,6 +1123,13 @@ func (x *ResumptionRecord) GetSequenceOffset() uint64 {
 func (x *ResumptionRecord) GetVoteFloor() *EntryId {
 	if x != nil {
 		return x.VoteFloor
+	}
+	return nil
+}
+
+func (x *ResumptionRecord) GetFinalLogs() *FinalLogs {
+	if x != nil {
+		return x.FinalLogs
 	}
 	return nil
 }
@@ -1054,12 +1199,26 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0fwitnessed_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\"3\n" +
 	"\aEntryId\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xca\x01\n" +
+	"\bFinalLog\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x1c\n" +
+	"\ttombstone\x18\x03 \x01(\x04R\ttombstone\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x1b\n" +
+	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\a \x01(\x04R\tlastIndex\"8\n" +
+	"\tFinalLogs\x12+\n" +
+	"\x04logs\x18\x01 \x03(\v2\x17.perkv.cluster.FinalLogR\x04logs\"\xda\x01\n" +
 	"\x10ResumptionRecord\x12-\n" +
 	"\x12incarnation_offset\x18\x01 \x01(\x04R\x11incarnationOffset\x12'\n" +
 	"\x0fsequence_offset\x18\x02 \x01(\x04R\x0esequenceOffset\x125\n" +
 	"\n" +
-	"vote_floor\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tvoteFloor*\xa1\x04\n" +
+	"vote_floor\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tvoteFloor\x127\n" +
+	"\n" +
+	"final_logs\x18\x14 \x01(\v2\x18.perkv.cluster.FinalLogsR\tfinalLogs*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1099,7 +1258,7 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_perkvpb_common_proto_goTypes = []any{
 	(Code)(0),                    // 0: perkv.cluster.Code
 	(*Empty)(nil),                // 1: perkv.cluster.Empty
@@ -1114,7 +1273,9 @@ var file_perkvpb_common_proto_goTypes = []any{
 	(*LogPositions)(nil),         // 10: perkv.cluster.LogPositions
 	(*MetaPositionsRequest)(nil), // 11: perkv.cluster.MetaPositionsRequest
 	(*EntryId)(nil),              // 12: perkv.cluster.EntryId
-	(*ResumptionRecord)(nil),     // 13: perkv.cluster.ResumptionRecord
+	(*FinalLog)(nil),             // 13: perkv.cluster.FinalLog
+	(*FinalLogs)(nil),            // 14: perkv.cluster.FinalLogs
+	(*ResumptionRecord)(nil),     // 15: perkv.cluster.ResumptionRecord
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	2,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
@@ -1126,12 +1287,14 @@ var file_perkvpb_common_proto_depIdxs = []int32{
 	12, // 6: perkv.cluster.LogPositions.witnessed_entry:type_name -> perkv.cluster.EntryId
 	7,  // 7: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
 	12, // 8: perkv.cluster.MetaPositionsRequest.witnessed_entry:type_name -> perkv.cluster.EntryId
-	12, // 9: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 9: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
+	12, // 10: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
+	14, // 11: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -1145,7 +1308,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

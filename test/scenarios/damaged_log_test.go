@@ -214,26 +214,6 @@ func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
 	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", violation)
 }
 
-func TestRangeSurvivesOldDisksOnTwoStores(t *testing.T) {
-	var violation error
-	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		_, first, second := findReplicaStores(s)
-		firstOldDisk, secondOldDisk := first.CopyDisk(), second.CopyDisk()
-		s.SetValues("new", "a")
-		time.Sleep(time.Second)
-		firstDisk, secondDisk := stopAndCopyDisk(first), stopAndCopyDisk(second)
-		first.RestoreDisk(firstOldDisk)
-		second.RestoreDisk(secondOldDisk)
-		s.RestartNodes(first, second)
-		violation = checkKeyIsReadable(s, "a", "new")
-		first.RestoreDisk(firstDisk)
-		second.RestoreDisk(secondDisk)
-		s.RestartNodes(first, second)
-	})
-	knownbug.ExpectFailure(t, "two stores on old disks retire although the third has every commit", violation)
-}
-
 func TestStoresWithoutALogRetireOnlyOnceTheirRangesHaveAQuorum(t *testing.T) {
 	for name, damage := range map[string]fileDamage{"missing": {isRemoval: true}, "truncated": {keptSize: 50_000}} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,109 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+// The old disks lack writes and splits. One graceful stop suffices.
+func TestRangeSurvivesOldDisksOnTwoStores(t *testing.T) {
+	for _, stoppedCount := range []int{2, 1} {
+		t.Run(fmt.Sprint("stopped_count=", stoppedCount), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				s.SetValues("old", "a", "b", "c")
+				rolledBack := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
+				restoreOldDisks := copyDisks(rolledBack...)
+				s.SplitRanges("b", "c")
+				s.SetValues("new", "a", "b", "c")
+				time.Sleep(time.Second)
+				for _, store := range rolledBack[:stoppedCount] {
+					s.Require(store.Stop())
+				}
+				restoreOldDisks()
+				s.RestartNodes(rolledBack...)
+				s.Require(checkKeyIsReadable(s, "a", "new"))
+				s.CheckValues()
+				s.Require(s.WaitUntilHealthy(s.WithTimeout(recoveryTimeout)))
+				s.RestartNodes(s.ListStores()...)
+			})
+		})
+	}
+}
+
+// Only the newest disks of the stopped stores have the commit.
+func TestOldDisksOnTwoStoresElectNoReplicaThatLacksACommit(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		leader, follower, lagging := findReplicaStores(s)
+		rolledBack := []*testcluster.Node{leader, follower}
+		restoreOldDisks := copyDisks(rolledBack...)
+		lagging.Kill()
+		s.SetValues("new", "a")
+		s.Require(errors.Join(leader.Stop(), follower.Stop(), lagging.Start()))
+		restoreNewestDisks := copyDisks(rolledBack...)
+		restoreOldDisks()
+		s.RestartNodes(rolledBack...)
+		requireUnavailableKey(s, "a")
+		restoreNewestDisks()
+		s.RestartNodes(rolledBack...)
+		s.Require(checkKeyIsReadable(s, "a", "new"))
+	})
+}
+
+// The store resumes beside the other holder of a commit, which fails before it has sent that commit to anyone.
+func TestResumedStoreDoesNotVoteForAShorterLog(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		holder, rolledBack, lagging := findReplicaStores(s)
+		holderID, expectedID, oldDisk := s.FindNodeID(holder), s.FindNodeID(rolledBack), rolledBack.CopyDisk()
+		lagging.Kill()
+		s.SetValues("new", "a")
+		s.Require(rolledBack.Stop())
+		s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: from == holder.Name && frame.Method == transport.FirstRaftMethod}
+		})
+		rolledBack.RestoreDisk(oldDisk)
+		s.RestartNodes(rolledBack)
+		time.Sleep(10 * time.Second)
+		if nodeID := s.FindNodeID(rolledBack); nodeID != expectedID {
+			t.Fatalf("node_id=%d: expected %d", nodeID, expectedID)
+		}
+		holder.Kill()
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, holderID) }))
+		s.Network.SetFilter(nil)
+		s.RestartNodes(rolledBack, lagging)
+		requireUnavailableKey(s, "a")
+		s.Require(errors.Join(holder.Start(), checkKeyIsReadable(s, "a", "new")))
+	})
+}
+
+// No node can tell this state from one in which the two stores committed without the third just before they crashed.
+func TestRangeSurvivesOldDisksOnTwoCrashedStores(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		rolledBack := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
+		restoreOldDisks := copyDisks(rolledBack...)
+		s.SetValues("new", "a")
+		time.Sleep(time.Second)
+		for _, store := range rolledBack {
+			store.Kill()
+		}
+		restoreNewestDisks := copyDisks(rolledBack...)
+		restoreOldDisks()
+		s.RestartNodes(rolledBack...)
+		violation = checkKeyIsReadable(s, "a", "new")
+		restoreNewestDisks()
+		s.RestartNodes(rolledBack...)
+	})
+	knownbug.ExpectFailure(t, "two crashed stores on old disks retire although the third has every commit", violation)
+}

@@ -15,7 +15,7 @@
     lost meanwhile, as its retirement did, because peers that crashed with it could otherwise never give that proof.
 - **Rejected:** trusting the groups that have no record after the damage. The damaged frames of two stores may hold the same commit.
 - **Not covered:**
-  - No summary follows the last frame of a crashed node, the last segment, or a log of 68fe341. Adjacent damaged frames need a
+  - No summary follows the last frame of a node that crashed during a write, the last segment, or a log of 68fe341. Adjacent damaged frames need a
     later summary of all groups. A lost last frame looks like an old disk, and retires the id if its position was recorded.
     See [old disks on two stores](bug-old-disks-on-two-stores.md).
 - **Cost:** ten varints in each frame for each group of the previous one, and at most 1/64 of the log for full summaries.

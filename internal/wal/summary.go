@@ -1,5 +1,12 @@
 package wal
 
+import (
+	"fmt"
+	"slices"
+
+	"github.com/perkv/perkv/internal/fsutil"
+)
+
 // A frame starts with a summary: the state and the last entry, as of the end of the previous frame, of each group that a
 // frame since firstSequence has modified. Salvage learns from it what damaged frames have changed. Most summaries cover
 // only the previous frame. A full one has firstSequence 0, and lists every group.
@@ -41,11 +48,7 @@ func (l *Log) takeSummary() []byte {
 			s.modifiedGroups = append(s.modifiedGroups, g)
 		}
 	}
-	s.buffer = appendVarints(s.buffer[:0], recordSummary, firstSequence, uint64(len(s.modifiedGroups)))
-	for _, g := range s.modifiedGroups {
-		lastTerm, lastIndex := g.GetEnd()
-		s.buffer = appendVarints(g.state.appendFields(appendVarints(s.buffer, g.id)), lastIndex, lastTerm)
-	}
+	s.buffer = appendSummary(s.buffer[:0], firstSequence, s.modifiedGroups)
 	if s.modifiedGroups = s.modifiedGroups[:0]; firstSequence == 0 {
 		s.nextFullOffset = l.getEndOffset() + fullSummarySpacing*int64(len(s.buffer))
 	}
@@ -53,6 +56,39 @@ func (l *Log) takeSummary() []byte {
 		return nil
 	}
 	return s.buffer
+}
+
+// appendSummary requires Log.mutex.
+func appendSummary(buffer []byte, firstSequence uint64, groups []*GroupLog) []byte {
+	buffer = appendVarints(buffer, recordSummary, firstSequence, uint64(len(groups)))
+	for _, g := range groups {
+		lastTerm, lastIndex := g.GetEnd()
+		buffer = appendVarints(g.state.appendFields(appendVarints(buffer, g.id)), lastIndex, lastTerm)
+	}
+	return buffer
+}
+
+// writeIdleSummary follows the last frame with an end marker that summarizes it, so that Salvage can replace that frame too. The
+// marker needs no sync: the frame is synced, and the next one overwrites the marker. Only the writer calls it.
+func (l *Log) writeIdleSummary() error {
+	w := &l.writer
+	marker := slices.Grow(w.idleMarker[:0], blockSize)[:frameHeaderSize]
+	l.mutex.Lock()
+	if len(l.frames) == 0 {
+		marker = appendSummary(marker, w.position.Sequence, l.summary.modifiedGroups)
+	} else {
+		marker = append(marker, l.frames[0].buffer[frameHeaderSize:][:l.frames[0].summarySize]...)
+	}
+	l.mutex.Unlock()
+	if w.idleMarker = marker; len(marker) == frameHeaderSize || len(marker) > blockSize {
+		return nil
+	}
+	_, err := w.segment.file.WriteAt(w.segment.encodeFrame(marker, w.offset, frameEnd, w.position), w.offset)
+	if err != nil && !fsutil.IsOutOfSpace(err) {
+		w.hasFailed = true
+		return fmt.Errorf("write log segment %s at offset=%d: %w", formatSegmentName(w.segment.number), w.offset, err)
+	}
+	return nil
 }
 
 // takeFinalSummary returns the summary that follows the last synced frame, or nil. The writer has stopped.

@@ -24,11 +24,12 @@ type segmentFile struct {
 
 // writer is the end of the log on disk. Only the writer goroutine uses it between Open and Close.
 type writer struct {
-	segment   segmentFile
-	offset    int64
-	position  Position
-	hasFailed bool
-	stop      <-chan struct{} // Nil during recovery.
+	segment    segmentFile
+	offset     int64
+	position   Position
+	hasFailed  bool
+	idleMarker []byte          // The buffer of writeIdleSummary.
+	stop       <-chan struct{} // Nil during recovery.
 }
 
 // writeWhenPossible waits while data finds no space, as when a record extends its segment. Unlike a failed sync, a failed
@@ -123,6 +124,11 @@ func (l *Log) writeUntilStopped() error {
 		}
 		for _, done := range callbacks {
 			done()
+		}
+		if len(frames) > 0 && len(l.wakeWriter) == 0 {
+			if err := l.writeIdleSummary(); err != nil {
+				return err
+			}
 		}
 		clear(frames)
 		clear(callbacks)

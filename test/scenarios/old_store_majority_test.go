@@ -1,8 +1,10 @@
 package scenarios
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,4 +108,42 @@ func TestRangeSurvivesOldDisksOnTwoCrashedStores(t *testing.T) {
 		s.RestartNodes(rolledBack...)
 	})
 	knownbug.ExpectFailure(t, "two crashed stores on old disks retire although the third has every commit", violation)
+}
+
+// Meta has recorded the damaged frames, so logs that end before them would count as old.
+func TestRangeSurvivesDamagedLastFramesOnTwoCrashedStores(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(2 * time.Second)
+		stores := s.ListStores()
+		for _, store := range stores {
+			store.Kill()
+		}
+		damageLastFrame(s, stores[0])
+		damageLastFrame(s, stores[1])
+		s.RestartNodes(stores...)
+		s.Require(checkKeyIsReadable(s, "a", "value"))
+		requireSalvageWithoutRetirement(s)
+	})
+}
+
+// damageLastFrame inverts a bit in the last frame of records of a log whose frames are all in its first segment.
+func damageLastFrame(s *scenario.Scenario, n *testcluster.Node) {
+	const blockSize, recordsKind, payloadOffset = 4096, 1, 48
+	disk := n.CopyDisk()
+	for _, entry := range listDamages(s, disk, "/data") {
+		if entry.isRemoval && strings.HasSuffix(entry.path, "0000000001.wal") {
+			content, err := disk.UnsafeGetFileDataBuffer(entry.path)
+			s.Require(err)
+			offset := len(content) - blockSize
+			for binary.LittleEndian.Uint32(content[offset:]) != recordsKind {
+				offset -= blockSize
+			}
+			file, err := disk.OpenReadWrite(entry.path, "")
+			s.Require(err)
+			_, err = file.WriteAt([]byte{content[offset+payloadOffset] ^ 1}, int64(offset+payloadOffset))
+			s.Require(errors.Join(err, file.Sync(), file.Close()))
+		}
+	}
+	n.RestoreDisk(disk)
 }

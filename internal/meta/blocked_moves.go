@@ -25,9 +25,13 @@ func findBlockedMoves(
 	return placement.FindBlockedMoves(stores, ranges.ListAllRanges(), int(current.GetSettings().ReplicaCount))
 }
 
-// checkRemovalSpace returns an error if the store nodeID is replicating, and its replicas do not fit on the other stores.
+// checkRemovalSpace returns an error if the store nodeID is replicating, or lags only because its disk is full, and its
+// replicas do not fit on the other stores.
 func (l *leader) checkRemovalSpace(current state.State, stores []storeView, nodeID kv.NodeID) error {
-	isRemoved := func(store storeView) bool { return store.NodeID == nodeID && store.IsReplicating() }
+	isRemoved := func(store storeView) bool {
+		isFull := store.IsUp && store.statistics.GetIsDiskFull() && !store.statistics.GetIsStalled() && !store.isInCrashLoop()
+		return store.NodeID == nodeID && (store.IsReplicating() || isFull)
+	}
 	if fullIDs := findBlockedMoves(current, &l.directory, stores, isRemoved)[nodeID].FullNodeIDs; len(fullIDs) > 0 {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "the replicas of node_id=%d do not fit on the stores %v, which "+
 			"would have to take them: free disk space there, or add a store in the same zone first", nodeID, fullIDs)

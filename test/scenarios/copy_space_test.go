@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/scenario"
@@ -91,6 +92,26 @@ func TestCopiesLeaveSpaceForWrites(t *testing.T) {
 			store.SetDiskCapacity(0)
 		}
 		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 3 })
+	})
+}
+
+func TestRemovalOfAFullLaggingStoreChecksTheSpace(t *testing.T) {
+	writePage := func(s *scenario.Scenario, page int) { s.Require(changePage(s, page, false)) }
+	const pageCount = 360 // They fit on four stores, but not on three.
+	runOnFourSmallDisks(t, smallDiskSize, pageCount, writePage, func(s *scenario.Scenario, keys []string) {
+		full := s.ListStores()[3]
+		fillSmallDisk(s, full, 40)
+		defer full.SetForeignSize(0)
+		for range 15 { // The leaders withhold these entries, and report the store as stuck.
+			for _, key := range keys { // Unlike other writes, deletes continue if the other disks are low.
+				_, err := s.Client.ExecuteBatch(s.Context, client.DeleteKey([]byte(key)))
+				s.Require(err)
+			}
+			sleepOneSecond()
+		}
+		if err := requestStoreRemoval(s, full); err == nil || !strings.Contains(err.Error(), "do not fit") {
+			s.T.Fatalf("the removal returned error=%v: expected a refusal for disk space", err)
+		}
 	})
 }
 

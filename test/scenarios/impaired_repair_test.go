@@ -101,3 +101,31 @@ func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
 		t.Fatal(violation)
 	}
 }
+
+// The store has no voter that a leader could report, and it has the lowest score, so every repair prefers it.
+func TestRepairsLeaveAnEmptyStoreThatLosesLargeFrames(t *testing.T) {
+	const valueSize, repairDelay = 1 << 20, 10 * time.Second
+	config := testcluster.Config{MetaCount: 1, StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: uint64(repairDelay.Milliseconds())}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		empty := scenario.ExcludeNodes(s.ListStores(), s.ListReplicaStores("a")...)[0]
+		s.Require(empty.Stop())
+		s.WaitForProblem(empty.Address + " is down")
+		keys := strings.Split("abcdefghijklmnopqrstuvwx", "")
+		s.SplitRanges(keys[1:]...)
+		for _, key := range keys {
+			s.SetValues(strings.Repeat("v", valueSize), key)
+		}
+		time.Sleep(time.Minute) // The balancer distributes the replicas.
+		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: to == empty.Name && strings.HasPrefix(from, "store") && len(frame.Payload) > 1400}
+		})
+		defer s.Network.SetFilter(nil)
+		lost := s.ListReplicaStores("a")[0]
+		lostID := s.FindNodeID(lost)
+		lost.Kill()
+		time.Sleep(repairDelay - time.Second)
+		s.Require(empty.Start())
+		s.RequireDuration(30*time.Second, func() { waitForRepair(s, lostID, sleepOneSecond) })
+	})
+}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -28,6 +29,9 @@ const (
 	// A range whose action failed is deferred for minRetryDelay, doubled after each further failure.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 16 * time.Second
+	// A store to which a copy has not advanced for stepTimeout gets only the repairs that no other store can take, until
+	// stalledTargetDelay after that call has ended. An empty store has no voter that a leader could report as stuck.
+	stalledTargetDelay = time.Minute
 )
 
 // ExecutorConfig configures an Executor.
@@ -54,6 +58,13 @@ type Executor struct {
 	scatters []*scatter
 
 	endedActions []endedAction // Of the last spaceReportDelay. Guarded by mutex.
+	// copyCalls are the running calls that add a replica, and those that have stalled recently. Guarded by mutex.
+	copyCalls map[*copyCall]struct{}
+}
+
+type copyCall struct {
+	targetID           kv.NodeID
+	startTime, endTime time.Time
 }
 
 type runningAction struct {
@@ -70,7 +81,10 @@ type failure struct {
 
 // NewExecutor returns an Executor without actions.
 func NewExecutor(config ExecutorConfig) *Executor {
-	return &Executor{config: config, inFlight: map[kv.RangeID]runningAction{}, failures: map[kv.RangeID]*failure{}}
+	return &Executor{
+		config: config, inFlight: map[kv.RangeID]runningAction{}, failures: map[kv.RangeID]*failure{},
+		copyCalls: map[*copyCall]struct{}{},
+	}
 }
 
 // RunRound plans and starts actions, which run until ctx ends at the latest. It reports whether there is work, in
@@ -104,6 +118,7 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 	}
 	e.endedActions = slices.DeleteFunc(e.endedActions, func(a endedAction) bool { return cluster.Now.Sub(a.endTime) > spaceReportDelay })
 	cluster.endedActions = slices.Clone(e.endedActions)
+	e.excludeStalledTargets(cluster)
 	scatters := e.listActiveScatters(cluster.Now)
 	e.mutex.Unlock()
 	for _, scatter := range scatters {
@@ -124,6 +139,37 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 		e.updateScatter(scatter, cluster)
 	}
 	return len(cluster.InFlight) > 0 || len(scatters) > 0
+}
+
+// excludeStalledTargets clears AcceptsReplicas of the targets of stalled copies. The caller holds mutex.
+func (e *Executor) excludeStalledTargets(cluster *Cluster) {
+	isStalled := map[kv.NodeID]bool{}
+	for call := range e.copyCalls {
+		endTime := cmp.Or(call.endTime, cluster.Now)
+		if endTime.Sub(call.startTime) >= stepTimeout && cluster.Now.Sub(endTime) < stalledTargetDelay {
+			isStalled[call.targetID] = true
+		} else if !call.endTime.IsZero() {
+			delete(e.copyCalls, call)
+		}
+	}
+	for index := range cluster.Stores {
+		if store := &cluster.Stores[index]; isStalled[store.NodeID] {
+			store.AcceptsReplicas = false
+		}
+	}
+}
+
+// beginCopyCall records a call that adds a replica on targetID. A leader ends it within stepTimeout if the copy advances.
+func (e *Executor) beginCopyCall(targetID kv.NodeID) (endCall func()) {
+	call := &copyCall{targetID: targetID, startTime: time.Now()}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.copyCalls[call] = struct{}{}
+	return func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		call.endTime = time.Now()
+	}
 }
 
 // Wait waits for the actions of all rounds.
@@ -185,8 +231,9 @@ func (e *Executor) runAction(ctx context.Context, action Action) error {
 	for _, step := range action.Steps {
 		request := &pb.ChangeReplicasRequest{Key: key, AddNodeId: step.AddNodeID, RemoveNodeId: step.RemoveNodeID}
 		for {
+			endCall := e.beginCopyCall(step.AddNodeID)
 			err := e.callLeader(ctx, key, &leader, transport.MethodChangeReplicas, request, copyTimeout)
-			if err == nil {
+			if endCall(); err == nil {
 				break
 			}
 			if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) || retry.Sleep(ctx, minRetryDelay) != nil {

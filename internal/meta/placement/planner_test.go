@@ -306,6 +306,18 @@ func TestRepairSelectsAFaultyStoreLast(t *testing.T) {
 	}
 }
 
+func TestOversizedRangesDelayNoRepairThatFits(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.addRanges(2*maxSkippedCount, fullRangeSize, 1, 2, 3)
+	s.addRanges(1, fullRangeSize/4, 1, 2, 3)
+	s.stopStore(3, true)
+	s.Stores[3].IsSpaceKnown, s.Stores[3].SpareBytes = true, fullRangeSize/2
+	s.runUntilStable()
+	if voters := s.Ranges[2*maxSkippedCount].Voters; !slices.Equal(voters, []kv.NodeID{1, 2, 4}) || s.copyCount != 1 {
+		t.Errorf("voters=%v copy_count=%d: expected one copy, of the small range to store 4", voters, s.copyCount)
+	}
+}
+
 func TestSurplusVotersAndLeftoverLearnersAreRemoved(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	s.addRanges(1, 0, 1, 2, 3, 4)

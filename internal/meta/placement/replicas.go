@@ -17,7 +17,8 @@ const (
 	learnerTimeout = 30 * time.Second
 	// repairCopyPenalty is the score difference, as a fraction of the mean, that justifies one more copy in a repair.
 	repairCopyPenalty = 0.2
-	// maxSkippedCount bounds the ranges of one copyset that a plan examines without result.
+	// maxSkippedCount bounds the ranges of one copyset that a plan examines without result. Beyond it, a repair
+	// examines only those that are smaller than all of them, and may therefore fit.
 	maxSkippedCount = 16
 	// minGain excludes moves whose gain is a rounding error.
 	minGain = 1e-6
@@ -192,7 +193,7 @@ func (p *planner) repairRanges(copysets []*copyset) {
 		if set.reason == ReasonConform && set.upCount < min(len(set.voters), p.replicaCount) {
 			set.reason = reasonNone
 		}
-		skippedCount := 0
+		skippedCount, minSkippedSize := 0, uint64(math.MaxUint64)
 		for _, state := range set.ranges {
 			switch {
 			case p.copyCount >= maxActionCount:
@@ -202,9 +203,10 @@ func (p *planner) repairRanges(copysets []*copyset) {
 				if state.hasLearner && p.hasCopyBudget(state.leader, ReasonConform) {
 					p.addAction(state, ReasonConform, state.voters, state.leader)
 				}
-			case skippedCount < maxSkippedCount && p.hasCopyBudget(state.leader, set.reason):
+			case skippedCount >= maxSkippedCount && state.GetDiskSize() >= minSkippedSize:
+			case p.hasCopyBudget(state.leader, set.reason):
 				if !p.repairRange(state, set.reason) {
-					skippedCount++
+					skippedCount, minSkippedSize = skippedCount+1, min(minSkippedSize, state.GetDiskSize())
 				}
 			}
 		}

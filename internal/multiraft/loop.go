@@ -46,6 +46,7 @@ type loop struct {
 
 	completedSyncCount atomic.Uint64
 	catchUpTicks       atomic.Int32 // See Host.isCatchingUp.
+	isInstalling       atomic.Bool  // SnapshotSink.Install is running.
 
 	// Only the loop's goroutine uses the remaining fields.
 	groups       map[uint64]*Group

@@ -17,8 +17,8 @@ const (
 	suspectTicks      = 5
 	subscriptionTicks = 20
 
-	// Each tick that finds a sync or read older than slowSyncDelay adds slowSyncScore, and each other tick subtracts 1.
-	// The disk is slow from slowDiskScore until slowDiskHoldTicks after the score was last that high.
+	// Each tick that finds a sync, read or snapshot installation older than slowSyncDelay adds slowSyncScore, and each other
+	// tick subtracts 1. The disk is slow from slowDiskScore until slowDiskHoldTicks after the score was last that high.
 	slowSyncDelay     = 400 * time.Millisecond
 	slowSyncScore     = 10
 	slowDiskScore     = 50
@@ -109,7 +109,7 @@ func (m *monitor) checkLocalHealth() bool {
 	if h.config.GetReadDelay != nil {
 		readDelay = h.config.GetReadDelay()
 	}
-	if max(syncDelay, readDelay) >= slowSyncDelay {
+	if max(syncDelay, readDelay, m.sampleLoops()) >= slowSyncDelay {
 		m.diskScore = min(m.diskScore+slowSyncScore, slowDiskScore)
 	} else {
 		m.diskScore = max(m.diskScore-1, 0)
@@ -117,23 +117,34 @@ func (m *monitor) checkLocalHealth() bool {
 	if m.diskScore == slowDiskScore {
 		m.holdTicks = slowDiskHoldTicks
 	}
-	for i, l := range h.loops {
-		// Every tick makes progress on a loop that is not blocked.
-		m.loopStalledTicks[i]++
-		if progress := l.progress.Load(); progress != m.loopProgress[i] {
-			m.loopProgress[i], m.loopStalledTicks[i] = progress, 0
-		}
-	}
 	if h.exhaustedTicks.Add(1); h.getDiskState() != DiskExhausted {
 		h.exhaustedTicks.Store(0)
 	}
 	isDiskSlow := m.holdTicks > 0 || h.exhaustedTicks.Load() > 0
-	h.isStalled.Store(isDiskSlow && syncDelay >= stalledSyncDelay || slices.Max(m.loopStalledTicks) >= stalledLoopTicks)
+	// A blocked loop cannot hand over its groups, so only their followers can take them from a slow disk.
+	blockedTicks := slices.Max(m.loopStalledTicks)
+	h.isStalled.Store(isDiskSlow && syncDelay >= stalledSyncDelay || m.holdTicks > 0 && blockedTicks >= unreachableTicks ||
+		blockedTicks >= stalledLoopTicks)
 	if h.isDiskSlow.Swap(isDiskSlow) == isDiskSlow {
 		return false
 	}
 	h.logger.Warn("log disk health changed", "is_slow", isDiskSlow, "sync_delay", syncDelay, "read_delay", readDelay)
 	return true
+}
+
+// sampleLoops updates loopStalledTicks, and returns the longest time for which the installation of a snapshot has blocked a loop.
+func (m *monitor) sampleLoops() (installDelay time.Duration) {
+	for i, l := range m.host.loops {
+		// Every tick makes progress on a loop that is not blocked.
+		m.loopStalledTicks[i]++
+		if progress := l.progress.Load(); progress != m.loopProgress[i] {
+			m.loopProgress[i], m.loopStalledTicks[i] = progress, 0
+		}
+		if l.isInstalling.Load() {
+			installDelay = max(installDelay, time.Duration(m.loopStalledTicks[i])*tickInterval)
+		}
+	}
+	return installDelay
 }
 
 // checkService updates isDisconnected and prefersConnectedLeader, and reports whether leaders should try to yield now.

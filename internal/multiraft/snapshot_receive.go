@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -135,6 +136,7 @@ func (s *incomingSnapshot) receiveTransfer() error {
 			return err
 		}
 	}
+	var chunks chunkAssembler
 	for sequence := uint64(1); ; {
 		s.results <- false
 		if request, err = s.readRequest(sequence); err != nil {
@@ -147,7 +149,7 @@ func (s *incomingSnapshot) receiveTransfer() error {
 		if request.IsLast {
 			break
 		}
-		if err := sink.WriteChunk(request.Data); err != nil {
+		if err := chunks.addStep(request, sink); err != nil {
 			return err
 		}
 	}
@@ -155,6 +157,26 @@ func (s *incomingSnapshot) receiveTransfer() error {
 		return err
 	}
 	return s.runAndSync(func() error { return s.installSnapshot(sink) })
+}
+
+// chunkAssembler joins the steps of each chunk.
+type chunkAssembler struct{ prefix []byte }
+
+// addStep writes the chunk to sink if request completes it.
+func (a *chunkAssembler) addStep(request *pb.RaftSnapshotRequest, sink SnapshotSink) error {
+	chunk := request.Data
+	if size := len(a.prefix) + len(chunk); size > transport.MaxMessageSize {
+		return fmt.Errorf("chunk has size=%d: expected at most %d", size, transport.MaxMessageSize)
+	}
+	if request.IsPartial || len(a.prefix) > 0 {
+		a.prefix = append(a.prefix, chunk...)
+		chunk = a.prefix
+	}
+	if request.IsPartial {
+		return nil
+	}
+	a.prefix = nil
+	return sink.WriteChunk(chunk)
 }
 
 // readRequest returns the step with the given sequence, or a duplicate of an earlier one.
@@ -255,8 +277,9 @@ func (s *incomingSnapshot) installSnapshot(sink SnapshotSink) error {
 	if g.stateMachine == nil && !s.host.claimForSnapshot(g) {
 		return errSnapshotObsolete
 	}
+	g.loop.isInstalling.Store(true)
 	stateMachine, err := sink.Install(g)
-	if !g.checkError(err) {
+	if g.loop.isInstalling.Store(false); !g.checkError(err) {
 		return err
 	}
 	g.attachStateMachine(s.checkpoint, stateMachine)

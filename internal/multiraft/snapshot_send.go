@@ -29,6 +29,10 @@ const (
 	maxSnapshotCallCount     = 20 // For one step.
 	snapshotIdleTimeout      = 10 * time.Second
 	snapshotRetryTicks       = 3
+	// A chunk can take longer than snapshotIdleTimeout to cross a slow link, so it travels in steps. Their size limit doubles
+	// after a full step within targetStepDuration, and halves after a slower one.
+	minStepSize, initialStepSize = 16 << 10, 64 << 10
+	targetStepDuration           = time.Second
 	// splitSnapshotDelayTicks lets a follower apply the split that creates a group before it gets a snapshot.
 	splitSnapshotDelayTicks = 10
 )
@@ -157,14 +161,21 @@ func (h *Host) sendSnapshot(ctx context.Context, f *follower, start *pb.RaftSnap
 	}
 	connection := h.config.Pool.GetPeer(route.address, transport.LaneBulk)
 	request := &pb.RaftSnapshotRequest{TransferId: rand.Uint64(), Start: start, Data: source.GetHeader()}
-	for sentSize := int64(0); ; {
+	var unsentData []byte // Of the current chunk.
+	for sentSize, stepSize := int64(0), initialStepSize; ; {
 		if err := h.snapshots.sendLimiter.WaitN(ctx, len(request.Data)); err != nil {
 			return err
 		}
 		request.Checksum = xxhash.Sum64(request.Data)
+		startTime := time.Now()
 		response, err := sendSnapshotStep(ctx, connection, request)
 		if err != nil {
 			return err
+		}
+		if time.Since(startTime) > targetStepDuration {
+			stepSize = max(min(stepSize, len(request.Data))/2, minStepSize)
+		} else if request.IsPartial {
+			stepSize *= 2
 		}
 		h.metrics.snapshotSize.Add(float64(len(request.Data)))
 		if response.IsComplete {
@@ -176,13 +187,17 @@ func (h *Host) sendSnapshot(ctx context.Context, f *follower, start *pb.RaftSnap
 		if err := h.yieldToRequests(ctx, len(request.Data), response.IsBusy); err != nil {
 			return err
 		}
-		chunk, err := source.ReadChunk()
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
+		if len(unsentData) == 0 {
+			if unsentData, err = source.ReadChunk(); err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
 		}
+		size := min(len(unsentData), stepSize)
 		request = &pb.RaftSnapshotRequest{
-			TransferId: request.TransferId, Sequence: request.Sequence + 1, Data: chunk, IsLast: err != nil,
+			TransferId: request.TransferId, Sequence: request.Sequence + 1, Data: unsentData[:size],
+			IsPartial: size < len(unsentData), IsLast: err != nil,
 		}
+		unsentData = unsentData[size:]
 	}
 }
 

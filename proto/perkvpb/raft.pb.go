@@ -384,9 +384,10 @@ type RaftSnapshotRequest struct {
 	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // 0 for the start.
 	Start         *RaftSnapshotStart     `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`                    // The application's header at the start, otherwise a chunk.
-	Checksum      uint64                 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`          // XXH64 of data.
-	IsLast        bool                   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"` // The last step has no data.
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`                             // The application's header at the start, otherwise a chunk.
+	Checksum      uint64                 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`                   // XXH64 of data.
+	IsLast        bool                   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`          // The last step has no data.
+	IsPartial     bool                   `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // The next step continues the chunk.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +460,13 @@ func (x *RaftSnapshotRequest) GetChecksum() uint64 {
 func (x *RaftSnapshotRequest) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *RaftSnapshotRequest) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -668,7 +676,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\fcurrent_term\x18\x14 \x01(\x04R\vcurrentTerm\x129\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
-	"membership\"\xd3\x01\n" +
+	"membership\"\xf2\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -676,7 +684,9 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\v2 .perkv.cluster.RaftSnapshotStartR\x05start\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x17\n" +
-	"\ais_last\x18\x06 \x01(\bR\x06isLast\"\xda\x02\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\xda\x02\n" +
 	"\x11RaftSnapshotStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

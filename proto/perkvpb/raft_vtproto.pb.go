@@ -127,6 +127,7 @@ func (m *RaftSnapshotRequest) CloneVT() *RaftSnapshotRequest {
 	r.Start = m.Start.CloneVT()
 	r.Checksum = m.Checksum
 	r.IsLast = m.IsLast
+	r.IsPartial = m.IsPartial
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -364,6 +365,9 @@ func (this *RaftSnapshotRequest) EqualVT(that *RaftSnapshotRequest) bool {
 		return false
 	}
 	if this.IsLast != that.IsLast {
+		return false
+	}
+	if this.IsPartial != that.IsPartial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -821,6 +825,16 @@ func (m *RaftSnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsLast {
 		i--
 		if m.IsLast {
@@ -1164,6 +1178,9 @@ func (m *RaftSnapshotRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsLast {
+		n += 2
+	}
+	if m.IsPartial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2187,6 +2204,26 @@ func (m *RaftSnapshotRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3505,6 +3542,26 @@ func (m *RaftSnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

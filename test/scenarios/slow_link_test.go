@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func limitLinksTo(s *scenario.Scenario, store *testcluster.Node, bytesPerSecond int) {
@@ -75,6 +76,35 @@ func TestLargeValueCommitsOverASlowLinkWhileAVoterIsDown(t *testing.T) {
 					t.Errorf("the leader has %v election timeouts: expected %v", count, electionCount)
 				}
 				s.Require(downStore.Start())
+			})
+		})
+	}
+}
+
+func TestReplicasAreCopiedOverASlowLink(t *testing.T) {
+	const bytesPerSecond = 250_000
+	for valueSize, rangeCount := range map[int]int{1 << 20: 6, 4 << 20: 1} {
+		t.Run(fmt.Sprint("value_size=", valueSize), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{MetaCount: 1, StoreCount: 4}, func(s *scenario.Scenario) {
+				s.SetValues("value", "a")
+				voters := s.ListReplicaStores("a")
+				target := scenario.ExcludeNodes(s.ListStores(), voters...)[0]
+				s.Require(target.Stop())
+				s.WaitForProblem(target.Address + " is down")
+				value := make([]byte, valueSize)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+				for rangeIndex := range rangeCount {
+					s.SplitRanges(fmt.Sprint("key", rangeIndex))
+					s.SetValues(string(value), fmt.Sprint("key", rangeIndex))
+				}
+				limitLinksTo(s, target, bytesPerSecond)
+				s.Require(target.Start())
+				lostID := s.FindNodeID(voters[0])
+				voters[0].Kill()
+				s.WaitForStatus(func(*pb.GetStatusResponse) bool { return s.RemoveNode(s.Context, lostID) == nil })
+				s.RequireDuration(2*time.Duration(rangeCount*valueSize)*time.Second/bytesPerSecond, func() {
+					waitForRepair(s, lostID, sleepOneSecond)
+				})
 			})
 		})
 	}

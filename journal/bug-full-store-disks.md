@@ -32,7 +32,9 @@
   - One full disk [stops writes to large ranges](bug-one-full-disk-stops-writes.md) if the others have less than twice their reserve.
   - Deletes on full disks fail once they have taken about half of the reserve, until GC has run. No fix can remove the limit: until the safe
     point passes a delete, snapshots must read the old row, so nothing may be freed, and the delete's key and timestamp must be durable.
-    Each delete thus takes space, and the free space is finite. Only the size of the limit is a choice. Without the refusal, the expected
+    Each delete thus takes space, and the free space is finite. Reserving that space with each row would not suffice: the delete of an absent key
+    must be recorded too, for write conflicts and for its commit token, and a hold can keep the safe point back while any number of them arrive.
+    Only the size of the limit is a choice. Without the refusal, the expected
     failure `TestDeletesContinueOnFullDisksBeforeGC` passed, but a range became unavailable in
     `TestFullFollowersStopWritesAndDeletesFreeTheirSpace` (one run of each).
 - **Test:** `TestFullFollowersStopWritesAndDeletesFreeTheirSpace`, `TestOneFullFollowerKeepsItsReserveAndCatchesUp`,

@@ -13,7 +13,12 @@
   - After a third of the rows was deleted, a real store of 200 MiB stayed full in 1 of 6 runs (2 of 6 before the fix).
     `TestPartialDeletesOfALargeRangeFreeACriticalFollower` is the expected failure.
   - Admitting a snapshot with less than twice its size available did not help: in that test it has 600 KB, and the disk 503 KB.
-    The store would have to delete its replica before it has the new one. That gives up a copy, and was not tried.
+  - No atomic replacement can fit in general: the rows that the store has missed must be on its disk before the old ones may go, and it may
+    have missed any amount. Staging only the difference to the local replica has the same bound.
+  - The store must therefore delete its replica first. That was designed, and not built. It needs proof that a quorum of the other voters holds
+    everything that this one has acknowledged, and the proof must survive their own deletions: a second voter that fills up could
+    delete its replica before the leader, or the next leader, has learnt of the first. One disk would then hold the only copy. The present bug
+    loses nothing, is reported by `status`, and ends with more space.
   - Excising a range from the tables would need no space, but creates virtual tables, with which the repair of damaged tables is untested.
 - **Tests:** `TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained`, `TestDeletesFreeACriticalFollowerThatMissedTheCommit`,
   `TestCriticalFollowerTakesOnlySnapshotsThatFreeSpace`. `TestOneFullFollowerFreesItsSpaceAfterDeletes` and

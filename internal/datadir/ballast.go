@@ -93,6 +93,21 @@ func (b *ballast) refill() {
 	b.truncateFile(b.size)
 }
 
+// getSurplusSize returns what the ballast holds above targetSize.
+func (b *ballast) getSurplusSize() int64 { return max(b.size-b.targetSize, 0) }
+
+// resizeSurplus makes a complete ballast hold surplusSize above targetSize, if the disk has that space.
+func (b *ballast) resizeSurplus(surplusSize int64) {
+	if b.file == nil || b.isUnsupported || b.size < b.targetSize {
+		return
+	}
+	size := b.targetSize + surplusSize&^(allocationUnit-1)
+	if size > b.size && !b.allocateBlocks(size) {
+		size = b.size // A failed allocation may have kept some blocks.
+	}
+	b.truncateFile(size)
+}
+
 func (b *ballast) getInodePath(index int) string {
 	return b.fs.PathJoin(b.inodePath, strconv.Itoa(index))
 }

@@ -24,6 +24,8 @@ const (
 	releaseMargin, maxReleaseCount = 64 << 10, 8
 	// unspendablePercent of the ballast is for work that the node cannot refuse.
 	unspendablePercent = 12
+	// surplusRetention keeps the ballast from shrinking and growing again with every flush.
+	surplusRetention = time.Minute
 )
 
 // getKeptPercent returns the part of the ballast that the files of category leave to more important ones. The log and
@@ -49,6 +51,7 @@ type spaceState struct {
 	availableBytes uint64
 	pendingSize    uint64 // See SetPendingSize.
 	isBelowReserve bool
+	surplusTime    time.Time // When pendingSize last needed the ballast's whole surplus.
 	// The last failures for lack of space: of any write, and of one that is neither optional nor a compaction.
 	failureTime, essentialFailureTime time.Time
 }
@@ -58,7 +61,7 @@ type spaceState struct {
 //
 // The reserve is 5% of the disk, and at most 1 GiB. The disk is full from when less than the reserve is available until
 // a quarter more is, and while inodes or a quota are exhausted. Other programs can consume the reserve, so a ballast holds
-// half as much again, at most 128 MiB, for the writes through GetFS.
+// half as much again, at most 128 MiB, for the writes through GetFS. Its surplus, for a large pending size, counts as available.
 func (d *Directory) CheckSpace() (availableBytes uint64, isFull bool) {
 	s := &d.space
 	s.mutex.Lock()
@@ -73,9 +76,11 @@ func (d *Directory) CheckSpace() (availableBytes uint64, isFull bool) {
 		s.ballast.targetSize = min(maxBallastSize, s.reserveSize.Load()/2) &^ (allocationUnit - 1)
 		previousSize := s.ballast.size
 		s.refillBallast()
+		s.updateSurplus()
 		if usage, err := d.fs.GetDiskUsage(d.path); err == nil && s.ballast.size != previousSize {
 			s.availableBytes = usage.AvailBytes
 		}
+		s.availableBytes += uint64(s.ballast.getSurplusSize())
 	}
 	reserveSize := uint64(s.reserveSize.Load())
 	neededSize := s.pendingSize + reserveSize
@@ -103,7 +108,22 @@ func (d *Directory) GetSpendableSize() int64 {
 	if time.Since(s.essentialFailureTime) < failureDuration {
 		return 0
 	}
-	return int64(s.availableBytes) - int64(s.pendingSize) + max(s.ballast.size-s.ballast.targetSize*unspendablePercent/100, 0)
+	ballastSize := s.ballast.size - s.ballast.getSurplusSize()
+	return int64(s.availableBytes) - int64(s.pendingSize) + max(ballastSize-s.ballast.targetSize*unspendablePercent/100, 0)
+}
+
+// updateSurplus makes the ballast exceed pendingSize by at least half of its target size. A flush that does not fit frees
+// no part of the log, so the node could accept nothing until another program has returned space. It needs the mutex.
+func (s *spaceState) updateSurplus() {
+	stepSize, surplusSize := max(s.ballast.targetSize/2&^(allocationUnit-1), allocationUnit), s.ballast.getSurplusSize()
+	neededSize := int64(s.pendingSize) / stepSize * stepSize
+	if neededSize >= surplusSize {
+		s.surplusTime = time.Now()
+	}
+	if neededSize > surplusSize && int64(s.availableBytes) > neededSize-surplusSize+s.reserveSize.Load() ||
+		neededSize < surplusSize && (s.isBelowReserve || time.Since(s.surplusTime) > surplusRetention) {
+		s.ballast.resizeSurplus(neededSize)
+	}
 }
 
 // refillBallast needs the mutex.
@@ -129,7 +149,7 @@ func (s *spaceState) checkAvailableSpace(category vfs.DiskWriteCategory, size in
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	keptSize := s.reserveSize.Load() / 2
+	keptSize := s.reserveSize.Load()/2 - s.ballast.getSurplusSize()
 	if category == fsutil.CompactionCategory {
 		keptSize = s.ballast.targetSize*int64(getKeptPercent(category))/100 - s.ballast.size
 	}

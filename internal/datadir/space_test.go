@@ -139,6 +139,32 @@ func TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace(t *testi
 	}
 }
 
+func TestBallastCoversLargePendingWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pendingSize = 4 * testBallastSize
+		fs := newLimitedFS()
+		d := openStore(t, fs, testPath)
+		requireNoError(t, d.SetNodeID(9, 4))
+		initialBytes, _ := d.CheckSpace()
+		d.SetPendingSize(pendingSize)
+		if availableBytes, isFull := d.CheckSpace(); availableBytes != initialBytes || isFull {
+			t.Errorf("available_bytes=%d is_full=%t: expected %d and false", availableBytes, isFull, initialBytes)
+		}
+		d.SetPendingSize(0)
+		time.Sleep(2 * time.Minute)
+		if d.CheckSpace(); uint64(fs.freeSize) != initialBytes {
+			t.Errorf("free_size=%d without pending writes: expected %d", fs.freeSize, initialBytes)
+		}
+		d.SetPendingSize(pendingSize)
+		d.CheckSpace()
+		fs.takeFreeSpace()
+		if _, isFull := d.CheckSpace(); !isFull || d.GetSpendableSize() < testBallastSize/4 {
+			t.Errorf("is_full=%t spendable_size=%d: expected true and at least %d", isFull, d.GetSpendableSize(), testBallastSize/4)
+		}
+		requireNoError(t, d.WriteFile("table", make([]byte, pendingSize)))
+	})
+}
+
 func TestLessImportantFilesLeaveBallastToTheOthers(t *testing.T) {
 	fs := newLimitedFS()
 	d := openStore(t, fs, testPath)

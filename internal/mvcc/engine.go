@@ -400,6 +400,12 @@ func (e *Engine) GetUnflushedSize() int64 {
 	return e.health.stall.admittedSize.Load() - flushedSize + e.deferredSize.Load()
 }
 
+// GetUnwrittenSize is GetUnflushedSize without the bytes that the running flush has written, which already take disk space.
+func (e *Engine) GetUnwrittenSize() int64 {
+	outputSize := e.health.flushOutputSize.Load()
+	return max(e.GetUnflushedSize()-outputSize, 0)
+}
+
 // IsBacklogged reports whether flushes or compactions lag so much that new transactions should be refused.
 // It is cheap.
 func (e *Engine) IsBacklogged() bool { return e.health.isBacklogged() }

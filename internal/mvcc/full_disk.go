@@ -18,7 +18,17 @@ const (
 	reservePartCount = 8
 )
 
-// limitCompactions runs one compaction at a time on a full disk, and scales the tables to a reserve below the default.
+// getLimitedMemTableSize keeps all memtables within 3/8 of a reserve below the default. Their flush then fits into the
+// ballast, even if another program has taken the reserve.
+func (c *Config) getLimitedMemTableSize() int64 {
+	if c.ReserveSize == 0 || c.ReserveSize >= defaultReserveSize {
+		return getMemTableSize(c.MemoryLimit)
+	}
+	return getMemTableSize(min(c.MemoryLimit, c.ReserveSize))
+}
+
+// limitCompactions runs one compaction at a time on a full disk, and scales the memtables and tables to a reserve below
+// the default.
 func (c *Config) limitCompactions(options *pebble.Options) {
 	getConcurrencyRange := options.CompactionConcurrencyRange
 	options.CompactionConcurrencyRange = func() (int, int) {
@@ -30,6 +40,7 @@ func (c *Config) limitCompactions(options *pebble.Options) {
 	if c.ReserveSize >= defaultReserveSize {
 		return
 	}
+	options.MemTableSize = uint64(c.getLimitedMemTableSize())
 	for level, size := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(size, max(c.ReserveSize/reserveTableCount, minTableSize))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -110,5 +112,63 @@ func TestFailedCompactionDelaysOnlyTheStartOfTheNext(t *testing.T) {
 		if requireNoError(t, f.CompactGarbage(t.Context())); time.Since(startTime) > retryDelay {
 			t.Errorf("compaction_duration=%v: expected at most %v", time.Since(startTime), retryDelay)
 		}
+	})
+}
+
+func TestUnflushedWritesFitIntoTheBallast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reserveSize, valueSize = 16 << 20, 32 << 10
+		var isBlocked atomic.Bool
+		resumed := make(chan struct{})
+		config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isBlocked.Load() && operation.Kind == errorfs.OpCreate && isTableFile(operation.Path) {
+				<-resumed
+			}
+			return nil
+		})))
+		config.MemoryLimit, config.ReserveSize = 128<<20, reserveSize
+		f := newFixtureWithConfig(t, config)
+		isBlocked.Store(true)
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for index := range reserveSize / valueSize {
+				if err := f.engine.writeRecord(fmt.Sprintf("a%d\x00", index), make([]byte, valueSize)); err != nil {
+					t.Errorf("write of index=%d failed: %v", index, err)
+				}
+			}
+		})
+		time.Sleep(time.Minute)
+		if size := f.engine.GetUnflushedSize(); size > reserveSize/2*7/8 {
+			t.Errorf("unflushed_size=%d: expected at most 7/8 of ballast_size=%d", size, reserveSize/2)
+		}
+		close(resumed)
+		writer.Wait()
+	})
+}
+
+func TestOutputOfARunningFlushDoesNotCountAsUnwritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isBlocked atomic.Bool
+		resumed := make(chan struct{})
+		config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isBlocked.Load() && operation.Kind == errorfs.OpFileSyncData && isTableFile(operation.Path) {
+				<-resumed
+			}
+			return nil
+		})))
+		config.IsBusy = func() bool { return false }
+		f := newFixtureWithConfig(t, config)
+		value := make([]byte, 64<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		requireNoError(t, f.engine.writeRecord("a\x00", value))
+		isBlocked.Store(true)
+		flushed := make(chan error)
+		go func() { flushed <- f.engine.Flush() }()
+		time.Sleep(time.Second)
+		if unflushedSize, size := f.engine.GetUnflushedSize(), f.engine.GetUnwrittenSize(); size > unflushedSize/8 {
+			t.Errorf("unwritten_size=%d: expected almost nothing of unflushed_size=%d", size, unflushedSize)
+		}
+		close(resumed)
+		requireNoError(t, <-flushed)
 	})
 }

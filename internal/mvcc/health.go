@@ -47,18 +47,19 @@ type healthMonitor struct {
 	// A flush or a compaction has found no space, so the next one of its kind waits for retryDelay.
 	isFlushDelayDue, isCompactionDelayDue atomic.Bool
 
-	lastDiskFull   atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
-	flushMutex     sync.Mutex
-	flushDiskFull  chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
-	flushEnded     chan struct{} // Nil unless a flush is running. Guarded by flushMutex.
-	spareTime      time.Time     // When the last full memtable is likely to be reusable. Guarded by flushMutex.
-	flushingSize   int64         // stall.admittedSize when the last flush began. Guarded by flushMutex.
-	flushedSize    atomic.Int64  // flushingSize of the last flush that succeeded.
-	ingestionCount atomic.Int32  // In progress.
-	applyCount     atomic.Uint64 // Batches of applied writes.
-	stall          writeStall
-	metrics        atomic.Pointer[pebble.Metrics]
-	metricsChanged chan struct{}
+	lastDiskFull    atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
+	flushMutex      sync.Mutex
+	flushDiskFull   chan struct{} // Closed and replaced when a flush finds no space. Guarded by flushMutex.
+	flushEnded      chan struct{} // Nil unless a flush is running. Guarded by flushMutex.
+	spareTime       time.Time     // When the last full memtable is likely to be reusable. Guarded by flushMutex.
+	flushingSize    int64         // stall.admittedSize when the last flush began. Guarded by flushMutex.
+	flushedSize     atomic.Int64  // flushingSize of the last flush that succeeded.
+	flushOutputSize atomic.Int64  // Written by the running flush.
+	ingestionCount  atomic.Int32  // In progress.
+	applyCount      atomic.Uint64 // Batches of applied writes.
+	stall           writeStall
+	metrics         atomic.Pointer[pebble.Metrics]
+	metricsChanged  chan struct{}
 }
 
 func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
@@ -66,7 +67,7 @@ func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
 		wasOverloaded: config.WasOverloaded,
 		failed:        make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
-		stall: writeStall{maxMemTableSize: maxMemTableCount * getMemTableSize(config.MemoryLimit)},
+		stall: writeStall{maxMemTableSize: maxMemTableCount * config.getLimitedMemTableSize()},
 	}
 }
 
@@ -146,6 +147,7 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 	syncutil.SendSignal(h.metricsChanged)
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
+	defer h.flushOutputSize.Store(0)
 	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
 		h.isFlushDelayDue.Store(true)

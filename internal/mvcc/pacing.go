@@ -60,7 +60,9 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	f.pauseIfDue(f.getUrgency)
+	if f.pauseIfDue(f.getUrgency); f.isFlush {
+		defer f.health.flushOutputSize.Add(int64(len(data)))
+	}
 	return f.File.Write(data)
 }
 

@@ -246,6 +246,8 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 	}
 	if replacedSpan != nil && s.engine.config.IsDiskFull() {
 		s.engine.startCompaction(replacedSpan) // It may be wider than r.
+	} else if s.engine.HasQuarantine() && s.engine.config.IsDiskFull() {
+		s.engine.startCompaction(s.span)
 	}
 	r.restoreLocks(s.locks, len(s.lockPages))
 	return r, nil

@@ -6,7 +6,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
-	"github.com/perkv/perkv/internal/mvcc"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -21,11 +20,11 @@ const (
 	// burstFactor limits a burst of entries to a quarter of the space. With its tables, it takes half.
 	burstFactor       = 3
 	maxSmallEntrySize = 64 << 10
-	// A snapshot frees space if the replica exceeds it by a minShrinkDivisor-th.
-	minShrinkDivisor = 16
 	// A log of the reserve's size has reserveSegmentCount segments.
 	reserveSegmentCount = 16
 	minLogReserveSize   = 1 << 20
+	// maxTransientExhaustion exceeds the time for which a burst of entries, or a flush that is repeated, exhausts a disk.
+	maxTransientExhaustion = 5 * time.Second
 )
 
 // spaceBudget limits the writes to a full disk.
@@ -83,7 +82,7 @@ func (s *store) checkDiskSpace() {
 	b.uncheckedSize.Add(-(b.uncheckedSize.Load() + 1) / 2)
 	var pendingSize int64
 	if s.engine != nil {
-		pendingSize = s.engine.GetUnflushedSize()
+		pendingSize = s.engine.GetUnwrittenSize()
 	}
 	s.directory.SetPendingSize(pendingSize)
 	availableBytes, isFull := s.directory.CheckSpace()
@@ -135,10 +134,14 @@ func (v *rangeView) checkWriteSpace(growingSize int) error {
 	isGrowing, ownSize := growingSize > 0, factor*int64(growingSize)
 	isTooLarge := isGrowing && ownSize > b.spendableSize.Load()-keptSize/2
 	concurrentSize := spendingFactor*b.uncheckedSize.Load() + factor*b.requestSize.Load() - ownSize
+	exhaustionDuration := v.updateExhaustionDuration(state == multiraft.DiskExhausted)
 	switch {
 	case isGrowing && (state != multiraft.DiskAvailable || isTooLarge && !s.isDiskFull.Load()):
 		return kv.NewError(pb.Code_CODE_DISK_FULL, "range_id=%d has no majority of stores with disk space, and store %s has %d "+
 			"bytes available: free space, delete rows or add stores", v.descriptor.RangeId, s.config.AdvertiseAddress, s.availableBytes.Load())
+	case state == multiraft.DiskExhausted && exhaustionDuration < maxTransientExhaustion:
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the stores of range_id=%d need their last disk space for recent writes",
+			v.descriptor.RangeId)
 	case state == multiraft.DiskExhausted:
 		return kv.NewError(pb.Code_CODE_DISK_FULL, "the stores of range_id=%d need their last disk space for garbage collection: "+
 			"free space, or release old holds and retry after the GC retention", v.descriptor.RangeId)
@@ -152,41 +155,17 @@ func (v *rangeView) checkWriteSpace(growingSize int) error {
 	return nil
 }
 
-// freesSpace implements multiraft.Config.FreesSpace.
-func (s *store) freesSpace(header []byte) bool {
-	sink, err := s.engine.ReceiveSnapshot(header)
-	if err != nil {
-		return false
+// updateExhaustionDuration returns for how long every call has had isExhausted set.
+func (r *replica) updateExhaustionDuration(isExhausted bool) time.Duration {
+	switch startTime := r.exhaustionTime.Load(); {
+	case isExhausted && startTime != nil:
+		return time.Since(*startTime)
+	case isExhausted:
+		r.exhaustionTime.Store(new(time.Now()))
+	case startTime != nil:
+		r.exhaustionTime.Store(nil)
 	}
-	defer sink.Close()
-	view := s.replicas.findSameRange(sink.GetState().GetRange())
-	return view != nil && s.isDiskFull.Load() && view.exceedsSnapshot(sink)
-}
-
-func (v *rangeView) exceedsSnapshot(sink *mvcc.SnapshotSink) bool {
-	localSize, err := v.columns.EstimateSize()
-	return err == nil && int64(localSize)+v.columns.GetLockedSize() > sink.GetSize()+sink.GetSize()/minShrinkDivisor
-}
-
-// admitSnapshot lets a store with a full disk receive only a range that it already has. Beyond its budget, the snapshot
-// must free space: a replica that lags learns of deletes in no other way.
-func (s *store) admitSnapshot(sink *mvcc.SnapshotSink) error {
-	if !s.isDiskFull.Load() {
-		return nil
-	}
-	view, size := s.replicas.findSameRange(sink.GetState().GetRange()), sink.GetSize()
-	if view == nil || spendingFactor*size > s.budget.spendableSize.Load() {
-		return s.newDiskFullError()
-	}
-	if view.exceedsSnapshot(sink) {
-		sink.AllowReserve()
-		return nil
-	}
-	if spendingFactor*(s.budget.spentSize.Load()+size) >= s.budget.spendableSize.Load() {
-		return s.newDiskFullError()
-	}
-	s.spendSpace(size)
-	return nil
+	return 0
 }
 
 // getLogSizes returns the segment size and the maximum size of the Raft log. The reserve bounds them, and with them the

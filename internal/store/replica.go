@@ -34,7 +34,8 @@ type replica struct {
 	diskSizeBytes           atomic.Uint64
 	diskSizeTime            time.Time // When diskSizeBytes was estimated. Owned by measureRanges.
 	isSweeping, isSplitting atomic.Bool
-	collectedSafePoint      kv.Timestamp // Owned by collectGarbage.
+	exhaustionTime          atomic.Pointer[time.Time] // See updateExhaustionDuration.
+	collectedSafePoint      kv.Timestamp              // Owned by collectGarbage.
 }
 
 // rangeView is an immutable state of a replica. A request runs against one view and is valid if that view is still

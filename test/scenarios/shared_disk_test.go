@@ -53,6 +53,10 @@ func runWithCriticalFollower(t *testing.T, writeRows, script func(*scenario.Scen
 	})
 }
 
+func hasFollowerInstalledSnapshot(s *scenario.Scenario) bool {
+	return strings.Contains(s.GetLogs(1<<20), `"installed snapshot" host=store0`)
+}
+
 func writePages(s *scenario.Scenario) {
 	for page := range writtenPageCount {
 		s.Require(changePage(s, page, false))
@@ -91,16 +95,50 @@ func TestDeletesFreeACriticalFollowerThatMissedTheCommit(t *testing.T) {
 	})
 }
 
+func TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed(t *testing.T) {
+	const valueCount, valueSize = 32, 64 << 10
+	runWithCriticalFollower(t, func(s *scenario.Scenario) {
+		for index := range valueCount {
+			s.SetValues(strings.Repeat("v", valueSize), fmt.Sprint("key", index))
+		}
+	}, func(s *scenario.Scenario) {
+		for index := range valueCount / 2 { // Uncompressed, the others take twice the available space.
+			s.SetValues("short", fmt.Sprint("key", index))
+		}
+		for ctx := s.WithTimeout(recoveryTimeout); !hasFollowerInstalledSnapshot(s); sleepOneSecond() {
+			s.Require(ctx.Err())
+		}
+	})
+}
+
+func TestDeletesFreeAFullStoreWithAQuarantinedReplica(t *testing.T) {
+	runWithRangeSize(t, smallDiskSize, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
+		writePages(s)
+		damaged, row := s.ListStores()[0], make([]byte, rowSize)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(row) // The first row of page 0.
+		flipBitInValue(s, damaged, row)
+		s.Require(damaged.Start())
+		s.Require(s.WaitUntilHealthy(s.Context))
+		fillSmallDisk(s, damaged, 90)
+		defer damaged.SetForeignSize(0)
+		for !strings.Contains(s.GetLogs(1<<20), "is quarantined") {
+			_ = s.CheckAllRanges(s.WithTimeout(time.Second)) // It reads the damaged block.
+			s.Require(s.Context.Err())
+		}
+		deletePages(s, writtenPageCount)
+		s.Require(checkStoresRecover(s))
+	})
+}
+
 func TestCriticalFollowerTakesOnlySnapshotsThatFreeSpace(t *testing.T) {
 	runWithCriticalFollower(t, func(s *scenario.Scenario) {
 		changePagesUntilDiskFull(s, 3, false)
 	}, func(s *scenario.Scenario) {
-		hasInstalled := func() bool { return strings.Contains(s.GetLogs(1<<20), `"installed snapshot" host=store0`) }
 		s.SetValues("value", "a")
-		if time.Sleep(15 * time.Second); hasInstalled() {
+		if time.Sleep(15 * time.Second); hasFollowerInstalledSnapshot(s) {
 			s.T.Fatal("the follower installed a snapshot before the deletes: expected a refusal")
 		}
-		for deletePages(s, 1); !hasInstalled(); sleepOneSecond() {
+		for deletePages(s, 1); !hasFollowerInstalledSnapshot(s); sleepOneSecond() {
 			s.Require(s.Context.Err())
 		}
 	})
@@ -195,4 +233,20 @@ func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "deletes beyond half of the reserve fail until GC has run", violation)
+}
+
+// A burst of entries, or a flush that is repeated, can exhaust a disk for a moment.
+func TestDeleteOutlastsATransientExhaustion(t *testing.T) {
+	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
+		setForeignSizes := func(size uint64) {
+			for _, store := range s.ListStores() {
+				store.SetForeignSize(size)
+			}
+		}
+		s.SetValues("value", "a")
+		setForeignSizes(smallDiskSize)
+		time.Sleep(time.Second / 2)
+		defer time.AfterFunc(time.Second, func() { setForeignSizes(0) }).Stop()
+		s.Require(changePage(s, 0, true))
+	})
 }

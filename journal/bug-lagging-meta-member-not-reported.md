@@ -5,5 +5,8 @@
   other follower, which stopped all transactions. `node remove` of that healthy follower was accepted, and could not finish.
 - **Cause:** a member counted as live if it answered a probe.
 - **Fix:** the status and the check of a removal also use the leader's view of Raft: unreachable peers and stuck followers.
-- **Remaining:** no metric or alert covers the state, and the member's own `/health` may be 200.
-- **Test:** `TestMetaMemberThatTakesNoEntriesIsReported`.
+  The gauge `perkv_meta_lagging_members` and the alert `PerkvMetaMembersLagging` have the same source. If the leader then lacks its witnesses too,
+  `perkv_meta_is_leader` is 0, which raises `PerkvNoMetaLeader`.
+- **Remaining:** the member's own `/health` may be 200, since only the leader knows that it lags.
+- **Cost:** none.
+- **Tests:** `TestMetaMemberThatTakesNoEntriesIsReported`, `TestOneStoreIsNoQuorumOfWitnesses`.

@@ -24,7 +24,4 @@ Their data is kept, and the newest directory of either restores the range.
 **Changed test.** `TestMemberAsksStoresBeforeItVotes` required the retirement while meta had no leader. It now requires the detection
 then, and the new id once meta has one.
 
-**A regression.** A model-run test put all three members on old disks. One that had started without the stores counted as intact, and a hold
-was lost. It now offers its log only once the witnesses have found it current (`TestNoMemberResumesBesideAHolderOnAnOldDisk`).
-Open: the stores then record the members' new incarnations, so one restored directory counts as old too. Restoring all three recovered meta
-in 2 of 2 runs. No fix was attempted.
+**Later bugs.** [A holder on an old disk](bug-resumption-trusts-an-old-holder.md), and [old disks on all members](bug-all-meta-members-on-old-disks.md).

@@ -6,4 +6,5 @@
 - **Fix:** a store ceases to be a [witness](bug-old-meta-disk-votes.md) after 1 s of silence, if a member is absent too. An earlier restart still waits, even a graceful
   one: a record of the stop would be in an image of that disk too, and only the dead nodes could reveal a later run.
 - **Cost:** three meta entries when a store is silent for 1 s, and three when it returns.
-- **Test:** `TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores`, with 2 s again.
+- **Test:** `TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores`, with 2 s again. It fails with a silence of 3 s.
+  `TestGracefullyStoppedClusterStartsWithoutOneMember` passed before this fix too. It fails if restarted witnesses do not count.

@@ -16,5 +16,5 @@
   indistinguishable, so only a new command that accepts the loss could end the wait.
   `TestLostUncommittedEntryBlocksNoElectionBesideALostStore` is an expected failure.
 - **Tests:** `TestSalvagedLogReportsTheCommitThatOnlyItHolds`, whose three cases each failed in 3 of 3 runs without the reported end;
-  `TestLostEntryIsFetchedFromBeyondAPeersCommitIndex`, `TestLostUncommittedEntryBlocksNoElection`, and those of
+  `TestFenceListsTheEndOfASalvagedLog`, `TestLostEntryIsFetchedFromBeyondAPeersCommitIndex`, `TestLostUncommittedEntryBlocksNoElection`, and those of
   `internal/multiraft/uncommitted_loss_test.go`.

@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The cluster has no meta leader that can commit, so no transaction can start."
-          description: "Restart the meta members that are down. A majority must run on working disks."
+          description: "Restart the meta members that are down. A majority must run on working disks. `perkv status` names any store that meta needs."
 
       - alert: PerkvRangesUnavailable
         expr: max by (job) (perkv_meta_unavailable_ranges) > 0
@@ -34,6 +34,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: "Restart or replace the node."
+
+      - alert: PerkvMetaMembersLagging
+        expr: max by (job) (perkv_meta_lagging_members) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} meta members are down or acknowledge no entries."
+          description: "`perkv status` names them. Restart no other member until they have caught up."
 
       - alert: PerkvStoresDown
         expr: max by (job) (perkv_meta_down_stores) > 0

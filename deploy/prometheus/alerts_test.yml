@@ -24,6 +24,8 @@ tests:
       - {series: 'perkv_meta_unavailable_ranges{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_under_replicated_ranges{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_under_replicated_ranges{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_lagging_members{job="perkv-healthy"}', values: 0+0x1700}
+      - {series: 'perkv_meta_lagging_members{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-healthy"}', values: 0+0x1700}
@@ -56,6 +58,7 @@ tests:
           - {labels: '{alertname="PerkvRangesUnavailable",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvDiskFull",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvNodeDown",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvMetaMembersLagging",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvStoresDown",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvRangesUnderReplicated",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvDiskSpaceLow",alertstate="firing",job="perkv-faulty"}', value: 1}

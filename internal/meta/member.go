@@ -78,6 +78,9 @@ func (s *Server) runMember(ctx context.Context) error {
 	if err := m.checkRecord(stored.GetNode(m.nodeID), false); err != nil {
 		return err
 	}
+	if err := m.loadUnverifiedStarts(); err != nil {
+		return err
+	}
 	// The member outlives ctx while it hands over leadership.
 	m.ctx, m.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer m.stop(nil)
@@ -103,7 +106,7 @@ func (s *Server) runMember(ctx context.Context) error {
 		cancel()
 	}
 	s.member.Store(nil)
-	s.formerPeerAddresses = m.listPeerAddresses()
+	s.formerPeerAddresses, s.unverifiedPosition = m.listPeerAddresses(), m.getUnverifiedPosition()
 	m.stop(nil)
 	closeError := m.host.Close()
 	m.goroutines.Wait()
@@ -175,6 +178,9 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	if err := m.server.directory.MarkInitialized(); err != nil {
 		return err
 	}
+	if err := m.recordUnverifiedStart(); err != nil {
+		return err
+	}
 	if err := m.host.Start(ctx); err != nil {
 		return err
 	}
@@ -189,7 +195,7 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 				return err
 			}
 		}
-		if err := m.deleteFormerData(); err != nil {
+		if err := errors.Join(m.deleteFormerData(), m.clearVerifiedStarts()); err != nil {
 			return err
 		}
 	}

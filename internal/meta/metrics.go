@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,11 +31,14 @@ func newMetrics(s *Server) *metrics {
 	}
 	addLeaderGauge("is_leader", "1 on a meta leader that can commit. The other perkv_meta gauges are 0 on followers.",
 		func(l *leader) float64 {
-			if l.checkCommits() != nil {
+			if l.checkCommits() != nil || l.witnesses.missingIDs.Load() != nil {
 				return 0
 			}
 			return 1
 		})
+	addLeaderGauge("lagging_members", "Meta members that are down or acknowledge no entries.", func(l *leader) float64 {
+		return float64(len(slices.Compact(slices.Sorted(slices.Values(l.listLaggingMembers())))))
+	})
 	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
 	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up.",
 		func(l *leader) float64 { return float64(l.getSummary().UnderReplicatedCount) })

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ type diskCheck struct {
 	startAnswers       sync.Map // Like storeAnswers, for the stores that have saved the position of this incarnation.
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
+	// unverifiedStarts holds the position of the log at each start since the witnesses last found it current, oldest first.
+	unverifiedStarts atomic.Pointer[pb.LogPositions]
 
 	awaitedNodeIDs atomic.Pointer[[]kv.NodeID] // The voters that have not answered, until the member starts.
 	lostNodeIDs    sync.Map                    // Its keys are the members that are declared lost, retired or on stale disks.
@@ -232,7 +235,7 @@ func (m *member) checkPositions(positions []*pb.LogPosition) error {
 		if position.NodeId != m.nodeID {
 			continue
 		}
-		if err := m.host.CheckPosition(position); err != nil {
+		if err := cmp.Or(m.host.CheckPosition(position), m.checkUnverifiedStarts(position)); err != nil {
 			m.stop(err)
 			m.leader.Store(nil)
 			return err

@@ -63,7 +63,7 @@ func (s *Server) proveResumption(ctx context.Context, answers, intact []probe) *
 	nodeID := s.directory.GetIdentity().NodeID
 	holder := slices.MaxFunc(intact, func(a, b probe) int { return kv.CompareEntries(a.LastEntry, b.LastEntry) })
 	logged := state.State{MetaState: holder.LoggedState}
-	if holder.LastEntry == nil || !isVoter(logged.GetMembership(), nodeID) ||
+	if holder.LastEntry == nil || !isVoter(logged.GetMembership(), nodeID) || mayHaveForked(s.unverifiedPosition, logged) ||
 		hasVoterQuorum(logged.Membership, func(id kv.NodeID) bool { return hasAnswerFrom(intact, id) }) {
 		return nil
 	}

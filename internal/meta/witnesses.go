@@ -132,7 +132,14 @@ func (l *leader) savePositionsOnQuorum(current state.State, positions *pb.LogPos
 // store has saved positions, the calls only show selectWitnesses that it runs.
 func (l *leader) repeatWitnessCalls(ctx context.Context, nodeID kv.NodeID, positions *pb.LogPositions, results chan<- witnessResult) {
 	for interval := maxWitnessInterval; ; {
-		err := l.exchangePositions(ctx, l.getState().GetNode(nodeID), positions)
+		var err error
+		store := l.getState().GetNode(nodeID)
+		if !l.isConfirmedByStore(nodeID) { // The save would replace the record that reveals an old disk.
+			err = l.exchangePositions(ctx, store, nil)
+		}
+		if err == nil {
+			err = l.exchangePositions(ctx, store, positions)
+		}
 		if err == nil {
 			l.stores.recordWitnessAnswer(nodeID, l.clock.readUptimeMs())
 			positions, interval = nil, probeInterval

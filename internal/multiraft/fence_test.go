@@ -46,3 +46,28 @@ func TestFenceOmitsEntriesOfItsOwnersTerms(t *testing.T) {
 		}
 	})
 }
+
+// Node 2 loses an entry that precedes the addition of node 4, so its applied membership lacks that node.
+func TestFenceListsTheEndOfASalvagedLog(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		c.commitInOwnFrame(leader, "lost")
+		checkNoError(t, c.changeReplicas(1, 4, 0))
+		c.commitInOwnFrame(leader, "intact")
+		index := leader.getState().Index
+		c.damageEntries(2, "lost")
+		for _, nodeID := range c.listNodeIDs() {
+			c.nodes[nodeID].crash(simnet.CrashSilently)
+		}
+		c.startNodes(2)
+		// A leader that has sent no replacement for the lost entries need not be the one that committed them.
+		for _, followedID := range []kv.NodeID{0, 3} {
+			c.inspectGroup(1, 2, func(g *Group) { g.followedNodeID = followedID })
+			for _, peerID := range c.listNodeIDs(2) {
+				if ends := c.listFencedEnds(2, peerID); len(ends) != 1 || ends[0].Index != index {
+					t.Errorf("followed_id=%d peer_id=%d has ends=%v: expected one with index=%d", followedID, peerID, ends, index)
+				}
+			}
+		}
+	})
+}

@@ -41,6 +41,11 @@ func (h *Host) CheckPosition(recorded *pb.LogPosition) error {
 	if recorded.Incarnation > local.Incarnation {
 		local = h.getLogPosition()
 	}
+	return ComparePositions(convertPosition(h.config.NodeID, local), recorded)
+}
+
+// ComparePositions returns ErrRolledBack if a log that ends at local has never reached recorded.
+func ComparePositions(local, recorded *pb.LogPosition) error {
 	if recorded.Incarnation > local.Incarnation || recorded.Sequence > local.Sequence ||
 		recorded.Incarnation == local.Incarnation && recorded.Incarnation != 0 && recorded.Nonce != local.Nonce {
 		return fmt.Errorf("%w: the log has incarnation=%d nonce=%x sequence=%d, but incarnation=%d nonce=%x sequence=%d "+
@@ -88,6 +93,9 @@ func (p *peer) recordPosition(f *frame) bool {
 }
 
 func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest, reply *pb.RaftPositionResponse) error {
+	if h.ctx.Err() != nil { // The server outlives a host that has found its disk old, and whose records may mislead.
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has stopped: %v", h.config.NodeID, context.Cause(h.ctx))
+	}
 	if request.IsForRelay && request.ToNodeId != h.config.NodeID {
 		return h.relayPosition(request, reply)
 	}

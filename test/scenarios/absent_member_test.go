@@ -183,6 +183,9 @@ func TestOneStoreIsNoQuorumOfWitnesses(t *testing.T) {
 		}
 		for _, nodeID := range storeIDs {
 			s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", nodeID))
+			if gauge := s.SumMetric("perkv_meta_is_leader", s.ListMetaMembers()[1:]...); gauge != 0 {
+				t.Errorf("perkv_meta_is_leader=%v: expected 0 while no transaction can start", gauge)
+			}
 			s.Require(declareNodeLost(s, nodeID))
 		}
 		createReportHold(s)

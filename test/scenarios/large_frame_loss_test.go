@@ -101,6 +101,9 @@ func TestMetaMemberThatTakesNoEntriesIsReported(t *testing.T) {
 					s.Network.ResetConnections(followers[0].Name, leader.Name)
 				}
 				s.WaitForProblem(followers[0].Address + " acknowledges no entries")
+				if memberCount := s.SumMetric("perkv_meta_lagging_members", leader); memberCount != 1 {
+					t.Errorf("perkv_meta_lagging_members=%v: expected 1", memberCount)
+				}
 				s.RequireCode(s.RemoveNode(s.Context, s.FindNodeID(followers[1])), pb.Code_CODE_INVALID_ARGUMENT)
 				s.Network.SetFilter(nil)
 				s.Network.HealPartitions()

@@ -1,0 +1,110 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Members that answer each other start without the stores. If all their disks are old, they write a second history, whose
+// logs outgrow the stores' records. A member therefore keeps the position of each such start, and compares the records with
+// those too, until the witnesses have found its log current.
+
+const (
+	unverifiedStartsFileName = "unverified-starts"
+	maxUnverifiedStartCount  = 1024
+)
+
+// loadUnverifiedStarts sets unverifiedStarts, which is empty if the file is absent or damaged.
+func (m *member) loadUnverifiedStarts() error {
+	starts := &pb.LogPositions{}
+	content, err := m.server.directory.ReadFile(unverifiedStartsFileName)
+	if err == nil {
+		err = starts.UnmarshalVT(content)
+	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datadir.ErrCorrupt) {
+		err = nil
+	}
+	m.diskCheck.unverifiedStarts.Store(starts)
+	return err
+}
+
+func (m *member) listUnverifiedStarts() []*pb.LogPosition {
+	return m.diskCheck.unverifiedStarts.Load().GetPositions()
+}
+
+// saveUnverifiedStarts changes only the list in memory if the disk is full, since the member must start there too.
+func (m *member) saveUnverifiedStarts(positions []*pb.LogPosition) error {
+	starts := &pb.LogPositions{Positions: positions}
+	m.diskCheck.unverifiedStarts.Store(starts)
+	content, err := starts.MarshalVT()
+	if err == nil {
+		err = m.server.directory.WriteFile(unverifiedStartsFileName, content)
+	}
+	if fsutil.IsOutOfSpace(err) {
+		return nil
+	}
+	return err
+}
+
+// recordUnverifiedStart must precede the start of the host.
+func (m *member) recordUnverifiedStart() error {
+	starts, position := m.listUnverifiedStarts(), m.host.GetPosition()
+	if position.Incarnation == 0 || len(starts) >= maxUnverifiedStartCount || m.isConfirmedByWitnesses() {
+		return nil
+	}
+	return m.saveUnverifiedStarts(append(slices.Clip(starts), position))
+}
+
+// clearVerifiedStarts asks the stores while a start is unverified.
+func (m *member) clearVerifiedStarts() error {
+	if len(m.listUnverifiedStarts()) == 0 {
+		return nil
+	}
+	if m.askStores(); !m.isConfirmedByWitnesses() {
+		return nil
+	}
+	return m.saveUnverifiedStarts(nil)
+}
+
+// checkUnverifiedStarts returns multiraft.ErrRolledBack if the log was behind recorded at one of those starts.
+func (m *member) checkUnverifiedStarts(recorded *pb.LogPosition) error {
+	for _, start := range m.listUnverifiedStarts() {
+		if recorded.Incarnation <= start.Incarnation {
+			return multiraft.ComparePositions(start, recorded)
+		}
+	}
+	return nil
+}
+
+// waitForStoreAnswer returns once a store has found the log current, or at once if no start is unverified. Until then the
+// oracle's bound may be old.
+func (m *member) waitForStoreAnswer(ctx context.Context) error {
+	for len(m.listUnverifiedStarts()) > 0 && !m.hasStoreAnswer() {
+		if err := retry.Sleep(ctx, maxWitnessInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getUnverifiedPosition returns nil unless the log may belong to a second history.
+func (m *member) getUnverifiedPosition() *pb.LogPosition {
+	if len(m.listUnverifiedStarts()) == 0 {
+		return nil
+	}
+	return m.host.GetPosition()
+}
+
+// mayHaveForked reports whether the log at unverified, a result of getUnverifiedPosition, has an incarnation that logged does
+// not record. Its entries could then have a later term than those of logged, and win an election.
+func mayHaveForked(unverified *pb.LogPosition, logged state.State) bool {
+	return unverified != nil && logged.GetPosition(unverified.NodeId).GetNonce() != unverified.Nonce
+}

@@ -1,0 +1,138 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func partitionFromStores(s *scenario.Scenario) {
+	for _, member := range s.ListMetaMembers() {
+		for _, store := range s.ListStores() {
+			s.Network.PartitionHosts([]string{member.Name}, []string{store.Name})
+		}
+	}
+}
+
+// rollBackAllMembers creates a hold, and restores every member's disk from before it. No member is running on return. The
+// result restores the newest disks of newestMembers.
+func rollBackAllMembers(s *scenario.Scenario, newestMembers ...*testcluster.Node) (restoreNewestDisks func()) {
+	s.SetValues("value", "a")
+	time.Sleep(time.Second) // Meta records the stores' positions.
+	restoreOldDisks := copyDisks(s.ListMetaMembers()...)
+	createReportHold(s)
+	time.Sleep(2 * time.Second) // The stores save the members' positions.
+	for _, member := range s.ListMetaMembers() {
+		member.Kill()
+	}
+	restoreNewestDisks = copyDisks(newestMembers...)
+	restoreOldDisks()
+	return restoreNewestDisks
+}
+
+func checkReportHold(status *pb.GetStatusResponse) error {
+	if !slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" }) {
+		return fmt.Errorf("holds=%v: expected the acknowledged hold", status.Holds)
+	}
+	return nil
+}
+
+// runMembersWithoutStores starts the members, and lets their logs outgrow the stores' records before they reach a store.
+func runMembersWithoutStores(s *scenario.Scenario) {
+	partitionFromStores(s)
+	s.RestartNodes(s.ListMetaMembers()...)
+	time.Sleep(20 * time.Second)
+}
+
+func TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores(t *testing.T) {
+	for name, disturbMembers := range map[string]func(*scenario.Scenario){
+		"restart": func(s *scenario.Scenario) {
+			s.RestartNodes(s.ListMetaMembers()...)
+			time.Sleep(5 * time.Second)
+		},
+		// The leader asks the stores to save its positions before it hears of their records.
+		"crash of a follower": func(s *scenario.Scenario) {
+			leader, err := s.FindMetaLeader(s.Context)
+			s.Require(err)
+			scenario.ExcludeNodes(s.ListMetaMembers(), leader)[0].Kill()
+			s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+				isQuery := frame.Method == transport.MethodGetMetaPositions && !frame.IsReply() && len(frame.Payload) < 10
+				return simnet.Action{Drop: isQuery || frame.Method == transport.MethodStoreHeartbeat}
+			})
+			s.Network.HealPartitions()
+			request := &pb.AllocateRangeIdsRequest{Count: 1}
+			if s.Admin.Meta.Call(s.WithTimeout(5*time.Second), transport.MethodAllocateRangeIDs, request, &pb.AllocateRangeIdsResponse{}) == nil {
+				s.T.Error("meta allocated a range id: expected no witness to save the positions of old disks")
+			}
+			s.Network.SetFilter(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				members := s.ListMetaMembers()
+				restoreNewestDisks := rollBackAllMembers(s, members[:2]...)
+				runMembersWithoutStores(s)
+				disturbMembers(s)
+				s.Network.HealPartitions()
+				time.Sleep(5 * time.Second)
+				requireNoMetaLeader(s)
+				if !members[2].IsRunning() {
+					s.Require(members[2].Start())
+					time.Sleep(time.Second) // It finds its disk old.
+				}
+				restoreNewestDisks()
+				s.RestartNodes(members[:2]...)
+				status, err := s.GetStatus(s.WithTimeout(absenceDuration))
+				s.Require(err)
+				s.Require(checkReportHold(status))
+			})
+		})
+	}
+}
+
+func TestOldDisksOfAllMembersIssueNoTimestampWithoutStores(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
+		runMembersWithoutStores(s)
+		if snapshot, err := s.Client.OpenSnapshot(s.WithTimeout(absenceDuration)); err == nil {
+			t.Fatalf("opened a snapshot at timestamp=%d: expected none before a store has answered", snapshot.GetTimestamp())
+		}
+		restoreNewestDisks()
+		s.RestartNodes(s.ListMetaMembers()...)
+	})
+}
+
+// TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers also checks that meta loses no hold instead, and that it recovers
+// if the others get their images again.
+func TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		members := s.ListMetaMembers()
+		restoreNewestDisk := rollBackAllMembers(s, members[0])
+		restoreImages := copyDisks(members[1:]...)
+		runMembersWithoutStores(s)
+		s.Network.HealPartitions()
+		time.Sleep(5 * time.Second)
+		restoreNewestDisk()
+		s.Require(members[0].Start())
+		status, err := s.GetStatus(s.WithTimeout(absenceDuration))
+		if err != nil {
+			violation = errors.New("meta has no leader")
+			restoreImages()
+			s.RestartNodes(members[1:]...)
+			status, err = s.GetStatus(s.WithTimeout(absenceDuration))
+		}
+		s.Require(err)
+		s.Require(checkReportHold(status))
+	})
+	knownbug.ExpectFailure(t, "members that have run on old disks do not resume beside a newest directory", violation)
+}

@@ -4,5 +4,7 @@
 - **Symptom:** `backup --at` with a mistyped year wrote a valid backup of 0 rows.
 - **Cause:** only the safe point bounded the timestamp, and it is 0 for the first retention period.
 - **Fix:** meta keeps the oracle's first bound, which gives the time of the creation. `backup --at` refuses an earlier one.
-- **Limit:** a cluster that 68fe341 created may lack that time, and is then covered from its first GC round.
-- **Test:** `TestBackupBeforeTheClusterCreationIsRefused`.
+- **Missed at first:** 68fe341 did not record that time. Its clusters now use the oldest timestamp in meta's state. That can follow some commits, so an
+  earlier `--at` is refused only if its snapshot has no row.
+- **Cost:** such a cluster refuses the empty backup of a time between its creation and its first row.
+- **Test:** `TestBackupBeforeTheClusterCreationIsRefused`, `TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound`.

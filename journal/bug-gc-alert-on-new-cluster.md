@@ -4,5 +4,5 @@
 - **Symptom:** with a retention above one hour, `PerkvGarbageCollectionStalled` fires on a new cluster.
 - **Cause:** the gauge was 0 until the first GC round. The rule also ignored the retention, although a healthy safe point is up to 1.3 times that old.
 - **Fix:** the gauge starts at the cluster's creation, and the rule adds the retention from a new gauge.
-- **Limit:** in a cluster that 68fe341 created, the gauge can still be 0 until the first GC round.
+- **Missed at first:** a cluster that 68fe341 created lacks that time, and now uses [an estimate](bug-backup-before-cluster-creation.md).
 - **Test:** `TestSafePointGaugeOfANewClusterIsNotZero`, `alerts_test.yml`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/process"
@@ -75,7 +76,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 				return describeBulkError(err, "no backup was made")
 			}
 			defer snapshot.Close()
-			if err := c.checkTimestamp(openContext, session); err != nil {
+			if err := c.checkTimestamp(openContext, session, snapshot); err != nil {
 				return describeBulkError(err, "no backup was made")
 			}
 			summary, err = backup.CreateBackup(ctx, session, snapshot, options)
@@ -86,16 +87,19 @@ func (c *backupCommand) Run(ctx context.Context) error {
 }
 
 // checkTimestamp refuses an --at before the cluster's creation. The safe point does so only after the first GC round.
-func (c *backupCommand) checkTimestamp(ctx context.Context, session *admin.Session) error {
+func (c *backupCommand) checkTimestamp(ctx context.Context, session *admin.Session, snapshot *client.Snapshot) error {
 	if !c.At.isSet {
 		return nil
 	}
 	status, err := session.GetStatus(ctx)
-	if err == nil && uint64(c.At.value) < status.CreationTS {
-		err = fmt.Errorf("--at is %s: expected a time after the cluster's creation at %s",
-			formatTimestamp(uint64(c.At.value)), formatTimestamp(status.CreationTS))
+	if err != nil || uint64(c.At.value) >= status.CreationTS {
+		return err
 	}
-	return err
+	for _, err := range snapshot.ScanRange(ctx, nil, nil, client.ScanOptions{Limit: 1}) {
+		return err // A row proves that the cluster is older than CreationTS.
+	}
+	return fmt.Errorf("--at is %s, when the cluster had no row: expected a time after the cluster's creation, by %s",
+		formatTimestamp(uint64(c.At.value)), formatTimestamp(status.CreationTS))
 }
 
 type restoreCommand struct {

@@ -30,7 +30,7 @@ type Status struct {
 	LockCount                 uint64       `json:"lock_count"`
 	ReadSafePoint             kv.Timestamp `json:"read_safe_point,string"`
 	GCSafePoint               kv.Timestamp `json:"gc_safe_point,string"`
-	CreationTS                kv.Timestamp `json:"-"` // 0 if unknown.
+	CreationTS                kv.Timestamp `json:"-"` // It can be too late in a cluster that was created with data directory format 1.
 	Settings                  Settings     `json:"settings"`
 	MetaMembers               []Node       `json:"meta_members"`
 	Stores                    []Node       `json:"stores"`

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/meta/oracle"
 	"github.com/perkv/perkv/internal/meta/placement"
 )
 
@@ -56,7 +55,7 @@ func newMetrics(s *Server) *metrics {
 	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point. Before the first, of the cluster's creation.",
 		func(l *leader) float64 {
 			current := l.getState()
-			safePoint := cmp.Or(current.GcSafePoint, oracle.GetCreationTimestamp(current.FirstOracleBound))
+			safePoint := cmp.Or(current.GcSafePoint, estimateCreationTimestamp(current))
 			return kv.GetTime(safePoint).Sub(time.Unix(0, 0)).Seconds()
 		})
 	addLeaderGauge("gc_retention_seconds", "The GC retention.", func(l *leader) float64 {

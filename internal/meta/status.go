@@ -330,10 +330,20 @@ func formatSpan(startKey, endKey []byte) string {
 	return fmt.Sprintf("[%.64q, %.64q)", startKey, endKey)
 }
 
+// estimateCreationTimestamp returns the time of the cluster's creation. Data format 1 did not record it, so the result is
+// then the oldest timestamp in current, which may follow some commits.
+func estimateCreationTimestamp(current state.State) kv.Timestamp {
+	timestamp := cmp.Or(oracle.GetCreationTimestamp(current.FirstOracleBound), current.ReadSafePoint)
+	for _, sample := range current.Samples {
+		timestamp = cmp.Or(timestamp, sample.Timestamp)
+	}
+	return cmp.Or(timestamp, oracle.GetCreationTimestamp(current.OracleBound))
+}
+
 func (b statusBuilder) addSafePoints(uptimeMs uint64, unsettled *pb.KeySpan) {
 	current := b.current
 	b.ReadSafePoint, b.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
-	b.CreationTs = oracle.GetCreationTimestamp(current.FirstOracleBound)
+	b.CreationTs = estimateCreationTimestamp(current)
 	holds := slices.SortedStableFunc(slices.Values(current.Holds), func(x, y *pb.HoldRecord) int {
 		return cmp.Compare(x.Timestamp, y.Timestamp)
 	})

@@ -189,3 +189,14 @@ func TestReleasedBackupRestoresEveryRow(t *testing.T) {
 		})
 	})
 }
+
+func TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound(t *testing.T) {
+	runUpgrade(t, time.Hour, func(u upgrade) {
+		status, err := (&admin.Session{Connection: u.Admin}).GetStatus(u.Context)
+		u.Require(err)
+		creationTime, firstCommitTime := client.Timestamp(status.CreationTS).GetTime(), u.Commits[0].CommitTS.GetTime()
+		if firstCommitTime.Sub(creationTime) > time.Minute || status.CreationTS > u.GetTimestamp() {
+			u.T.Errorf("creation_time=%s: expected a past time, at most 1 min before the commit at %s", creationTime, firstCommitTime)
+		}
+	})
+}

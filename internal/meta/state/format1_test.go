@@ -20,15 +20,3 @@ func TestRemovalUnderDataFormat1OutlastsAddressReuse(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "a store that data format 1 removed rejoins if another store has had its address", violation)
 }
-
-func TestClusterOfDataFormat1HasACreationTime(t *testing.T) {
-	d := State{&pb.MetaState{OracleBound: 1 << 58}}.NewDraft(1, 1)
-	if err := d.ApplyCommand(&pb.MetaCommand{Command: &pb.MetaCommand_RaiseOracleBound{RaiseOracleBound: d.OracleBound + 1}}); err != nil {
-		t.Fatal(err)
-	}
-	var violation error
-	if d.FirstOracleBound == 0 {
-		violation = errors.New("first_oracle_bound=0: expected the bound at the cluster's creation")
-	}
-	knownbug.ExpectFailure(t, "data format 1 did not record the cluster's creation", violation)
-}

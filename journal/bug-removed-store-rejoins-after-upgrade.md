@@ -5,6 +5,9 @@
 - **Cause:** the old record has no `was_drained`, so the store counted as replaced.
 - **Fix:** the removal of a replaced store now records `was_replaced`, with a new command. A record with neither flag is from the old format, and counts
   as replaced only if another store has registered at its address.
-- **Limit:** the old format holds no more than that. A removed store whose address another store has had still rejoins, as an empty store. A replaced
-  store whose successor has moved exits instead, and keeps its data. The changelog has the upgrade step.
+- **Missed at first:** a store that took the address after the upgrade made the old record ambiguous too. Meta now records the removal before that registration.
+- **Open:** if 68fe341 itself gave the address to another store, its state is the same as after a replacement, so no rule is right for both. The removed store
+  rejoins, empty, as the documents of 68fe341 say. Refusing both would stop a replaced store, which must rejoin. A replaced store whose successor has
+  moved exits, and keeps its data. The changelog has the upgrade step (`TestRemovalUnderDataFormat1OutlastsAddressReuse` is an expected failure).
+- **Cost:** one more meta command for each such address.
 - **Test:** `TestStoreRemovedUnderDataFormat1RejoinsOnlyIfItWasReplaced`.

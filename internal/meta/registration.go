@@ -59,6 +59,9 @@ func (l *leader) registerStore(
 	if err := l.probeDisplacedStores(ctx, request); err != nil {
 		return err
 	}
+	if err := l.recordImpliedRemoval(ctx, request.Address); err != nil {
+		return err
+	}
 	response.NodeId, err = l.registerNode(ctx, &pb.NodeRegistration{
 		ReplacedNodeId: request.ReplacedNodeId,
 		Node: &pb.NodeRecord{
@@ -78,6 +81,18 @@ func (l *leader) registerStore(
 		response.RecordedPosition = position
 	}
 	l.server.logger.Info("registered a store", "node_id", response.NodeId, "address", request.Address)
+	return nil
+}
+
+// recordImpliedRemoval sets was_drained for a store that data format 1 removed at address. After another store has
+// registered there, it would count as replaced.
+func (l *leader) recordImpliedRemoval(ctx context.Context, address string) error {
+	current := l.getState()
+	for _, record := range current.Nodes {
+		if record.Address == address && !record.WasDrained && current.WasRemovalRequested(record.NodeId) {
+			return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: record.NodeId}})
+		}
+	}
 	return nil
 }
 

@@ -206,6 +206,8 @@ func TestStoreRemovedUnderDataFormat1RejoinsOnlyIfItWasReplaced(t *testing.T) {
 		} {
 			c.requireSuccess(l.proposeCommand(c.Context(), command))
 		}
+		c.requireSuccess(c.callLeader(transport.MethodRegisterStore,
+			&pb.RegisterStoreRequest{Address: "drained:1", RegistrationToken: 2000}, &pb.RegisterStoreResponse{}))
 		// The current format records a replacement, so the successor may change its address.
 		registerStore(registerStore(0, "recent:1"), "moved:1")
 		c.waitForStatus("the store is removed", 20*time.Second, func(status *pb.GetStatusResponse) bool {

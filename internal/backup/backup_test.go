@@ -417,6 +417,26 @@ func TestReplacedRestoreKeepsTheLaterHistory(t *testing.T) {
 	})
 }
 
+func TestRestoreThatStartsDuringTheComparisonOfAnotherFinishes(t *testing.T) {
+	options, _ := createBackup(t, loadFewRows)
+	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
+		claimed, firstEnded, secondErrs := make(chan struct{}), make(chan struct{}), make(chan error)
+		_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseCompare, func() {
+			go func() {
+				_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+					close(claimed)
+					<-firstEnded
+				}))
+				secondErrs <- err
+			}()
+			<-claimed
+		}))
+		close(firstEnded)
+		requireSuccess(t, <-secondErrs)
+		requireError(t, err, "another process has taken over")
+	})
+}
+
 // listHookFS calls afterList once, after a directory was listed.
 type listHookFS struct {
 	vfs.FS

@@ -22,6 +22,8 @@ const MarkerKey = "\x00perkv/unfinished-restore"
 // ErrNotEmpty reports that the cluster holds data that is not from the backup.
 var ErrNotEmpty = errors.New("cluster is not empty")
 
+var errTakenOver = errors.New("another process has taken over this restore")
+
 type restoreJob struct {
 	Options
 	session     *admin.Session
@@ -145,20 +147,20 @@ func (j *restoreJob) claimCluster(ctx context.Context, transaction *client.Trans
 func (j *restoreJob) checkOwnership(ctx context.Context, snapshot *client.Snapshot) error {
 	marker, _, err := snapshot.GetValue(ctx, []byte(MarkerKey))
 	if err == nil && string(marker) != j.marker {
-		return errors.New("another process has taken over this restore")
+		return errTakenOver
 	}
 	return err
 }
 
-// finishRestore runs after every row is loaded, so the restore is complete whichever run owns the marker. It discards
-// the earlier history, in which rows are missing. Without a marker another run has done so, and the history since then
-// belongs to the applications.
+// finishRestore discards the earlier history, in which rows are missing. It leaves that to a run that has taken over,
+// whose snapshots it would invalidate. Without a marker another run has finished, and the history since then belongs to
+// the applications.
 func (j *restoreJob) finishRestore(ctx context.Context) error {
 	var safePoint client.Timestamp
 	var hasMarker bool
 	if err := j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) (err error) {
 		safePoint = transaction.GetTimestamp()
-		_, hasMarker, err = transaction.GetValue(ctx, []byte(MarkerKey))
+		hasMarker, err = j.findOwnMarker(ctx, transaction)
 		return err
 	}); err != nil || !hasMarker {
 		return err
@@ -166,9 +168,21 @@ func (j *restoreJob) finishRestore(ctx context.Context) error {
 	if err := j.raiseSafePoint(ctx, uint64(safePoint)); err != nil {
 		return fmt.Errorf("raise the GC safe point: %w", err)
 	}
-	return j.runTransaction(ctx, func(_ context.Context, transaction *client.Transaction) error {
+	return j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) error {
+		if hasMarker, err := j.findOwnMarker(ctx, transaction); err != nil || !hasMarker {
+			return err
+		}
 		return transaction.DeleteKey([]byte(MarkerKey))
 	})
+}
+
+// findOwnMarker fails if the marker belongs to another run.
+func (j *restoreJob) findOwnMarker(ctx context.Context, transaction *client.Transaction) (hasMarker bool, err error) {
+	marker, hasMarker, err := transaction.GetValue(ctx, []byte(MarkerKey))
+	if hasMarker && string(marker) != j.marker {
+		return false, errTakenOver
+	}
+	return hasMarker, err
 }
 
 // raiseSafePoint returns once meta and every range refuse the timestamps below safePoint.

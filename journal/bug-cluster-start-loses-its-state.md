@@ -7,6 +7,9 @@
   rename.
 - **Fix:** `cluster.json` has `initial_settings`. An empty or absent data directory clears `is_removed`. Both commands sync the
   file and its directory.
+- **Missed at first:** a model-run test added a removed store again with its `command`. Its directory was not empty, so `cluster start` never started
+  it. `cluster.json` now has the registration token of the removed directory, and any other clears `is_removed`
+  (`TestRemovedNodeThatWasAddedWithItsCommandStartsAgain`).
 - **Cost:** deleting the directory of a removed node adds the node again at the next start.
 - **Tests:** `TestKilledFirstStartKeepsItsSettings`, `TestRemovedNodeStartsAgainOnAnEmptiedDirectory`,
   `TestCertificatesAndManifestAreDurable`.

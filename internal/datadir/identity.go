@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/perkv/perkv/internal/fsutil"
@@ -39,6 +40,15 @@ func (f identityFile) computeChecksum() uint32 {
 }
 
 func newRegistrationToken() uint64 { return rand.Uint64() | 1 }
+
+// ReadRegistrationToken returns the token of the directory at path, or 0 if it has no readable identity. It takes no lock.
+func ReadRegistrationToken(path string) uint64 {
+	var file identityFile
+	if content, err := os.ReadFile(filepath.Join(path, identityName)); err != nil || json.Unmarshal(content, &file) != nil {
+		return 0
+	}
+	return file.RegistrationToken
+}
 
 // loadIdentity reads the identity file, or creates it in a new directory.
 func (d *Directory) loadIdentity() error {

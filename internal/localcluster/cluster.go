@@ -85,8 +85,9 @@ type Node struct {
 	LogFile       string   `json:"log_file"`
 	PIDFile       string   `json:"pid_file"`
 	Command       []string `json:"command"`
-	IsRemoved     bool     `json:"is_removed,omitempty"`  // It is not started until its directory is emptied.
-	StartError    string   `json:"start_error,omitempty"` // Why an optional service did not start.
+	IsRemoved     bool     `json:"is_removed,omitempty"`           // It is not started until its directory is emptied.
+	RemovedToken  uint64   `json:"removed_token,omitempty,string"` // The registration token of that directory.
+	StartError    string   `json:"start_error,omitempty"`          // Why an optional service did not start.
 }
 
 // Load reads the cluster in directory. The error wraps fs.ErrNotExist if there is none.

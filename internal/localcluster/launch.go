@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/process"
 )
 
@@ -28,6 +29,7 @@ func (s *starter) ensureRunning(node *Node) (err error) {
 	}
 	state := launched.command.ProcessState
 	if node.IsRemoved = state.ExitCode() == ExitCodeRemoved; node.IsRemoved {
+		node.RemovedToken = datadir.ReadRegistrationToken(node.DataDirectory)
 		return nil
 	}
 	return fmt.Errorf("%s stopped (%s): %s", node.Name, state, quoteLog(node.LogFile, launched.logOffset))

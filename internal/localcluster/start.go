@@ -16,6 +16,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
@@ -120,7 +121,9 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 	}
 	for _, node := range s.cluster.ListProcesses() {
 		node.Command[0] = executable
-		node.IsRemoved = node.IsRemoved && !isDirectoryEmpty(node.DataDirectory)
+		if node.RemovedToken == 0 || node.RemovedToken != datadir.ReadRegistrationToken(node.DataDirectory) {
+			node.IsRemoved, node.RemovedToken = false, 0 // Its exit code decides again.
+		}
 	}
 	// The manifest precedes the processes, so that Stop finds them if this process is killed.
 	if err := s.cluster.saveManifest(); err != nil {
@@ -145,12 +148,6 @@ func (s *starter) startCluster(ctx context.Context, options Options) (err error)
 		return err
 	}
 	return s.cluster.saveManifest()
-}
-
-// isDirectoryEmpty is also true for an absent directory.
-func isDirectoryEmpty(path string) bool {
-	entries, err := os.ReadDir(path)
-	return err == nil && len(entries) == 0 || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *starter) initCluster(ctx context.Context, settings *pb.ClusterSettings) error {

@@ -59,6 +59,28 @@ func TestRemovedNodeStartsAgainOnAnEmptiedDirectory(t *testing.T) {
 	}
 }
 
+func TestRemovedNodeThatWasAddedWithItsCommandStartsAgain(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	cluster := s.startCluster("--meta-count", "1", "--store-count", "2", "--replica-count", "1", "--no-gateway")
+	removed := cluster.Nodes[2]
+	restartCluster := func() *localcluster.Node {
+		s.runCommand("cluster", "stop", "--directory", cluster.Directory)
+		s.runCommand("cluster", "start", "--directory", cluster.Directory, "--no-gateway")
+		return loadCluster(t, cluster.Directory).Nodes[2]
+	}
+	s.runCommand("node", "remove", removed.Address, "--wait")
+	if node := restartCluster(); !node.IsRemoved {
+		t.Fatalf("node=%+v: expected is_removed", node)
+	}
+	requireSuccess(t, os.RemoveAll(removed.DataDirectory))
+	s.startCommand(removed.Command[1:]...)
+	waitUntil(t, "the store has joined", func() bool { return strings.Contains(s.runCommand("status"), removed.Address) })
+	if node := restartCluster(); node.IsRemoved || node.PID == 0 {
+		t.Errorf("node=%+v: expected a running process", node)
+	}
+}
+
 func TestCertificatesAndManifestAreDurable(t *testing.T) {
 	t.Parallel()
 	s, tracePath := newShell(t), filepath.Join(t.TempDir(), "trace")

@@ -158,7 +158,9 @@ func (s *Session) WaitForRemoval(ctx context.Context, nodeID kv.NodeID, onBlocke
 			return err
 		}
 		for _, problem := range status.Problems {
-			if strings.Contains(problem, fmt.Sprintf(" %d cannot finish", nodeID)) && !isReported[problem] {
+			isBlocking := strings.Contains(problem, fmt.Sprintf(" %d cannot finish", nodeID)) ||
+				strings.Contains(problem, fmt.Sprintf("declare-lost %d`", nodeID))
+			if isBlocking && !isReported[problem] {
 				isReported[problem] = true
 				onBlocked(problem)
 			}

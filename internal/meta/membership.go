@@ -56,6 +56,9 @@ func (l *leader) joinCluster(
 }
 
 func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, _ *pb.Empty) error {
+	if err := l.waitForStoreLiveness(ctx, request.NodeId); err != nil {
+		return err
+	}
 	current := l.getState()
 	if record := current.GetNode(request.NodeId); record != nil && record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE {
 		check := l.checkStoreRemoval
@@ -67,6 +70,23 @@ func (l *leader) removeNode(ctx context.Context, request *pb.RemoveNodeRequest, 
 		}
 	}
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_RequestRemoval{RequestRemoval: request.NodeId}})
+}
+
+// waitForStoreLiveness returns once the store nodeID has sent another heartbeat or is recorded as down, because only the
+// removal of a store that is down declares it lost. It returns at once for any other node.
+func (l *leader) waitForStoreLiveness(ctx context.Context, nodeID kv.NodeID) error {
+	// A heartbeat that was in flight when the request arrived proves nothing.
+	minContactUptimeMs := l.clock.readUptimeMs() + uint64(tickInterval.Milliseconds())
+	for {
+		current := l.getState()
+		if current.CheckNode(nodeID, false) != nil || current.FindDownStore(nodeID) != nil ||
+			l.stores.getActivity(nodeID).contactUptimeMs > minContactUptimeMs {
+			return nil
+		}
+		if err := retry.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (l *leader) checkStoreRemoval(ctx context.Context, current state.State, nodeID kv.NodeID) error {

@@ -42,6 +42,21 @@ func (l *leader) probeStore(ctx context.Context, record *pb.NodeRecord) bool {
 	return probePeer(ctx, l.server.pool.GetPeer(record.Address, transport.LaneBulk), record)
 }
 
+// listSilentStores probes those of stores that count as up, and returns the ones that do not answer.
+func (l *leader) listSilentStores(ctx context.Context, stores []storeView) []*pb.NodeRecord {
+	records := make([]*pb.NodeRecord, len(stores))
+	var probes sync.WaitGroup
+	for index, store := range stores {
+		probes.Go(func() {
+			if store.IsUp && !l.probeStore(ctx, store.record) {
+				records[index] = store.record
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record == nil })
+}
+
 func probePeer(ctx context.Context, peer *transport.Peer, record *pb.NodeRecord) bool {
 	holder := &pb.NodeRecord{}
 	return peer.Call(ctx, transport.MethodProbeStore, &pb.Empty{}, holder, probeTimeout) == nil &&

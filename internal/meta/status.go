@@ -91,6 +91,12 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.addMembers(liveMembers, l.listLaggingMembers())
 	b.addStores(&l.directory, stores)
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))
+	if len(b.Problems) == 0 { // That permits the next change of a node, and a store counts as up for downDelayMs after it stops.
+		for _, record := range l.listSilentStores(ctx, stores) {
+			b.addProblem("store %d at %s does not answer the meta leader, and may have just stopped: keep the other stores running",
+				record.NodeId, record.Address)
+		}
+	}
 	return nil
 }
 

@@ -318,3 +318,31 @@ func TestStoreThatReachesNoPeerIsUnhealthy(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusListsAStoreAsSoonAsItHasStopped(t *testing.T) {
+	for name, interruptStore := range map[string]func(*scenario.Scenario, *testcluster.Node){
+		"killed": func(_ *scenario.Scenario, store *testcluster.Node) { store.Kill() },
+		"emptied": func(s *scenario.Scenario, store *testcluster.Node) {
+			s.Require(store.Stop())
+			store.WipeDisk()
+			s.Require(store.Start())
+			time.Sleep(500 * time.Millisecond) // Its registration waits until the former id is down.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				waitForNoProblems(s)
+				store := s.ListStores()[0]
+				interruptStore(s, store)
+				status, err := s.GetStatus(s.Context)
+				if s.Require(err); !hasProblem(status, store.Address) {
+					t.Errorf("problems=%q: expected %s", status.Problems, store.Address)
+				}
+				if !store.IsRunning() {
+					s.Require(store.Start())
+				}
+				waitForNoProblems(s)
+			})
+		})
+	}
+}

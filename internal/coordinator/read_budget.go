@@ -89,6 +89,16 @@ func (c *ReadCharge) Release() {
 	c.size, c.isReleased = 0, true
 }
 
+// DiscardReads gives up the bytes of the charge of ctx, if it has one, for a caller that repeats all its reads.
+func DiscardReads(ctx context.Context) {
+	if c := GetReadCharge(ctx); c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.budget.usedSize.Add(-c.size)
+		c.size = 0
+	}
+}
+
 // IsReleased reports whether Release has been called.
 func (c *ReadCharge) IsReleased() bool {
 	c.mutex.Lock()

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+func TestRetriedBatchIsChargedForOneAttempt(t *testing.T) {
+	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		largeKey, counterKey, writer := []byte("large"), []byte("counter"), cluster.MustNewClient(t)
+		if _, err := writer.ExecuteBatch(t.Context(), client.SetValue(largeKey, make([]byte, kv.MaxValueSize))); err != nil {
+			t.Fatal(err)
+		}
+		database, err := cluster.NewClient(t.Context(), "gateway")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer database.Close()
+		var conflict sync.Once
+		writeErrs := make(chan error, 1)
+		cluster.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) (action simnet.Action) {
+			if from == "gateway" && frame.Method == transport.MethodPrewrite {
+				conflict.Do(func() { // Another write overtakes the commit of the first attempt.
+					action.Delay = 200 * time.Millisecond
+					go func() {
+						_, err := writer.ExecuteBatch(t.Context(), client.AddInt64(counterKey, 1))
+						writeErrs <- err
+					}()
+				})
+			}
+			return action
+		})
+		budget := coordinator.ReadBudget{Limit: kv.MaxValueSize * 3 / 2}
+		ctx, charge := budget.StartCharge(t.Context())
+		defer charge.Release()
+		_, err = database.ExecuteBatch(ctx, client.RequireKey(largeKey), client.AddInt64(counterKey, 1))
+		if err = errors.Join(err, <-writeErrs); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

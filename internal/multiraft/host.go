@@ -53,7 +53,7 @@ type Config struct {
 	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without
 	// it, a restarted node requires an answer from every peer in its memberships.
 	UpdateFences func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error)
-	// StopRecord is the result of GetStopRecord in the node's previous process, or nil. It requires UpdateFences.
+	// StopRecord is the result of GetStopRecord on the node's previous host, or nil. It requires UpdateFences.
 	StopRecord *pb.StopRecord
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.

@@ -9,9 +9,12 @@ import (
 // log is complete. An old image may contain one as well, but every start raises the version of the FenceRecord before it
 // sends a message, which invalidates that StopRecord.
 
-// GetStopRecord returns the next process's Config.StopRecord. Call it after Close, on a host that has started with
-// Config.UpdateFences.
+// GetStopRecord returns the next host's Config.StopRecord, or nil if this one has not started. Call it after Close. It
+// requires Config.UpdateFences.
 func (h *Host) GetStopRecord() *pb.StopRecord {
+	if !h.isStarted.Load() {
+		return nil
+	}
 	return &pb.StopRecord{
 		FenceVersion: h.fencer.response.Load().Record.GetVersion(), Position: h.GetPosition(),
 		PeerPositions: h.ListPeerPositions(),

@@ -21,6 +21,9 @@ func (s *store) updateFences(ctx context.Context, request *pb.UpdateFencesReques
 
 // loadStopRecord returns nil if the file is absent or unreadable. The store then asks its peers, as after a crash.
 func (s *store) loadStopRecord() *pb.StopRecord {
+	if s.stopRecord != nil {
+		return s.stopRecord
+	}
 	record := new(pb.StopRecord)
 	if content, err := s.directory.ReadFile(stopRecordFile); err != nil || record.UnmarshalVT(content) != nil {
 		return nil

@@ -49,6 +49,7 @@ type Server struct {
 	listener   *transport.Server
 	current    atomic.Pointer[store] // Nil while the store is not serving.
 	corruption error                 // The mvcc.ErrCorrupt that ended the last runNode, or nil.
+	stopRecord *pb.StopRecord        // Of the last host that this process has started and closed, or nil.
 }
 
 // NewServer locks the data directory and listens, or fails at once.
@@ -161,7 +162,13 @@ func (s *Server) runNode(ctx context.Context) error {
 	pool.SetLocalServer(s.config.AdvertiseAddress, s.listener)
 
 	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings, positions)
-	defer current.closeComponents()
+	current.stopRecord = s.stopRecord
+	defer func() {
+		current.closeComponents()
+		if current.host != nil {
+			s.stopRecord = cmp.Or(current.host.GetStopRecord(), s.stopRecord)
+		}
+	}()
 	if s.corruption != nil {
 		err = current.repairEngine(ctx, s.corruption, registration.ReadSafePoint)
 	}

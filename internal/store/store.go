@@ -40,17 +40,18 @@ const (
 
 // store is the running state of one node id.
 type store struct {
-	config    node.Config
-	logger    *slog.Logger
-	nodeID    kv.NodeID
-	settings  *pb.ClusterSettings
-	directory *datadir.Directory
-	listener  *transport.Server
-	pool      *transport.Pool
-	meta      *metaclient.Client
-	router    *routing.Router
-	engine    *mvcc.Engine
-	host      *multiraft.Host
+	config     node.Config
+	logger     *slog.Logger
+	nodeID     kv.NodeID
+	settings   *pb.ClusterSettings
+	directory  *datadir.Directory
+	listener   *transport.Server
+	pool       *transport.Pool
+	meta       *metaclient.Client
+	router     *routing.Router
+	engine     *mvcc.Engine
+	host       *multiraft.Host
+	stopRecord *pb.StopRecord // Not nil if the process reopens the store, which has then lost no sync.
 
 	ctx         context.Context // Ends when the store stops. Its cause is the failure, if any.
 	stop        context.CancelCauseFunc

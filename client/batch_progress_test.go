@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -84,6 +83,18 @@ func (f *fixture) incrementByBatch(timeout time.Duration, keys [][]byte) error {
 	return err
 }
 
+func (f *fixture) incrementByTransaction(timeout time.Duration, keys [][]byte) error {
+	ctx := f.newDeadline(timeout)
+	_, err := f.observer.RunTransaction(ctx, func(transaction *client.Transaction) error {
+		values, err := transaction.GetValues(ctx, keys)
+		for _, key := range keys {
+			err = errors.Join(err, transaction.SetValue(key, encodeInt64(decodeInt64(values[string(key)])+1)))
+		}
+		return err
+	})
+	return err
+}
+
 func TestOverlappingLargeBatchesSendNoRequestPerKey(t *testing.T) {
 	const batchCount, keyCount, walletCount = 8, 500, 1000
 	runWithDefaults(t, func(f *fixture) {
@@ -117,23 +128,14 @@ func TestOverlappingBatchesAndTransactionsMakeProgress(t *testing.T) {
 			if workerIndex%2 == 0 {
 				return f.incrementByBatch(timeout, keys)
 			}
-			ctx := f.newDeadline(timeout)
-			_, err := f.observer.RunTransaction(ctx, func(transaction *client.Transaction) error {
-				values, err := transaction.GetValues(ctx, keys)
-				for _, key := range keys {
-					err = errors.Join(err, transaction.SetValue(key, encodeInt64(decodeInt64(values[string(key)])+1)))
-				}
-				return err
-			})
-			return err
+			return f.incrementByTransaction(timeout, keys)
 		})
 	})
 }
 
-// Each busy key of a batch counts against the store's limit of 4,096 waits.
+// A wait for each busy key would exceed the store's limit of 4,096 waits.
 func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
 	const batchCount, keyCount, walletCount, timeout = 1500, 16, 1000, 200 * time.Millisecond
-	var violation error
 	runWithDefaults(t, func(f *fixture) {
 		var batches errgroup.Group
 		for index := range batchCount {
@@ -152,7 +154,6 @@ func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
 				return nil
 			})
 		}
-		violation = batches.Wait()
+		f.requireSuccess(batches.Wait())
 	})
-	knownbug.ExpectFailure(t, "overlapping batches exhaust the wait limit", violation)
 }

@@ -12,6 +12,7 @@
 //  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
 //     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
 //     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
+//  6. The choice of a home affects only progress. Batches that overlap in several keys meet at one (see overlap.go).
 package batch
 
 import (
@@ -163,7 +164,7 @@ func (e *Executor) runAttempt(m *member) error {
 		// commit timestamp, which another request in flight would delay.
 		e.Meta.StartPrefetch()
 	}
-	h.fetchClaims(unread, m.priority, m.request.MayRedirect)
+	h.fetchClaims(unread, m.priority, redirectPolicy{m.request.MayRedirect, m.request.MayReportOverlap})
 	for <-m.signals == signalLead {
 		h.runGroup(m)
 	}

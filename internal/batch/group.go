@@ -46,6 +46,9 @@ type group struct {
 // runGroup commits the members that are ready. The caller is the goroutine of leader, which was ready when it was
 // appointed. Members may yield claims during the wait for the home key, so the group can lack leader, or be empty.
 func (h *home) runGroup(leader *member) {
+	if isOverlapHomeKey(h.key) {
+		h.waitForOtherMembers()
+	}
 	read, err := h.reserveHomeKey(leader)
 	g := h.collectGroup()
 	if err == nil {
@@ -72,7 +75,7 @@ func (h *home) runGroup(leader *member) {
 func (h *home) reserveHomeKey(leader *member) (*pb.ReservedKey, error) {
 	for {
 		priority, _ := h.getRequestedPriority(h.key)
-		exchange := h.newExchange(priority, false)
+		exchange := h.newExchange(priority, redirectPolicy{})
 		exchange.request.Keys = append(exchange.request.Keys, h.key)
 		err := h.Host.ReserveKeys(h.Host.GetCallContext(), &exchange.request, &exchange.response)
 		var read *pb.ReservedKey

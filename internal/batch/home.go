@@ -75,6 +75,8 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	} else if !m.hasSharedHome() {
 		e.Ranks.RecordContention(hash)
 	}
+	m.isBehindOlderMember = m.isBehindOlderMember || isOverlapHomeKey(key) &&
+		slices.ContainsFunc(h.members, func(other *member) bool { return other.priority < m.priority })
 	m.isQueued, h.members = len(h.members) > 0, append(h.members, m)
 	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
 	unread = m.inlineUnread[:0]
@@ -86,6 +88,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 				c.state, c.priority, unread = claimFetching, m.priority, append(unread, c)
 				c.isInBulkRequest = m.usesBulkRequests()
 			} else if c.isRequested() && (m.priority < c.priority || c.memberCount == 1) {
+				c.isInBulkRequest = c.isInBulkRequest && m.usesBulkRequests()
 				h.setPriority(c, m.priority)
 			}
 			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.keyIndexes[m.request.HomeIndex] {

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const overlapHomeSuffix = "\x00perkv-shared-home-2"
+
+// runOverlappingBatches has each worker increment keyCount random wallets twice, and checks the balances, which start at 0.
+func (f *fixture) runOverlappingBatches(wallets [][]byte, keyCount, workerCount int, timeout time.Duration) {
+	f.Helper()
+	const batchesPerWorker = 2
+	balances := make([]atomic.Int64, len(wallets))
+	var workers errgroup.Group
+	for workerIndex := range workerCount {
+		sender := []*client.Client{f.client, f.observer}[workerIndex%2]
+		workers.Go(func() (err error) {
+			for count := 0; count < batchesPerWorker && err == nil; count++ {
+				var operations []client.Operation
+				for _, index := range rand.Perm(len(wallets))[:keyCount] {
+					balances[index].Add(1)
+					operations = append(operations, client.AddInt64(wallets[index], 1))
+				}
+				_, err = sender.ExecuteBatch(f.newDeadline(timeout), operations...)
+			}
+			return err
+		})
+	}
+	f.requireSuccess(workers.Wait())
+	for index := range balances {
+		f.requireInt64(string(wallets[index]), balances[index].Load())
+	}
+}
+
+func TestManyOverlappingBatchesMeetTheirDeadlines(t *testing.T) {
+	for _, test := range []struct{ keyCount, walletCount, workerCount int }{{8, 60, 1000}, {120, 240, 128}} {
+		t.Run(fmt.Sprintf("%d of %d keys", test.keyCount, test.walletCount), func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) {
+				f.runOverlappingBatches(selectSpreadKeys(test.walletCount, test.walletCount), test.keyCount, test.workerCount, 3*time.Second)
+			})
+		})
+	}
+}
+
+// A request with the priority of a young member would wait for a transaction that waits for the home's older members.
+func TestLargeBatchesOfAnOverlapHomeAndLargeTransactionsMakeProgress(t *testing.T) {
+	const workerCount, transactionCount, keyCount, walletCount, timeout = 128, 8, 120, 240, 20 * time.Second
+	runWithDefaults(t, func(f *fixture) {
+		f.cluster.Network.SetDefaultLink(simnet.Link{Latency: 4 * time.Millisecond})
+		f.runLoad(workerCount, 3*time.Second, func(workerIndex int) error {
+			if workerIndex < transactionCount {
+				return f.incrementByTransaction(timeout, selectSpreadKeys(walletCount, keyCount))
+			}
+			return f.incrementByBatch(timeout, selectSpreadKeys(walletCount, keyCount))
+		})
+	})
+}
+
+func TestOverlappingBatchesSurviveAFailoverOfTheirHome(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		leader := f.findLeader("a")
+		var killOnce sync.Once
+		var isKilled atomic.Bool
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if frame.Method == transport.MethodPrewrite && containsText(frame.Payload, overlapHomeSuffix) {
+				killOnce.Do(func() {
+					time.AfterFunc(time.Millisecond, leader.Kill)
+					isKilled.Store(true)
+				})
+			}
+			return simnet.Action{}
+		})
+		f.runOverlappingBatches(selectSpreadKeys(60, 60), 8, 300, 5*time.Second)
+		if !isKilled.Load() {
+			f.Fatal("no overlap home has sent a prewrite: expected one")
+		}
+	})
+}
+
+func TestOverlappingBatchesLeaveAnUnavailableHome(t *testing.T) {
+	runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{ReplicaCount: 1}}, func(f *fixture) {
+		var lowWallets, highWallets [][]byte
+		highKey := f.findForeignKey("a", "wallet")
+		for index := range 30 {
+			lowWallets, highWallets = append(lowWallets, fmt.Append(nil, "a/", index)), append(highWallets, fmt.Appendf(nil, "%s%d", highKey, index))
+		}
+		f.runOverlappingBatches(lowWallets, 8, 100, 3*time.Second)
+		f.findLeader("a").Kill()
+		f.runOverlappingBatches(highWallets, 8, 100, 3*time.Second)
+	})
+}

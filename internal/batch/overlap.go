@@ -1,0 +1,117 @@
+package batch
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/reservation"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Batches of different homes commit one after another on a common key, and each has a wait for every busy key. Many batches
+// that overlap in several keys would exhaust a store's waits and their own deadlines. Their homes therefore redirect them to
+// an overlap home: a shared home at which they share one reservation for each key, and commit in groups. Several overlap homes
+// on the same keys would take turns too, so a client uses one, in the range of the lowest hot key of its recent such batches.
+const (
+	// minOverlapKeyCount is the number of contested claims that redirects a batch. A transfer between two hot keys has one.
+	minOverlapKeyCount = 2
+	// overlapHomeIndex follows the shared homes of uncontended batches, which must not wait for these groups.
+	overlapHomeIndex = sharedHomeCount
+	// overlapKeyTTL is how long the lowest hot key selects the overlap home without a batch that repeats it.
+	overlapKeyTTL = 10 * time.Second
+	// overlapReportTTL is how long a redirect to an overlap home also applies to the client's next batches.
+	overlapReportTTL = time.Second
+)
+
+func isOverlapHomeKey(key []byte) bool {
+	return IsSharedHomeKey(key) && key[len(key)-1] == '0'+overlapHomeIndex
+}
+
+// waitForOtherMembers lets the replies in flight arrive before a group starts. The first member to become ready would
+// otherwise consume claims of all others, and commit alone.
+func (h *home) waitForOtherMembers() {
+	h.shard.mutex.Lock()
+	hasUnreadyMember := slices.ContainsFunc(h.members, func(m *member) bool { return !m.isReady() })
+	h.shard.mutex.Unlock()
+	if hasUnreadyMember {
+		time.Sleep(h.Host.GetExpectedLockTime() / 2)
+	}
+}
+
+// redirectOverlappingMembers detaches the members that would wait behind other homes for minOverlapKeyCount keys.
+func (h *home) redirectOverlappingMembers(d *departure) {
+	for _, m := range h.members {
+		if m.request.MayReportOverlap && !m.isInGroup && m.countContestedClaims() >= minOverlapKeyCount {
+			m.response.IsRedirected, m.response.IsOverlapping = true, true
+			h.detachMember(m, h.Ranks.GetRank(h.hash), d)
+		}
+	}
+}
+
+func (m *member) countContestedClaims() (count int) {
+	for index, c := range m.claims {
+		if c != nil && c.isContested && m.needsReservation(index) {
+			count++
+		}
+	}
+	return count
+}
+
+// predictOverlap reports whether a first attempt of operations skips its own home, where it would only disturb the overlap
+// home's groups before it is redirected.
+func (s *Sender) predictOverlap(operations []*pb.BatchOperation) bool {
+	if reportTime := s.overlapReportTime.Load(); reportTime == nil || time.Since(*reportTime) > overlapReportTTL {
+		return false
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	hotKeys := make([]reservation.KeyHash, 0, minOverlapKeyCount+1) // One is the home key.
+	for _, operation := range operations {
+		hash := reservation.HashKey(operation.Key)
+		if _, isHot := s.hotKeys[hash]; isHot && !slices.Contains(hotKeys, hash) {
+			if hotKeys = append(hotKeys, hash); len(hotKeys) > minOverlapKeyCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// locateOverlapHome returns the overlap home for operations, or nil if the bounds of its range exclude one.
+func (s *Sender) locateOverlapHome(ctx context.Context, operations []*pb.BatchOperation, homeKey []byte) ([]byte, error) {
+	key := s.selectOverlapKey(operations)
+	if key == nil {
+		key = homeKey
+	}
+	route, err := s.connection.Router.LocateKey(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return buildSharedHomeKey(route.Range, overlapHomeIndex), nil
+}
+
+// selectOverlapKey returns a key in the range of the overlap home for operations, or nil if it knows no hot key. Only a batch
+// that needs a failing range anyway is sent there, and its success makes the others follow.
+func (s *Sender) selectOverlapKey(operations []*pb.BatchOperation) (key []byte) {
+	router, now := s.connection.Router, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.Sub(s.overlapKeyTime) <= overlapKeyTTL && !router.IsRouteFailing(s.overlapKey) {
+		key = s.overlapKey
+	}
+	for _, operation := range operations {
+		if key != nil && bytes.Compare(operation.Key, key) > 0 {
+			continue
+		}
+		// The redirect of a bulk request reports few ranks, so each of its increments counts as hot.
+		_, isHot := s.hotKeys[reservation.HashKey(operation.Key)]
+		if isHot || len(operations) > maxQueuedKeyCount && isAddition(operation.Kind) {
+			if key = operation.Key; !router.IsRouteFailing(key) {
+				s.overlapKey, s.overlapKeyTime = bytes.Clone(key), now
+			}
+		}
+	}
+	return key
+}

@@ -68,6 +68,7 @@ func (c *Coordinator) reserveLockMemory(
 	stores := slices.SortedFunc(maps.Keys(requests), func(a, b routing.Store) int {
 		return cmp.Compare(a.GetNodeID(), b.GetNodeID())
 	})
+	stores = c.selectAnsweringStores(ctx, startTS, stores)
 	var requestedCount atomic.Int64
 	renewalCtx, stopRenewals := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
@@ -94,6 +95,27 @@ func (c *Coordinator) reserveLockMemory(
 		}
 	}
 	return release, nil
+}
+
+// selectAnsweringStores sends stores a request that reserves nothing. They get it in parallel, so that silent stores
+// cost one timeout together.
+func (c *Coordinator) selectAnsweringStores(ctx context.Context, startTS kv.Timestamp, stores []routing.Store) []routing.Store {
+	var calls sync.WaitGroup
+	errs := make([]error, len(stores))
+	for index, store := range stores {
+		calls.Go(func() {
+			request := &pb.ReserveLockMemoryRequest{StartTs: startTS}
+			errs[index] = c.router.CallStore(ctx, store, transport.MethodReserveLockMemory, request, &pb.Empty{})
+		})
+	}
+	calls.Wait()
+	var answering []routing.Store
+	for index, err := range errs {
+		if err == nil || kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+			answering = append(answering, stores[index])
+		}
+	}
+	return answering
 }
 
 // waitForLockMemory skips a store that does not answer or frees no locks, because its ranges may have a majority without it.

@@ -108,6 +108,10 @@ func (r *Router) recordResult(route *Route, target *node, err error) error {
 	err = r.pool.ConvertHandshakeError(err, route.listAddresses)
 	if coded, ok := errors.AsType[*pb.Error](err); ok {
 		r.recordFailure(route, target, coded)
+		// A silent store may be one of a zone. The look-up names the new leaders of the following ranges too.
+		if endpoint := target.endpoint.Load(); endpoint != nil && endpoint.peer.CheckReachable() != nil {
+			r.scheduleRefresh(route)
+		}
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		r.scheduleRefresh(route) // The caller's deadlines may all be shorter than the timeout of an attempt.
 	}

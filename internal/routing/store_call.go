@@ -27,6 +27,9 @@ func (r *Router) CallStore(
 	ctx context.Context, store Store, method transport.Method, request, response transport.Message,
 ) error {
 	peer, timeout, err := r.selectPeer(store.node, method, request)
+	if err == nil {
+		err = peer.CheckReachable()
+	}
 	if err != nil {
 		return err
 	}

@@ -139,8 +139,9 @@ func TestClosedLogIsCountedAndDoesNotStopNodes(t *testing.T) {
 	meta, stores := s.startServers(1)
 	for _, p := range []*server{meta, stores[0]} {
 		p.logReader.Close()
-		p.causeWarning()
 		waitUntil(t, "the node counts a dropped line", func() bool {
+			// Repeated, because warnings are rate limited, and a concurrent fork keeps the pipe open until its exec.
+			p.causeWarning()
 			if p.hasExited() {
 				t.Fatalf("the node ended with %s", p.ProcessState)
 			}

@@ -102,3 +102,23 @@ func TestOverlappingBatchesLeaveAnUnavailableHome(t *testing.T) {
 		f.runOverlappingBatches(highWallets, 8, 100, 3*time.Second)
 	})
 }
+
+// At an overlap home, a transfer would take turns with the groups of both of its wallets.
+func TestTransfersBetweenTwoWalletsUseNoOverlapHome(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		var overlapCount atomic.Int64
+		f.filterFrames(transport.MethodExecuteBatch, func(frame simnet.FrameInfo) simnet.Action {
+			if containsText(frame.Payload, overlapHomeSuffix) {
+				overlapCount.Add(1)
+			}
+			return simnet.Action{}
+		})
+		f.runLoad(500, 100*time.Millisecond, func(int) error {
+			wallets := selectSpreadKeys(100, 2)
+			return f.transferByBatch(f.client, wallets[0], wallets[1])
+		})
+		if count := overlapCount.Load(); count > 0 {
+			f.Fatalf("%d transfers went to an overlap home: expected none", count)
+		}
+	})
+}

@@ -8,7 +8,7 @@
   Every wait also ends after 500 ms and is repeated, so the rate fell as the queue grew.
 - **Fix:** such batches meet at one *overlap home*, a shared home at which they have one reservation for each key and commit in groups.
   A home only coordinates, so its choice cannot affect isolation or the outcome of a batch.
-  - A store redirects a batch that finds other homes at two of its keys, a bulk request that finds one, and a batch that would wait while
+  - A store redirects a batch that finds other homes at two hot keys besides its home key, a bulk request that finds one, and a batch that would wait while
     half of the waits are in use. The other half remains for overlap homes and transactions.
   - A client uses the range of the lowest hot key of its recent overlapping batches, so clients with the same hot keys agree. It avoids a
     range that is failing.
@@ -33,6 +33,8 @@
   - Admitting the first waiters of each key beyond the limit gained nothing.
   - An overlap home in the range of each batch's own lowest key gave several that took turns: about 300 commits/s, and missed deadlines.
   - Returning to the own home after a timeout collapsed 8 of 60 keys to under 100/s. Those batches were the oldest, and took every key from the groups.
+  - Counting any two busy keys also redirected plain transfers: from shared homes, and past the reservations of their own attempt on a
+    failed store. Some then took a second longer in a failover (`TestTransfersBetweenTwoWalletsUseNoOverlapHome`).
   - A redirect at 8 waiting homes of one key was not needed.
 - **Cost:** three fields and a status in wire 3. A batch in flight at an overlap home depends on that range, even without a key in it: if the
   range loses its majority, the outcome stays unknown and its group's keys stay locked until it returns. One store coordinates a client's

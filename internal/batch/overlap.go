@@ -15,8 +15,8 @@ import (
 // an overlap home: a shared home at which they share one reservation for each key, and commit in groups. Several overlap homes
 // on the same keys would take turns too, so a client uses one, in the range of the lowest hot key of its recent such batches.
 const (
-	// minOverlapKeyCount is the number of contested claims that redirects a batch. A transfer between two hot keys has one.
-	minOverlapKeyCount = 2
+	// minOverlapKeyCount is the number of contended keys that redirects a batch. A transfer between two wallets has fewer.
+	minOverlapKeyCount = 3
 	// overlapHomeIndex follows the shared homes of uncontended batches, which must not wait for these groups.
 	overlapHomeIndex = sharedHomeCount
 	// overlapKeyTTL is how long the lowest hot key selects the overlap home without a batch that repeats it.
@@ -40,19 +40,21 @@ func (h *home) waitForOtherMembers() {
 	}
 }
 
-// redirectOverlappingMembers detaches the members that would wait behind other homes for minOverlapKeyCount keys.
+// redirectOverlappingMembers detaches the members that have minOverlapKeyCount contended keys.
 func (h *home) redirectOverlappingMembers(d *departure) {
 	for _, m := range h.members {
-		if m.request.MayReportOverlap && !m.isInGroup && m.countContestedClaims() >= minOverlapKeyCount {
+		if m.request.MayReportOverlap && !m.isInGroup && m.countContendedKeys() >= minOverlapKeyCount {
 			m.response.IsRedirected, m.response.IsOverlapping = true, true
 			h.detachMember(m, h.Ranks.GetRank(h.hash), d)
 		}
 	}
 }
 
-func (m *member) countContestedClaims() (count int) {
+// countContendedKeys counts the home key, and the hot keys for which m would wait behind other homes. Another key is
+// usually held only by an earlier attempt of m, at a home that has failed.
+func (m *member) countContendedKeys() (count int) {
 	for index, c := range m.claims {
-		if c != nil && c.isContested && m.needsReservation(index) {
+		if c == nil || c.isContested && c.rank > 0 && m.needsReservation(index) {
 			count++
 		}
 	}
@@ -67,11 +69,11 @@ func (s *Sender) predictOverlap(operations []*pb.BatchOperation) bool {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	hotKeys := make([]reservation.KeyHash, 0, minOverlapKeyCount+1) // One is the home key.
+	hotKeys := make([]reservation.KeyHash, 0, minOverlapKeyCount)
 	for _, operation := range operations {
 		hash := reservation.HashKey(operation.Key)
 		if _, isHot := s.hotKeys[hash]; isHot && !slices.Contains(hotKeys, hash) {
-			if hotKeys = append(hotKeys, hash); len(hotKeys) > minOverlapKeyCount {
+			if hotKeys = append(hotKeys, hash); len(hotKeys) == minOverlapKeyCount {
 				return true
 			}
 		}

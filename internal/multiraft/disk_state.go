@@ -54,8 +54,8 @@ func (h *Host) getMaxLogSize() int64 {
 
 // GetDiskState returns the worst state among the voters that a commit needs, but never DiskLow or DiskCritical.
 // A low disk cannot stand
-// in for a full one: of equal disks, the first full one would be left behind for a few more writes. An unreachable voter
-// can stand in for a full one, but not for an exhausted one.
+// in for a full one: of equal disks, the first full one would be left behind for a few more writes. A voter that is
+// unreachable or takes no entries can stand in for a full one, but not for an exhausted one.
 func (g *Group) GetDiskState() DiskState {
 	voters := g.view.Load().voters
 	if voters.isUnknown() {
@@ -80,7 +80,7 @@ func (g *Group) GetDiskState() DiskState {
 		}
 	}
 	switch {
-	case exhaustedMask&^unreachableMask != 0 && !voters.hasQuorum(^(exhaustedMask | unreachableMask)):
+	case exhaustedMask&^unreachableMask != 0 && !voters.hasQuorum(^(exhaustedMask | unreachableMask | g.blockedVoterMask.Load())):
 		return DiskExhausted
 	case fullMask != 0 && !voters.hasQuorum(^lowMask):
 		return DiskFull
@@ -95,14 +95,17 @@ func (f *follower) isSpared() bool {
 	if state < DiskCritical {
 		return false
 	}
-	g := f.group
-	firstIndex, _ := g.log.FirstIndex()
-	return g.hasFollowerQuorum(g.voters, func(other *follower) bool {
-		// A follower has no match index until its first answer in a term.
-		canAppend := other.match+1 >= firstIndex || other.match == 0 && !slices.Contains(g.listPausedFollowers(), other.replicaID)
-		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && canAppend &&
-			!other.losesEntries(maxStuckSampleCount)
+	return f.group.hasFollowerQuorum(f.group.voters, func(other *follower) bool {
+		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && !other.isBlocked()
 	})
+}
+
+// isBlocked reports whether f needs a snapshot or loses entries.
+func (f *follower) isBlocked() bool {
+	firstIndex, _ := f.group.log.FirstIndex()
+	// A follower has no match index until its first answer in a term.
+	canAppend := f.match+1 >= firstIndex || f.match == 0 && !slices.Contains(f.group.listPausedFollowers(), f.replicaID)
+	return !canAppend || f.losesEntries(maxStuckSampleCount)
 }
 
 // isDueSparedSnapshot reports whether the leader should try a snapshot although its log may have the entries that f lacks.
@@ -127,7 +130,7 @@ func (g *Group) admitEntries(m *message) bool {
 		return true // Raft rejects an append that leaves a gap.
 	}
 	size, isAnnounced := sumEntrySizes(m.entries), h.exhaustedTicks.Load() > announcementTicks
-	if !h.config.HasSpace(size) || !isAnnounced && h.getDiskState() == DiskExhausted {
+	if !h.config.HasSpace(size, m.commit > m.index) || !isAnnounced && h.getDiskState() == DiskExhausted {
 		return false
 	}
 	h.config.SpendSpace(size)

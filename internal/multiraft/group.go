@@ -40,6 +40,8 @@ type Group struct {
 	openRequest   *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
 	queue         proposalQueue
 
+	blockedVoterMask atomic.Uint64 // The voters that took no entries at the leader's last tick. See follower.isBlocked.
+
 	// Only the loop's goroutine uses the remaining fields.
 	log          *wal.GroupLog
 	detachedLog  *wal.GroupLog // Nil unless log has lost entries.
@@ -265,6 +267,7 @@ func (g *Group) handleRoleChange() {
 	hasLostLeadership := previous != nil && (g.role != raft.StateLeader || previous.term != g.term)
 	if hasLostLeadership {
 		g.leader = nil
+		g.blockedVoterMask.Store(0)
 		g.host.metrics.leaderCount.Dec()
 	}
 	if g.role == raft.StateLeader && g.leader == nil {

@@ -195,6 +195,7 @@ func (g *Group) handleLeaderTick() bool {
 	g.continueTransfer()
 	g.leaveJointMembership()
 	g.startSnapshots()
+	g.blockedVoterMask.Store(g.selectFollowers(g.voters, (*follower).isBlocked))
 
 	if state.idleTicks++; g.lastIndex != state.lastIndexAtTick {
 		state.idleTicks = 0

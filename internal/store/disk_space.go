@@ -20,6 +20,9 @@ const (
 	// burstFactor limits a burst of entries to a quarter of the space. With its tables, it takes half.
 	burstFactor       = 3
 	maxSmallEntrySize = 64 << 10
+	// A backlog above a smallBacklogDivisor-th of the reserve leaves a garbageReserveDivisor-th, at most half of the largest ballast.
+	smallBacklogDivisor, garbageReserveDivisor = 1024, 4
+	maxGarbageReserveSize                      = 64 << 20
 	// A log of the reserve's size has reserveSegmentCount segments.
 	reserveSegmentCount = 16
 	minLogReserveSize   = 1 << 20
@@ -69,8 +72,13 @@ func (s *store) spendSpace(size int64) {
 
 // hasSpace implements multiraft.Config.HasSpace. Small entries, such as commits, may take the rest of the ballast. A large
 // one leaves space for its flush. After other entries, it also leaves the reserve, and otherwise waits for the next checks.
-func (s *store) hasSpace(size int64) bool {
+// On an exhausted disk, a backlog leaves the space that garbage collection needs: every range may have a small one.
+func (s *store) hasSpace(size int64, isBacklog bool) bool {
 	spendableSize, uncheckedSize := s.budget.spendableSize.Load(), s.budget.uncheckedSize.Load()
+	if reserveSize := s.directory.GetReserveSize(); isBacklog && size > min(reserveSize/smallBacklogDivisor, maxSmallEntrySize) &&
+		s.getDiskState() == multiraft.DiskExhausted {
+		return spendingFactor*(uncheckedSize+size) <= spendableSize-min(reserveSize/garbageReserveDivisor, maxGarbageReserveSize)
+	}
 	if uncheckedSize > maxSmallEntrySize && !s.isDiskFull.Load() {
 		spendableSize -= s.directory.GetReserveSize()
 	}

@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"context"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -32,4 +35,26 @@ func TestRolledBackReplicaWithoutAStateMachineAcknowledgesNoDeposedLeader(t *tes
 			}
 		}))
 	})
+}
+
+// The quarantined replica gets no snapshot, and acknowledges as many entries as the intact one.
+func TestLeaderHandsOverToAReplicaWithAStateMachine(t *testing.T) {
+	for _, quarantinedID := range []uint32{2, 3} {
+		t.Run(fmt.Sprint("quarantined_id=", quarantinedID), func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				leader, quarantined := c.bootstrapGroup(1, 1, 2, 3), c.nodes[quarantinedID]
+				quarantined.crash(simnet.CrashSilently)
+				quarantined.flushed, quarantined.minSnapshotIndex = nil, math.MaxUint64
+				c.startNodes(quarantinedID)
+				checkNoError(t, leader.proposeValue("value"))
+				time.Sleep(2 * time.Second)
+				leader.group.RequestAudit()
+				time.Sleep(time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				leader.process.host.ResignLeadership(ctx)
+				c.waitForLeader(1, time.Second, 1)
+			})
+		})
+	}
 }

@@ -9,14 +9,14 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// findSuccessor returns the best incoming voter whose node has none of the given faults, or nil.
+// findSuccessor returns the best incoming voter that has a state machine, and whose node has none of the given faults, or nil.
 func (g *Group) findSuccessor(faults peerStatus, mustBeConnected bool) *follower {
 	var best *follower
 	count := uint64(len(g.leader.followers))
 	for i := range count {
 		f := g.leader.followers[(g.id%count+i)%count]
 		if f.peer.getStatus()&(faults|peerUnreachable|peerResigning|peerStalled) == 0 &&
-			(!mustBeConnected || !f.peer.isDisconnected.Load()) &&
+			(!mustBeConnected || !f.peer.isDisconnected.Load()) && !f.isUninitialized &&
 			slices.Contains(g.membership.Voters, f.replicaID) && (best == nil || f.isBetterSuccessor(best)) {
 			best = f
 		}

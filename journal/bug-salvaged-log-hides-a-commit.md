@@ -7,8 +7,9 @@
 - **Fix:** its answers and fences have the end of the detached log. It fetches the lost entries also from beyond a peer's commit index, and
   keeps the intact entry that follows them.
 - **Regression:** a lost entry that no other replica had then blocked its range, after one disk fault. The replica now discards its
-  detached logs if their commit index is below the gap, and every other voter answers twice with a log that is not more recent. A commit
-  would be on one of them.
+  detached logs if their commit index is below the gap, every other voter answers twice, and those with a more recent log form no majority
+  with it. A model-run test found three states that the first version missed: a voter with an old membership, an unapplied membership change,
+  and the same entry damaged on two of five replicas. Each then passed in 3 of 3 runs on real processes.
 - **Cost:** that proof trusts the other voters' disks. A commit is lost without an error if both of its holders lose it: one in a damaged frame,
   before it has saved the commit index, and the other in syncs that no node had recorded. The same already holds if both lose their last frames.
 - **Open:** beside an absent voter, the range waits. `node declare-lost` does not count as its answer, because stores also declare themselves

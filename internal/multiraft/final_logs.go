@@ -93,9 +93,15 @@ func (h *Host) queryPeerLogs(peers []*pb.StorePeer, final *pb.FinalLogs) peerLog
 		return result
 	}
 	responses := make([]*pb.RaftPositionResponse, len(peers))
+	var groupIDs []uint64
+	for _, log := range final.Logs {
+		if log.ReplicaId != 0 {
+			groupIDs = append(groupIDs, log.GroupId)
+		}
+	}
 	var queries sync.WaitGroup
 	for i, other := range peers {
-		queries.Go(func() { responses[i] = h.getPeer(other.NodeId).queryPosition() })
+		queries.Go(func() { responses[i] = h.getPeer(other.NodeId).queryPosition(groupIDs...) })
 	}
 	queries.Wait()
 	for _, end := range h.listLogEnds() {

@@ -132,9 +132,10 @@ func (p *peer) compareLogs() {
 }
 
 // queryPosition asks the peer for its record of this node and its log ends. It returns nil if the call fails.
-func (p *peer) queryPosition() *pb.RaftPositionResponse {
+// groupIDs, if any, replace the shared groups.
+func (p *peer) queryPosition(groupIDs ...uint64) *pb.RaftPositionResponse {
 	h, response := p.host, &pb.RaftPositionResponse{}
-	request := &pb.RaftPositionRequest{FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address}
+	request := &pb.RaftPositionRequest{FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address, GroupIds: groupIDs}
 	if p.callPosition(request, response) == nil {
 		return response
 	}

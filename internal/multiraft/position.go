@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -106,7 +107,13 @@ func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest,
 	p := h.getPeer(request.FromNodeId)
 	p.setAddress([]byte(request.FromAddress))
 	reply.Position, reply.ReceiverPosition, reply.IsRecovering = p.getPosition(), h.GetPosition(), !h.isRecovered.Load()
-	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering)
+	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering || len(request.GroupIds) > 0)
+	if groupIDs := slices.Sorted(slices.Values(request.GroupIds)); len(groupIDs) > 0 {
+		reply.LogEnds = slices.DeleteFunc(reply.LogEnds, func(end *pb.RaftLogEnd) bool {
+			_, isRequested := slices.BinarySearch(groupIDs, end.GroupId)
+			return !isRequested
+		})
+	}
 	return nil
 }
 

@@ -4,36 +4,50 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// No peer can replace a lost entry that only this replica had, and the end of the detached log is a vote floor for all of
-// them. But every commit is on some other voter too. So a log that is as recent as that of every other voter has every
-// commit, and the replica can discard its detached logs. A voter that is absent or lost proves nothing.
+// No peer can replace a lost entry that no intact replica has, and the end of the detached log is a vote floor for all of them.
+// But every commit is on a majority. So if the voters that report a more recent log form no majority with this replica, its log
+// has every commit, and it can discard its detached logs. A voter that is absent or lost proves nothing.
 
 // lossCheckRoundCount is 2 because a leader commits without its own sync. It can commit an entry with a voter that has already
 // answered, and then lose that entry in a crash before it answers itself.
 const lossCheckRoundCount = 2
 
-// startLossCheck compares the log with those of the other voters, if its lost entries may be uncommitted.
+// lossCheck is the state of a replica that it compares with the other voters, off the event loop.
+type lossCheck struct {
+	groupID, term       uint64
+	lastTerm, lastIndex uint64
+}
+
+// startLossCheck compares the log with those of the other voters, unless it records the commit of a lost entry.
 func (g *Group) startLossCheck() {
-	if g.isCheckingLoss || !g.mayDiscardLostEntries() {
+	if g.isCheckingLoss || !g.hasLostEntries() || getDetachedCommit(g.log) > g.lastIndex {
 		return
 	}
-	voters := g.voters
-	lastTerm, lastIndex := g.log.GetEnd()
-	g.isCheckingLoss = g.host.startGoroutine(func() {
-		isMostRecent := true
-		for range lossCheckRoundCount {
-			isMostRecent = isMostRecent && g.isMostRecentAmongVoters(voters, lastTerm, lastIndex)
+	voterSets := []*voterSet{g.voters} // A leader may have applied the later changes in the log.
+	if !g.checkError(visitEntries(g.log, g.appliedIndex, g.lastIndex, func(entry *raftpb.Entry) error {
+		if entry.GetType() != raftpb.EntryConfChangeV2 {
+			return nil
 		}
+		_, membership, err := decodeMembershipChange(entry.Data)
+		if err == nil {
+			voterSets = append(voterSets, g.newVoterSet(membership))
+		}
+		return err
+	})) {
+		return
+	}
+	check := lossCheck{groupID: g.id, term: g.term}
+	check.lastTerm, check.lastIndex = g.log.GetEnd()
+	g.isCheckingLoss = g.host.startGoroutine(func() {
+		isUncommitted := !slices.ContainsFunc(slices.Repeat(voterSets, lossCheckRoundCount), check.mayLackCommit)
 		g.loop.postTask(func() {
-			if g.isCheckingLoss = false; !isMostRecent || g.isRemoved {
+			if g.isCheckingLoss = false; !isUncommitted || g.isRemoved || g.appendDetachedEntries() {
 				return
 			}
-			if g.handleReady(); g.voters == voters && g.containsEntry(lastIndex, lastTerm) && g.mayDiscardLostEntries() {
-				g.host.logger.Warn("discarding lost log entries that no other voter has", "group_id", g.id, "first_index", g.lastIndex+1)
+			if g.hasLostEntries() && g.lastIndex == check.lastIndex && g.containsEntry(check.lastIndex, check.lastTerm) {
+				g.host.logger.Warn("discarding lost log entries that no majority had", "group_id", g.id, "first_index", g.lastIndex+1)
 				g.removeDetachedLogs()
 				g.checkReplayEnd()
 			}
@@ -41,35 +55,25 @@ func (g *Group) startLossCheck() {
 	})
 }
 
-// mayDiscardLostEntries reports whether the next entry of the log is lost, is not known to be committed, and needs another of
-// g.voters for its commit.
-func (g *Group) mayDiscardLostEntries() bool {
-	if !g.hasLostEntries() || getDetachedCommit(g.log) > g.lastIndex || g.voters.hasQuorum(g.voters.selfMask) {
-		return false
-	}
-	firstDetached, _ := findEntriesAfter(g.log, g.lastIndex).FirstIndex()
-	hasNewerVoters := false
-	err := visitEntries(g.log, g.appliedIndex, g.lastIndex, func(entry *raftpb.Entry) error {
-		hasNewerVoters = hasNewerVoters || entry.GetType() == raftpb.EntryConfChangeV2
-		return nil
-	})
-	return g.checkError(err) && !hasNewerVoters && firstDetached > g.lastIndex+1
-}
-
-// isMostRecentAmongVoters reports whether every other voter answers, with a log that does not end after term and index. It
-// runs off the event loop.
-func (g *Group) isMostRecentAmongVoters(voters *voterSet, term, index uint64) bool {
+// mayLackCommit queries voters, and returns false if they have committed no entry after the log, and cannot do so with an
+// acknowledgement that preceded the loss.
+func (c lossCheck) mayLackCommit(voters *voterSet) bool {
+	holderMask := voters.selfMask
 	for i, p := range voters.peers {
 		if p == nil {
 			continue
 		}
-		// A node that has not recovered may have an old disk.
-		response := p.queryPosition()
-		if response.GetIsRecovering() || !slices.ContainsFunc(response.GetLogEnds(), func(end *pb.RaftLogEnd) bool {
-			return end.GroupId == g.id && end.ReplicaId == voters.replicaIDs[i] && !isLogEndAfter(end, term, index)
-		}) {
-			return false
+		response := p.queryPosition(c.groupID)
+		end := indexLogEnds(response.GetLogEnds())[c.groupID]
+		if response.GetIsRecovering() || end.GetReplicaId() != voters.replicaIDs[i] { // It may have an old disk until it has recovered.
+			return true
+		}
+		if isLogEndAfter(end, c.lastTerm, c.lastIndex) {
+			if end.CurrentTerm < c.term { // The loss has started a new term, and only a leader of an earlier one counts the lost entries.
+				return true
+			}
+			holderMask |= 1 << i
 		}
 	}
-	return true
+	return voters.hasAnyMajority(holderMask)
 }

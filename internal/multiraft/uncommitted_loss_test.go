@@ -1,6 +1,9 @@
 package multiraft
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,23 +50,73 @@ func TestLostEntryIsKeptIfTheLogRecordsItsCommit(t *testing.T) {
 	})
 }
 
-func TestLostEntryIsDiscardedOnceEveryVoterLacksIt(t *testing.T) {
+// loseUncommittedEntry lets leader append an entry that only it and holderIDs get, damages that entry on those nodes, and restarts
+// every node.
+func (c *testCluster) loseUncommittedEntry(leader *listMachine, holderIDs ...kv.NodeID) {
+	c.filterMessages(func(m *message) simnet.Action {
+		return simnet.Action{Drop: m.kind == raftpb.MsgApp && !slices.Contains(holderIDs, kv.GetNodeID(m.to))}
+	})
+	for _, value := range []string{"uncommitted", "later"} {
+		leader.startProposal(value)
+		time.Sleep(tickInterval)
+	}
+	for _, nodeID := range c.listNodeIDs() {
+		c.nodes[nodeID].crash(simnet.CrashSilently)
+	}
+	for _, nodeID := range append(holderIDs, leader.getNodeID()) {
+		c.damageEntries(nodeID, "uncommitted")
+	}
+	c.network.SetFilter(nil)
+	c.startNodes(c.listNodeIDs()...)
+}
+
+func TestLostEntryIsDiscardedIfOnlyAMinorityHadIt(t *testing.T) {
+	for _, holderIDs := range [][]kv.NodeID{nil, {2}} {
+		t.Run(fmt.Sprint("holder_ids=", holderIDs), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.loseUncommittedEntry(c.bootstrapGroup(1, c.listNodeIDs()...), holderIDs...)
+				c.waitForConvergence(1, 10*time.Second)
+				checkValues(t, c.findLeader(1))
+			})
+		})
+	}
+}
+
+// The leader does not learn of the commit.
+func TestLostEntryIsKeptIfAMajorityHadIt(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, c.listNodeIDs()...)
-		c.filterMessages(func(m *message) simnet.Action {
-			return simnet.Action{Drop: m.kind == raftpb.MsgApp && kv.GetNodeID(m.from) == 1}
-		})
-		for _, value := range []string{"uncommitted", "later"} {
-			leader.startProposal(value)
-			time.Sleep(tickInterval)
+		c.network.BlockLink("node3", "node1")
+		defer time.AfterFunc(time.Second, c.network.HealPartitions).Stop()
+		c.loseUncommittedEntry(leader, 2, 3)
+		time.Sleep(time.Minute)
+		if leader := c.findLeader(1); leader != nil {
+			t.Errorf("node_id=%d leads: expected no leader, because the lost entry may be committed", leader.getNodeID())
 		}
-		c.damageEntries(1, "uncommitted")
-		for _, nodeID := range c.listNodeIDs() {
-			c.nodes[nodeID].crash(simnet.CrashSilently)
-		}
-		c.network.SetFilter(nil)
-		c.startNodes(c.listNodeIDs()...)
+	})
+}
+
+// Node 3 does not know that node 4 is a voter.
+func TestLostEntryIsDiscardedBesideAVoterWithAnOldMembership(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		c.bootstrapGroup(1, 1, 2, 3)
+		c.nodes[3].crash(simnet.CrashSilently)
+		checkNoError(t, c.changeReplicas(1, 4, 1))
+		checkNoError(t, c.waitForLeader(1, 5*time.Second).group.TransferLeadership(t.Context(), 4))
+		time.Sleep(time.Second)
+		c.loseUncommittedEntry(c.waitForLeader(1, 5*time.Second))
 		c.waitForConvergence(1, 10*time.Second)
-		checkValues(t, c.findLeader(1))
+	})
+}
+
+func TestLostEntryIsDiscardedAfterAnUncommittedMembershipChange(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: m.kind == raftpb.MsgApp} })
+		ctx, cancel := context.WithTimeout(t.Context(), tickInterval)
+		defer cancel()
+		checkErrorIs(t, leader.group.ChangeReplicas(ctx, 4, 3), context.DeadlineExceeded)
+		c.loseUncommittedEntry(leader)
+		c.waitForLeader(1, 10*time.Second)
 	})
 }

@@ -19,10 +19,10 @@ func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
 	return ends
 }
 
-// listSharedLogEnds returns the ends of the groups in which this node and p vote, or all ends if isRecovering. A replica
+// listSharedLogEnds returns the ends of the groups in which this node and p vote, or all ends if includesAll. A replica
 // that has lost its state machine may be such a voter. One that knows itself as no voter cannot be elected, and is never
 // the only other holder of a commit: it counted only in a joint membership, whose other half holds the entry too.
-func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLogEnd) {
+func (h *Host) listSharedLogEnds(p *peer, includesAll bool) (ends []*pb.RaftLogEnd) {
 	allEnds := h.listLogEnds()
 	h.groupMutex.RLock()
 	defer h.groupMutex.RUnlock()
@@ -32,7 +32,7 @@ func (h *Host) listSharedLogEnds(p *peer, isRecovering bool) (ends []*pb.RaftLog
 			continue
 		}
 		voters := g.view.Load().voters
-		if !isRecovering && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
+		if !includesAll && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
 		}
 		if g.recovered.vote == g.replicaID {

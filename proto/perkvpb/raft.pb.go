@@ -155,6 +155,7 @@ type RaftPositionRequest struct {
 	ToNodeId      uint32                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	FromAddress   string                 `protobuf:"bytes,3,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	IsForRelay    bool                   `protobuf:"varint,30,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"` // The receiver is not to_node_id, and passes the request on.
+	GroupIds      []uint64               `protobuf:"varint,31,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`  // If not empty, the response has the log ends of these groups, whoever votes in them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +216,13 @@ func (x *RaftPositionRequest) GetIsForRelay() bool {
 		return x.IsForRelay
 	}
 	return false
+}
+
+func (x *RaftPositionRequest) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
 }
 
 type RaftPositionResponse struct {
@@ -651,7 +659,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
 	"disk_state\x18\n" +
 	" \x01(\rR\tdiskState\x12(\n" +
-	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\"\x9a\x01\n" +
+	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\"\xb7\x01\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -659,7 +667,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"to_node_id\x18\x02 \x01(\rR\btoNodeId\x12!\n" +
 	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\x12 \n" +
 	"\fis_for_relay\x18\x1e \x01(\bR\n" +
-	"isForRelay\"\xf2\x01\n" +
+	"isForRelay\x12\x1b\n" +
+	"\tgroup_ids\x18\x1f \x03(\x04R\bgroupIds\"\xf2\x01\n" +
 	"\x14RaftPositionResponse\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +

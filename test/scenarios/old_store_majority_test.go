@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // The old disks lack writes and splits. One graceful stop suffices.
@@ -146,4 +147,23 @@ func damageLastFrame(s *scenario.Scenario, n *testcluster.Node) {
 		}
 	}
 	n.RestoreDisk(disk)
+}
+
+// While the two stores are stopped, the repair replaces their replicas in the ranges that have a quorum.
+func TestRangeSurvivesOldDisksOnTwoStoresWhoseOtherRangesWereRepaired(t *testing.T) {
+	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 5000}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		keys := strings.Split("a b c d e f g h i j", " ")
+		s.SplitRanges(keys[1:]...)
+		time.Sleep(10 * time.Second) // Balancing ends.
+		rolledBack := s.ListReplicaStores("a")[:2]
+		restoreOldDisks := copyDisks(rolledBack...)
+		s.SetValues("new", keys...)
+		time.Sleep(time.Second)
+		s.Require(errors.Join(rolledBack[0].Stop(), rolledBack[1].Stop()))
+		time.Sleep(20 * time.Second)
+		restoreOldDisks()
+		s.RestartNodes(rolledBack...)
+		s.Require(checkKeyIsReadable(s, "a", "new"))
+	})
 }

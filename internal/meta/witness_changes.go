@@ -15,10 +15,15 @@ import (
 // An old disk lists old witnesses, so a change is joint: both sets apply until its first entry is witnessed. Timeouts only
 // select the next set.
 
-// witnessSilenceMs is below downDelayMs, because a member that restarts before the change may wait for the silent stores.
-const witnessSilenceMs = 1000
+const (
+	// witnessSilenceMs is below downDelayMs, because a member that restarts before the change may wait for the silent stores.
+	witnessSilenceMs = 1000
+	// The store on a failing machine may outlive its member by machineFailureMs.
+	machineFailureMs = 10_000
+)
 
 func (l *leader) runWitnessChanges(ctx context.Context) {
+	l.witnesses.lastIntactUptimeMs = l.clock.readUptimeMs()
 	for retry.Sleep(ctx, probeInterval) == nil {
 		current := l.getState()
 		nodeIDs := l.selectWitnesses(current)
@@ -34,8 +39,11 @@ func (l *leader) selectWitnesses(current state.State) (nodeIDs []kv.NodeID) {
 	// if a restarted member would wait for it, or if its ranges are repaired. A new leader cannot tell yet whether a member lags.
 	if len(l.listLaggingMembers()) > 0 || time.Since(l.startTime).Milliseconds() < witnessSilenceMs {
 		nodeIDs = l.listRunningStores(current)
+		if len(nodeIDs) < int(current.GetSettings().GetReplicaCount()) && l.omitsUsefulWitness(current, nodeIDs) {
+			return current.Witnesses.GetNodeIds()
+		}
 	} else {
-		nodeIDs = l.listUnrepairedStores(current)
+		nodeIDs, l.witnesses.lastIntactUptimeMs = l.listUnrepairedStores(current), l.clock.readUptimeMs()
 	}
 	// A store without a position may still wait for its id, and saves no positions until then.
 	startedIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID kv.NodeID) bool { return current.GetPosition(nodeID) == nil })
@@ -60,6 +68,17 @@ func (l *leader) listRunningStores(current state.State) (nodeIDs []kv.NodeID) {
 		}
 	}
 	return nodeIDs
+}
+
+// omitsUsefulWitness reports whether nodeIDs lack a witness that did not fail together with the lagging member, and may have to
+// make up for the loss of another: one that its peers still hear, or one that was silent before that member began to lag.
+func (l *leader) omitsUsefulWitness(current state.State, nodeIDs []kv.NodeID) bool {
+	uptimeMs, lagUptimeMs := l.clock.readUptimeMs(), l.witnesses.lastIntactUptimeMs
+	return slices.ContainsFunc(current.ListWitnesses(), func(nodeID kv.NodeID) bool {
+		activity := l.stores.getActivity(nodeID)
+		wasSilentBefore := activity.contactUptimeMs+suspectDelayMs < lagUptimeMs && uptimeMs < lagUptimeMs+machineFailureMs
+		return !slices.Contains(nodeIDs, nodeID) && (wasSilentBefore || uptimeMs < activity.sightingUptimeMs+witnessSilenceMs/2)
+	})
 }
 
 // listUnrepairedStores returns the stores that ranges may count on: those that are not silent for the repair delay, or all if

@@ -33,7 +33,9 @@ func (m *member) isStartWitnessed() bool {
 		isSaved, _ := m.diskCheck.startAnswers.Load(nodeID)
 		return isSaved == true
 	}
-	return newest.HasIntactWitnesses(hasSaved, hasSaved)
+	// A quorum protects the position as it does an entry, and spares the wait for stores with hung disks.
+	savedIDs := slices.DeleteFunc(newest.ListWitnesses(), func(nodeID kv.NodeID) bool { return !hasSaved(nodeID) })
+	return newest.HasIntactWitnesses(hasSaved, hasSaved) || len(savedIDs) > 0 && newest.ListMissingWitnesses(savedIDs) == nil
 }
 
 // listStartPositions returns the member's position once it has raised its incarnation, and otherwise none.

@@ -30,6 +30,8 @@ type witnessState struct {
 	isRoundActive  atomic.Bool
 	witnessedIndex atomic.Uint64
 	missingIDs     atomic.Pointer[[]kv.NodeID] // Of the last round, unless an entry has been witnessed since.
+
+	lastIntactUptimeMs uint64 // When no member lagged last, or the term began. Only runWitnessChanges uses it.
 }
 
 type witnessResult struct {

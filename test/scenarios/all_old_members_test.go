@@ -65,8 +65,7 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores(t *testing.T) {
 			s.Require(err)
 			scenario.ExcludeNodes(s.ListMetaMembers(), leader)[0].Kill()
 			s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
-				isQuery := frame.Method == transport.MethodGetMetaPositions && !frame.IsReply() && len(frame.Payload) < 10
-				return simnet.Action{Drop: isQuery || frame.Method == transport.MethodStoreHeartbeat}
+				return simnet.Action{Drop: isPositionQuery(frame) || frame.Method == transport.MethodStoreHeartbeat}
 			})
 			s.Network.HealPartitions()
 			request := &pb.AllocateRangeIdsRequest{Count: 1}

@@ -2,15 +2,18 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/scenario"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // TestWitnessOnAnOldDiskRegistersUnderANewID rolls back one of the last two witnesses while a meta member is down.
@@ -149,4 +152,78 @@ func TestStoreReturnsWhileWitnessRoundsExceedTheCallTimeout(t *testing.T) {
 		s.Network.SetFilter(nil)
 		s.RestartNodes(member, failed)
 	})
+}
+
+func TestMemberRestartsBesideAQuorumOfWitnessesThatCanWrite(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		members, hungNames := s.ListMetaMembers(), listHostNames(s.ListStores()[:2])
+		members[0].Kill()
+		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: slices.Contains(hungNames, to) && frame.Method == transport.MethodGetMetaPositions && !isPositionQuery(frame)}
+		})
+		time.Sleep(3 * time.Second)
+		s.RestartNodes(members[1])
+		s.Require(s.WriteValues(s.WithTimeout(5*time.Second), "new", "a"))
+		s.Require(members[0].Start())
+	})
+}
+
+func TestStoreReturnsAfterTheStaggeredLossOfAMachine(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		stores := s.ListStores()
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		s.Require(stores[2].Stop())
+		time.Sleep(4 * time.Second) // The next leader inherits that the store is down.
+		leader.Kill()
+		time.Sleep(5 * time.Second)
+		stores[0].Kill()
+		time.Sleep(15 * time.Second)
+		s.Require(stores[2].Start())
+		s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+		s.RestartNodes(leader, stores[0])
+	})
+}
+
+func TestStoreThatIsCutOffFromMetaStaysAWitness(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		members, stores := s.ListMetaMembers(), s.ListStores()
+		members[0].Kill()
+		time.Sleep(3 * time.Second)
+		s.Network.PartitionHosts(listHostNames(members), []string{stores[2].Name})
+		time.Sleep(15 * time.Second)
+		stores[0].Kill()
+		time.Sleep(3 * time.Second) // The oracle's last bound expires.
+		s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+		s.RestartNodes(members[0], stores[0])
+	})
+}
+
+func TestMetaRecoversFromPowerLossWithoutAMemberAndADownStore(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		member, store := s.ListMetaMembers()[0], s.ListStores()[0]
+		memberID := s.FindNodeID(member)
+		store.Kill()
+		time.Sleep(5 * time.Second)
+		member.CutPower(0)
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), member, store)...)
+		if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
+			s.Require((&admin.Session{Connection: s.Admin}).DeclareMemberLost(s.Context, memberID))
+			s.Require(s.WriteValues(s.WithTimeout(8*time.Second), "new", "a"))
+		}
+		s.RestartNodes(member, store)
+	})
+	knownbug.ExpectFailure(t, "a store that was down before a power loss is still a witness", violation)
+}
+
+// isPositionQuery reports whether frame asks a store for its record of the members' positions, with none to save.
+func isPositionQuery(frame simnet.FrameInfo) bool {
+	request := &pb.MetaPositionsRequest{}
+	return frame.Method == transport.MethodGetMetaPositions && !frame.IsReply() && request.UnmarshalVT(frame.Payload) == nil &&
+		len(request.Positions) == 0
 }

@@ -72,10 +72,10 @@ func newSmallDecoder(compressed io.Reader, magic []byte, name string) (io.Reader
 }
 
 // newLargeDecoder is newSmallDecoder for the formats with a large window. No decoder starts a goroutine.
-func newLargeDecoder(compressed io.Reader, magic []byte, name string) (io.Reader, error) {
+func newLargeDecoder(compressed *bufio.Reader, magic []byte, name string) (io.Reader, error) {
 	switch {
 	case string(magic) == "\x28\xb5\x2f\xfd":
-		return zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowSize))
+		return zstd.NewReader(limitZstdWindow(compressed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowSize))
 	case string(magic) == "\x04\x22\x4d\x18":
 		return lz4.NewReader(compressed), nil
 	case string(magic) == "\xff\x06\x00\x00":
@@ -84,6 +84,19 @@ func newLargeDecoder(compressed io.Reader, magic []byte, name string) (io.Reader
 		return brotli.NewReader(compressed), nil
 	}
 	return nil, nil
+}
+
+// limitZstdWindow replaces a frame header that declares a window above maxWindowSize, which the decoder would refuse.
+// At least the first maxWindowSize bytes of the content stay readable.
+func limitZstdWindow(compressed *bufio.Reader) io.Reader {
+	var header zstd.Header
+	prefix, _ := compressed.Peek(zstd.HeaderMaxSize)
+	if header.Decode(prefix) != nil || max(header.WindowSize, header.FrameContentSize) <= maxWindowSize {
+		return compressed
+	}
+	_, _ = compressed.Discard(header.HeaderSize)                                                           // Those bytes are buffered.
+	limited, _ := (&zstd.Header{WindowSize: maxWindowSize, HasCheckSum: header.HasCheckSum}).AppendTo(nil) // It never fails.
+	return io.MultiReader(bytes.NewReader(limited), compressed)
 }
 
 // searchCompressed reads compressed to its end. It searches the content, and also the bytes themselves, because the

@@ -152,6 +152,20 @@ func TestCompressedRequestIsSearchedAfterDecompression(t *testing.T) {
 	})
 }
 
+func TestZstandardRequestWithALargeWindowRollsBackItsTransaction(t *testing.T) {
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		for _, isSingleSegment := range []bool{false, true} { // The window of a single segment is its whole content.
+			encoder, err := zstd.NewWriter(nil, zstd.WithWindowSize(32<<20), zstd.WithSingleSegment(isSingleSegment),
+				zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest))
+			requireSuccess(t, err)
+			id := h.beginWithMutations(newSetMutation("debit", "1")).TransactionId
+			content := fmt.Appendf(nil, `{"a": %q, "b": %q, "transactionId": %q%s}`, id[:17], id[17:], id, strings.Repeat(" ", 20<<20))
+			h.postEncoded(bytes.NewReader(encoder.EncodeAll(content, nil)), "zstd", "")
+			h.requireRolledBack(fmt.Sprint("is_single_segment=", isSingleSegment), id)
+		}
+	})
+}
+
 func TestUnreadableRequestKeepsOtherTransactionsOpen(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		unrelated := h.beginWithMutations(newSetMutation("a", "1"))

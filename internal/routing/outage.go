@@ -37,7 +37,10 @@ func (e *OutageError) Error() string {
 func (e *OutageError) Unwrap() error { return kv.NewError(pb.Code_CODE_UNAVAILABLE, "%s", e.Error()) }
 
 // outageTimer measures for how long the attempts of one call have found no leader.
-type outageTimer struct{ startTime time.Time }
+type outageTimer struct {
+	startTime  time.Time
+	leaderTerm uint64 // Highest term for which a redirect has named a leader.
+}
 
 // recordFailure returns an *OutageError if the transient failure cause ends the call for key.
 func (t *outageTimer) recordFailure(ctx context.Context, key []byte, cause error) error {
@@ -46,10 +49,19 @@ func (t *outageTimer) recordFailure(ctx context.Context, key []byte, cause error
 		kv.HasCode(cause, pb.Code_CODE_OVERLOADED)
 	switch {
 	case !hasTimeout:
-	case isLeaderBusy || t.startTime.IsZero():
+	case t.recordLeader(kv.ConvertError(cause).Routes) || isLeaderBusy || t.startTime.IsZero():
 		t.startTime = time.Now()
 	case time.Since(t.startTime) >= timeout:
 		return &OutageError{Key: key, cause: cause}
 	}
 	return nil
+}
+
+// recordLeader reports whether routes name the leader of a new term. A follower may repeat the name of a dead one.
+func (t *outageTimer) recordLeader(routes []*pb.RangeRoute) bool {
+	if len(routes) == 0 || routes[0].GetLeaderNodeId() == 0 || routes[0].GetTerm() <= t.leaderTerm {
+		return false
+	}
+	t.leaderTerm = routes[0].GetTerm()
+	return true
 }

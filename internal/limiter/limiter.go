@@ -170,7 +170,11 @@ func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 // hasTimeFor reports whether callCount calls finish before the deadline of ctx, at the recent throughput.
 func (l *Limiter) hasTimeFor(ctx context.Context, callCount int64) bool {
 	deadline, hasDeadline := ctx.Deadline()
-	return !hasDeadline || time.Until(deadline) >= time.Duration(callCount*l.startInterval.Load())
+	predictedTime := time.Duration(callCount * l.startInterval.Load())
+	if l.maxWaiterCount.Load() == burstWaiterCount && l.waiterCount.Load() < standingWaiterCount {
+		predictedTime = min(predictedTime, burstTime) // A short stall says nothing about the seconds that follow it.
+	}
+	return !hasDeadline || time.Until(deadline) >= predictedTime
 }
 
 // waitInQueue reports whether the call was counted before ctx ended.

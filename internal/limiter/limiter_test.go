@@ -136,6 +136,23 @@ func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
 	})
 }
 
+func TestShortStallRefusesNoCallWithADistantDeadline(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		startWaiters(t, l, 1000)
+		time.Sleep(2 * measuredStandingTime)
+		time.AfterFunc(controlInterval, func() {
+			for range 1002 {
+				l.FinishCall()
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if err := l.AdmitCall(ctx); err != nil {
+			t.Errorf("err=%v: expected the call to start after the stall", err)
+		}
+	})
+}
+
 func TestLimitEndsAfterTheOverload(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, endRefusals func()) {
 		admitted := startWaiters(t, l, 1000)

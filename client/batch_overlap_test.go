@@ -12,7 +12,6 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/simnet"
-	"github.com/perkv/perkv/internal/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -90,16 +89,32 @@ func TestOverlappingBatchesSurviveAFailoverOfTheirHome(t *testing.T) {
 	})
 }
 
-func TestOverlappingBatchesLeaveAnUnavailableHome(t *testing.T) {
-	runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{ReplicaCount: 1}}, func(f *fixture) {
-		var lowWallets, highWallets [][]byte
-		highKey := f.findForeignKey("a", "wallet")
-		for index := range 30 {
-			lowWallets, highWallets = append(lowWallets, fmt.Append(nil, "a/", index)), append(highWallets, fmt.Appendf(nil, "%s%d", highKey, index))
+// The home is the primary of a batch's locks, so an outage of another range would leave them unresolved.
+func TestOverlapHomeIsInARangeOfItsBatch(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		for _, rangeStart := range []string{"", "p"} {
+			var wallets [][]byte
+			for index := range 30 {
+				wallets = append(wallets, fmt.Append(nil, rangeStart, "a/", index))
+			}
+			var ownCount, foreignCount atomic.Int64
+			f.filterFrames(transport.MethodExecuteBatch, func(frame simnet.FrameInfo) simnet.Action {
+				request := new(pb.ExecuteBatchRequest)
+				switch {
+				case frame.IsReply() || request.UnmarshalVT(frame.Payload) != nil:
+				case string(request.SharedHomeKey) == rangeStart+overlapHomeSuffix:
+					ownCount.Add(1)
+				case containsText(request.SharedHomeKey, overlapHomeSuffix):
+					foreignCount.Add(1)
+				}
+				return simnet.Action{}
+			})
+			f.runOverlappingBatches(wallets, 8, 100, 3*time.Second)
+			if ownCount.Load() == 0 || foreignCount.Load() > 0 {
+				f.Fatalf("range_start=%q: %d batches used its overlap home and %d another: expected only its own",
+					rangeStart, ownCount.Load(), foreignCount.Load())
+			}
 		}
-		f.runOverlappingBatches(lowWallets, 8, 100, 3*time.Second)
-		f.findLeader("a").Kill()
-		f.runOverlappingBatches(highWallets, 8, 100, 3*time.Second)
 	})
 }
 

@@ -304,8 +304,11 @@ func (h *home) renewClaim(r renewal) {
 	h.refetchClaim(r.claim)
 }
 
-// getOldestPriority returns the priority of the oldest member that uses c.
+// getOldestPriority returns the priority of the oldest member that uses c, or h.commonPriority if that is not 0.
 func (h *home) getOldestPriority(c *claim) kv.Timestamp {
+	if h.commonPriority != 0 {
+		return h.commonPriority
+	}
 	priority := ^kv.Timestamp(0)
 	for _, m := range h.members {
 		if !m.hasLeft && m.priority < priority && slices.Contains(m.claims, c) {

@@ -303,6 +303,7 @@ func (g *group) finishGroup(err error) {
 	if err != nil {
 		g.detachUnreservedWriters(err, homeRank, &d)
 	}
+	g.updateCommonPriority()
 	var renewals []renewal
 	for index := 1; index < len(g.cells); index++ {
 		c := g.cells[index].claim

@@ -6,27 +6,54 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // Batches of different homes commit one after another on a common key, and each has a wait for every busy key. Many batches
 // that overlap in several keys would exhaust a store's waits and their own deadlines. Their homes therefore redirect them to
-// an overlap home: a shared home at which they share one reservation for each key, and commit in groups. Several overlap homes
-// on the same keys would take turns too, so a client uses one, in the range of the lowest hot key of its recent such batches.
+// an overlap home: a shared home at which they share one reservation for each key, and commit in groups. It is in the range
+// of the batch's lowest hot key, where most such batches meet. It must be in one of the batch's own ranges: it is the primary,
+// without which the batch's locks cannot be resolved.
 const (
 	// minOverlapKeyCount is the number of contended keys that redirects a batch. A transfer between two wallets has fewer.
 	minOverlapKeyCount = 3
 	// overlapHomeIndex follows the shared homes of uncontended batches, which must not wait for these groups.
 	overlapHomeIndex = sharedHomeCount
-	// overlapKeyTTL is how long the lowest hot key selects the overlap home without a batch that repeats it.
-	overlapKeyTTL = 10 * time.Second
 	// overlapReportTTL is how long a redirect to an overlap home also applies to the client's next batches.
 	overlapReportTTL = time.Second
 )
 
 func isOverlapHomeKey(key []byte) bool {
 	return IsSharedHomeKey(key) && key[len(key)-1] == '0'+overlapHomeIndex
+}
+
+// setCommonPriority gives all claims of an overlap home one priority. Overlap homes with common keys then take whole turns.
+// With a priority for each claim, each would hold a part of the keys, and few members would be ready.
+func (h *home) setCommonPriority(priority kv.Timestamp) {
+	h.commonPriority = priority
+	for _, c := range h.claims {
+		if c.isRequested() {
+			h.setPriority(c, priority)
+		}
+	}
+}
+
+// updateCommonPriority follows the oldest member of an overlap home after a departure.
+func (h *home) updateCommonPriority() {
+	if h.commonPriority == 0 {
+		return
+	}
+	var oldest kv.Timestamp
+	for _, m := range h.members {
+		if !m.hasLeft && (oldest == 0 || m.priority < oldest) {
+			oldest = m.priority
+		}
+	}
+	if oldest != 0 && oldest != h.commonPriority {
+		h.setCommonPriority(oldest)
+	}
 }
 
 // waitForOtherMembers lets the replies in flight arrive before a group starts. The first member to become ready would
@@ -94,15 +121,10 @@ func (s *Sender) locateOverlapHome(ctx context.Context, operations []*pb.BatchOp
 	return buildSharedHomeKey(route.Range, overlapHomeIndex), nil
 }
 
-// selectOverlapKey returns a key in the range of the overlap home for operations, or nil if it knows no hot key. Only a batch
-// that needs a failing range anyway is sent there, and its success makes the others follow.
+// selectOverlapKey returns the lowest hot key of operations, or nil if it knows none.
 func (s *Sender) selectOverlapKey(operations []*pb.BatchOperation) (key []byte) {
-	router, now := s.connection.Router, time.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now.Sub(s.overlapKeyTime) <= overlapKeyTTL && !router.IsRouteFailing(s.overlapKey) {
-		key = s.overlapKey
-	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	for _, operation := range operations {
 		if key != nil && bytes.Compare(operation.Key, key) > 0 {
 			continue
@@ -110,9 +132,7 @@ func (s *Sender) selectOverlapKey(operations []*pb.BatchOperation) (key []byte) 
 		// The redirect of a bulk request reports few ranks, so each of its increments counts as hot.
 		_, isHot := s.hotKeys[reservation.HashKey(operation.Key)]
 		if isHot || len(operations) > maxQueuedKeyCount && isAddition(operation.Kind) {
-			if key = operation.Key; !router.IsRouteFailing(key) {
-				s.overlapKey, s.overlapKeyTime = bytes.Clone(key), now
-			}
+			key = operation.Key
 		}
 	}
 	return key

@@ -68,8 +68,6 @@ type Sender struct {
 	mutex             sync.RWMutex
 	hotKeys           map[reservation.KeyHash]hotKey
 	pruneTime         time.Time
-	overlapKey        []byte // The overlap home is in its range.
-	overlapKeyTime    time.Time
 	overlapReportTime atomic.Pointer[time.Time] // Of the latest is_overlapping, or nil.
 	inFlight          inFlightCounts
 	isSharingForced   bool

@@ -92,11 +92,11 @@ func (c *backupCommand) checkTimestamp(ctx context.Context, session *admin.Sessi
 		return nil
 	}
 	status, err := session.GetStatus(ctx)
-	if err != nil || uint64(c.At.value) >= status.CreationTS {
+	if err != nil {
 		return err
 	}
-	for _, err := range snapshot.ScanRange(ctx, nil, nil, client.ScanOptions{Limit: 1}) {
-		return err // A row proves that the cluster is older than CreationTS.
+	if isEarlier, err := backup.IsBeforeCreation(ctx, snapshot, client.Timestamp(status.CreationTS)); err != nil || !isEarlier {
+		return err
 	}
 	return fmt.Errorf("--at is %s, when the cluster had no row: expected a time after the cluster's creation, by %s",
 		formatTimestamp(uint64(c.At.value)), formatTimestamp(status.CreationTS))

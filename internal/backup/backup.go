@@ -142,3 +142,15 @@ func (j *backupJob) removeFiles(spans []span) {
 		_ = j.FS.Remove(j.FS.PathJoin(j.Directory, name))
 	}
 }
+
+// IsBeforeCreation reports whether snapshot precedes creationTS and has no row. A row proves that creationTS, which is an
+// estimate in a cluster of data directory format 1, is too late.
+func IsBeforeCreation(ctx context.Context, snapshot *client.Snapshot, creationTS client.Timestamp) (bool, error) {
+	if snapshot.GetTimestamp() >= creationTS {
+		return false, nil
+	}
+	for _, err := range snapshot.ScanRange(ctx, nil, nil, client.ScanOptions{Limit: 1}) {
+		return false, err
+	}
+	return true, nil
+}

@@ -198,5 +198,17 @@ func TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound(t *testing.T) {
 		if firstCommitTime.Sub(creationTime) > time.Minute || status.CreationTS > u.GetTimestamp() {
 			u.T.Errorf("creation_time=%s: expected a past time, at most 1 min before the commit at %s", creationTime, firstCommitTime)
 		}
+		expectedByTS := map[client.Timestamp]bool{client.NewTimestamp(firstCommitTime.AddDate(-1, 0, 0)): true}
+		for _, c := range u.Commits {
+			expectedByTS[c.CommitTS] = false
+		}
+		for readTS, expected := range expectedByTS {
+			snapshot, err := u.Client.OpenSnapshotAt(u.Context, readTS)
+			u.Require(err)
+			isRefused, err := backup.IsBeforeCreation(u.Context, snapshot, client.Timestamp(status.CreationTS))
+			if snapshot.Close(); err != nil || isRefused != expected {
+				u.T.Errorf("a backup at %s has is_refused=%t, error=%v: expected %t", readTS.GetTime(), isRefused, err, expected)
+			}
+		}
 	})
 }

@@ -23,10 +23,11 @@ const storeContactTimeout = 1500 * time.Millisecond
 type diskCheck struct {
 	// newestState is the newest state at the end of the local log or of a peer's. An old disk lacks later nodes.
 	newestState atomic.Pointer[pb.MetaState]
-	// storeAnswers maps a store's id to false while a call is in progress, and to true once it has found the log current.
+	// storeAnswers maps a store's id to true once it has found the log current.
 	storeAnswers       sync.Map
+	askedStoreIDs      sync.Map // Its keys are the stores to which askStores has a call in progress.
 	registeredStoreIDs sync.Map // Its keys are the stores that were registered when they answered.
-	startAnswers       sync.Map // Like storeAnswers, for the stores that have saved the position of this incarnation.
+	startAnswers       sync.Map // Maps a store's id to false during a call, and to true once it has saved this incarnation.
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
 	// unverifiedStarts holds the position of the log at each start since the witnesses last found it current, oldest first.
@@ -165,10 +166,12 @@ func (m *member) hasEnoughWitnesses() bool {
 }
 
 func (m *member) isConfirmedByWitnesses() bool {
-	return m.getNewestState().HasIntactWitnesses(m.isConfirmedByStore, func(nodeID kv.NodeID) bool {
-		_, isRegistered := m.diskCheck.registeredStoreIDs.Load(nodeID)
-		return isRegistered
-	})
+	return m.getNewestState().HasIntactWitnesses(m.isConfirmedByStore, m.isConfirmedByRegisteredStore)
+}
+
+func (m *member) isConfirmedByRegisteredStore(nodeID kv.NodeID) bool {
+	_, isRegistered := m.diskCheck.registeredStoreIDs.Load(nodeID)
+	return isRegistered
 }
 
 // isPeerDispensable implements multiraft.Config.IsPeerDispensable.
@@ -188,18 +191,23 @@ func (s *Server) receivePositionReport(_ context.Context, request *pb.MetaPositi
 	return nil
 }
 
-// askStores calls the stores that have not answered yet, in the background. An answer may stop the member.
+// askStores calls the stores that have not answered yet, in the background. Until the witnesses have confirmed the log, it also
+// calls those that answered before their registration. An answer may stop the member.
 func (m *member) askStores() {
-	newest := m.getNewestState()
+	newest, hasAnswered := m.getNewestState(), m.isConfirmedByRegisteredStore
+	if m.isConfirmedByWitnesses() {
+		hasAnswered = m.isConfirmedByStore
+	}
 	for _, nodeID := range append(listStartedStores(newest), newest.ListWitnesses()...) {
-		store := newest.GetNode(nodeID)
-		if _, isAsked := m.diskCheck.storeAnswers.LoadOrStore(store.NodeId, false); isAsked {
+		if hasAnswered(nodeID) {
+			continue
+		}
+		if _, isAsked := m.diskCheck.askedStoreIDs.LoadOrStore(nodeID, true); isAsked {
 			continue
 		}
 		m.host.StartGoroutine(func() {
-			if m.exchangePositions(m.ctx, store, nil) != nil {
-				m.diskCheck.storeAnswers.CompareAndDelete(store.NodeId, false)
-			}
+			defer m.diskCheck.askedStoreIDs.Delete(nodeID)
+			_ = m.exchangePositions(m.ctx, newest.GetNode(nodeID), nil) // The next askStores repeats a failed call.
 		})
 	}
 }

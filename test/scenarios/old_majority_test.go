@@ -77,3 +77,27 @@ func TestOldDisksOfTwoStoresWaitForANewestDisk(t *testing.T) {
 		s.Require(stores[1].Start())
 	})
 }
+
+// TestOldMetaDisksResumeBesideAHolderThatStartedBeforeTheStores keeps one store down, so the holder needs to know that the others
+// have registered since they first answered it.
+func TestOldMetaDisksResumeBesideAHolderThatStartedBeforeTheStores(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		store := s.ListStores()[0]
+		s.Require(store.Stop())
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), store)...)
+		time.Sleep(5 * time.Second)
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		rolledBack := scenario.ExcludeNodes(s.ListMetaMembers(), scenario.ExcludeNodes(s.ListMetaMembers(), leader)[0])
+		restoreDisks := copyDisks(rolledBack...)
+		createReportHold(s)
+		time.Sleep(2 * time.Second) // The stores save the members' positions.
+		restoreDisks()
+		s.RestartNodes(rolledBack...)
+		status, err := s.GetStatus(s.WithTimeout(absenceDuration))
+		s.Require(err)
+		s.Require(checkReportHold(status))
+		s.Require(store.Start())
+	})
+}

@@ -16,7 +16,7 @@ Two cases remained, which tests then reproduced:
 
 | Case | Fix |
 | --- | --- |
-| A meta member skipped terms beside one absent member, and returned on the same image beside the other. It skipped to the same term. | The witnesses save the position of its new incarnation first, so they detect that image. A store that meta cannot call saves the reply to its report. |
+| A meta member skipped terms beside one absent member, and returned on the same image beside the other. It skipped to the same term. | It syncs the skip, and votes only once the witnesses have saved its position, so they detect that image. A first version saved the position before the skip, which missed an image from between the two. A store that meta cannot call saves the reply to its report. |
 | With five voters, a candidate that answered no query held the forgotten vote, and could still collect its third. | Every replica that continues without the answer of a voter skips terms. A voter syncs skipped terms before it answers a pre-vote in them, so a majority reports them after a further rollback. |
 
 **Limit.** A member that continues because of `node declare-lost` asks no witness. A second rollback to the same image then needs a

@@ -11,11 +11,13 @@
   with it. A model-run test found three states that the first version missed: a voter with an old membership, an unapplied membership change,
   and the same entry damaged on two of five replicas. Each then passed in 3 of 3 runs on real processes.
 - **Cost:** that proof trusts the other voters' disks. A commit is lost without an error if both of its holders lose it: one in a damaged frame,
-  before it has saved the commit index, and the other in syncs that no node had recorded. The same already holds if both lose their last frames.
+  before it has saved the commit index, and the other in syncs that no node had recorded. The same already holds if both lose their last syncs.
+  No replica has the commit then, and the state equals that of one disk fault in an uncommitted entry. `TestCommitThatBothHoldersLostIsReported` is an expected failure.
 - **Open:** beside an absent voter, the range waits. `node declare-lost` does not count as its answer, because stores also declare themselves
   lost, and the two detected faults would then lose a commit silently (`TestLostEntryIsKeptWhileItsOtherHolderIsAbsent`). The states are
   indistinguishable, so only a new command that accepts the loss could end the wait.
   `TestLostUncommittedEntryBlocksNoElectionBesideALostStore` is an expected failure.
 - **Tests:** `TestSalvagedLogReportsTheCommitThatOnlyItHolds`, whose three cases each failed in 3 of 3 runs without the reported end;
-  `TestFenceListsTheEndOfASalvagedLog`, `TestLostEntryIsFetchedFromBeyondAPeersCommitIndex`, `TestLostUncommittedEntryBlocksNoElection`, and those of
+  `TestFenceListsTheEndOfASalvagedLog`, `TestLostEntryIsFetchedFromBeyondAPeersCommitIndex`, `TestLostUncommittedEntryBlocksNoElection`,
+  `TestDeclaringADamagedStoreLostGivesUpItsLostCommit`, and those of
   `internal/multiraft/uncommitted_loss_test.go`.

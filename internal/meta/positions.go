@@ -28,6 +28,8 @@ type diskCheck struct {
 	askedStoreIDs      sync.Map // Its keys are the stores to which askStores has a call in progress.
 	registeredStoreIDs sync.Map // Its keys are the stores that were registered when they answered.
 	startAnswers       sync.Map // Maps a store's id to false during a call, and to true once it has saved this incarnation.
+	// See isStartWitnessed.
+	isTermSkipRequested, isTermSkipSynced atomic.Bool
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
 	// unverifiedStarts holds the position of the log at each start since the witnesses last found it current, oldest first.

@@ -8,15 +8,21 @@ import (
 )
 
 // The witnesses cover acknowledged entries, but not votes. A member that continues without an absent voter therefore skips
-// terms. If its disk lost that too, it would skip to the same term again, so the witnesses first save the position of its
-// new incarnation. They then detect every image from before this start.
+// terms. If its disk lost that too, it would skip to the same term again, so the witnesses save its position after the skip
+// before it votes. They then detect every image without the skip.
 
 // isStartWitnessed reports whether enough witnesses have saved the current incarnation, and asks the others in the background.
 func (m *member) isStartWitnessed() bool {
+	if m.isStarted.Load() && !m.diskCheck.isTermSkipRequested.Swap(true) {
+		m.host.StartGoroutine(func() {
+			group := m.machine.group.Load()
+			m.diskCheck.isTermSkipSynced.Store(group == nil || group.SyncTermSkip(m.ctx) == nil)
+		})
+	}
 	newest := m.getNewestState()
 	for _, nodeID := range newest.ListWitnesses() {
 		// The new position could hide the record of a store that has not compared it with the log.
-		if !m.isStarted.Load() || !m.isConfirmedByStore(nodeID) {
+		if !m.diskCheck.isTermSkipSynced.Load() || !m.isConfirmedByStore(nodeID) {
 			continue
 		}
 		if _, isAsked := m.diskCheck.startAnswers.LoadOrStore(nodeID, false); isAsked {
@@ -38,9 +44,9 @@ func (m *member) isStartWitnessed() bool {
 	return newest.HasIntactWitnesses(hasSaved, hasSaved) || len(savedIDs) > 0 && newest.ListMissingWitnesses(savedIDs) == nil
 }
 
-// listStartPositions returns the member's position once it has raised its incarnation, and otherwise none.
+// listStartPositions returns the member's position once it has skipped terms, and otherwise none.
 func (m *member) listStartPositions() []*pb.LogPosition {
-	if !m.isStarted.Load() {
+	if !m.diskCheck.isTermSkipSynced.Load() {
 		return nil
 	}
 	return []*pb.LogPosition{m.host.GetPosition()}

@@ -140,12 +140,12 @@ func (p peerLogs) needsReplica(final *pb.FinalLog) bool {
 	})
 }
 
-// lacksEntries reports whether no log is as recent as final. Only the node's newest disk may then have a commit, and it can
+// lacksEntries reports whether no complete log is as recent as final. Only the node's newest disk may then have a commit, and it can
 // resume the id only if no other disk has.
 func (p peerLogs) lacksEntries(final *pb.FinalLog) bool {
 	finalEnd := &pb.RaftLogEnd{Term: final.LastTerm, Index: final.LastIndex}
 	return final.LastIndex > 0 && !slices.ContainsFunc(p.ends[final.GroupId], func(end *pb.RaftLogEnd) bool {
-		return !isLogEndAfter(finalEnd, end.Term, end.Index)
+		return !end.IsLost && !isLogEndAfter(finalEnd, end.Term, end.Index)
 	})
 }
 

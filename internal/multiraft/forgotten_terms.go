@@ -1,6 +1,10 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // An old disk has forgotten votes. A voter that has not answered since the restart may have led with one of them, so no
 // other leader may get the same term or an earlier one: that voter's entries would replace its commits.
@@ -40,11 +44,32 @@ func (g *Group) summarizeAnswers(voters *voterSet) (unansweredMask, reportedTerm
 // collecting votes in a term that no other has seen. With Config.DiscardsConflicts it may also have led, because the evidence
 // that replaces its answer covers acknowledged entries, but not votes.
 func (g *Group) skipForgottenTerms() {
+	if !g.election.hasSkippedTerms && !g.isSuspended(g.voters) {
+		g.skipUnansweredTerms()
+	}
+}
+
+// SyncTermSkip returns once the replica has durably skipped the terms of the voters that have not answered, even if it is
+// still suspended.
+func (g *Group) SyncTermSkip(ctx context.Context) error {
+	if _, err := callOnLoop(ctx, g.loop, func() (struct{}, error) {
+		if !g.isRemoved {
+			g.skipUnansweredTerms()
+			g.waitForSync()
+		}
+		return struct{}{}, nil
+	}); err != nil {
+		return err
+	}
+	return g.host.waitForAppendSyncs()
+}
+
+func (g *Group) skipUnansweredTerms() {
 	if g.election.hasSkippedTerms || g.voters.selfMask == 0 {
 		return
 	}
 	unansweredMask, reportedTerm := g.summarizeAnswers(g.voters)
-	if unansweredMask == 0 || g.isSuspended(g.voters) {
+	if unansweredMask == 0 {
 		return
 	}
 	g.handleReady()

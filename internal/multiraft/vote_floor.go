@@ -13,8 +13,8 @@ import (
 // leader of an earlier term.
 
 func (h *Host) listLogEnds() (ends []*pb.RaftLogEnd) {
-	h.log.VisitLogEnds(func(groupID, replicaID, term, index uint64) {
-		ends = append(ends, &pb.RaftLogEnd{GroupId: groupID, ReplicaId: replicaID, Term: term, Index: index})
+	h.log.VisitLogEnds(func(groupID, replicaID, term, index uint64, isLost bool) {
+		ends = append(ends, &pb.RaftLogEnd{GroupId: groupID, ReplicaId: replicaID, Term: term, Index: index, IsLost: isLost})
 	})
 	return ends
 }

@@ -248,14 +248,16 @@ func (l *Log) ListGroups() []uint64 {
 	return groupIDs
 }
 
-// VisitLogEnds passes the last entry of each replica to visit, which must not call the log. Any goroutine may call it.
-func (l *Log) VisitLogEnds(visit func(groupID, replicaID, term, index uint64)) {
+// VisitLogEnds passes the last entry of each replica to visit, which must not call the log. isLost means that only a
+// detached log has that end. Any goroutine may call it.
+func (l *Log) VisitLogEnds(visit func(groupID, replicaID, term, index uint64, isLost bool)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for groupID, g := range l.groups {
 		if g.state.replicaID != 0 {
 			term, index := g.getReportedEnd()
-			visit(groupID, g.state.replicaID, term, index)
+			lastTerm, lastIndex := g.GetEnd()
+			visit(groupID, g.state.replicaID, term, index, term != lastTerm || index != lastIndex)
 		}
 	}
 }

@@ -302,7 +302,8 @@ type RaftLogEnd struct {
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	CampaignTerm  uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
 	CurrentTerm   uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
-	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"` // The last that the replica has applied. A fence omits it.
+	IsLost        bool                   `protobuf:"varint,21,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"` // The replica has lost entries up to this end.
+	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`         // The last that the replica has applied. A fence omits it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *RaftLogEnd) GetCurrentTerm() uint64 {
 		return x.CurrentTerm
 	}
 	return 0
+}
+
+func (x *RaftLogEnd) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 func (x *RaftLogEnd) GetMembership() *Membership {
@@ -673,7 +681,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
 	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xf3\x01\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\x8c\x02\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
@@ -682,7 +690,8 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12#\n" +
 	"\rcampaign_term\x18\x05 \x01(\x04R\fcampaignTerm\x12!\n" +
-	"\fcurrent_term\x18\x14 \x01(\x04R\vcurrentTerm\x129\n" +
+	"\fcurrent_term\x18\x14 \x01(\x04R\vcurrentTerm\x12\x17\n" +
+	"\ais_lost\x18\x15 \x01(\bR\x06isLost\x129\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
 	"membership\"\xf2\x01\n" +

@@ -110,6 +110,7 @@ func (m *RaftLogEnd) CloneVT() *RaftLogEnd {
 	r.Index = m.Index
 	r.CampaignTerm = m.CampaignTerm
 	r.CurrentTerm = m.CurrentTerm
+	r.IsLost = m.IsLost
 	r.Membership = m.Membership.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -345,6 +346,9 @@ func (this *RaftLogEnd) EqualVT(that *RaftLogEnd) bool {
 		return false
 	}
 	if this.CurrentTerm != that.CurrentTerm {
+		return false
+	}
+	if this.IsLost != that.IsLost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -786,6 +790,18 @@ func (m *RaftLogEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLost {
+		i--
+		if m.IsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.CurrentTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentTerm))
 		i--
@@ -1192,6 +1208,9 @@ func (m *RaftLogEnd) SizeVT() (n int) {
 	}
 	if m.CurrentTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentTerm))
+	}
+	if m.IsLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2143,6 +2162,26 @@ func (m *RaftLogEnd) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3560,6 +3599,26 @@ func (m *RaftLogEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

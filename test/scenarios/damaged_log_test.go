@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -212,6 +213,65 @@ func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
 		s.Require(errors.Join(lost.Start(), checkKeyIsReadable(s, "a", "old")))
 	})
 	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", violation)
+}
+
+// The leader loses its last syncs before any node has recorded them. The follower has not learnt of the commit, so it takes its
+// damaged entry for an uncommitted one.
+func TestCommitThatBothHoldersLostIsReported(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		leader, follower, lagging := findReplicaStores(s)
+		lagging.Kill()
+		transaction := s.BeginTransaction("a", "new", 3*time.Second).LockKeys("a")
+		time.Sleep(2 * time.Second)
+		var frameCount atomic.Int32
+		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+			isForFollower := from == leader.Name && to == follower.Name && frame.Method == transport.FirstRaftMethod
+			return simnet.Action{Drop: isForFollower && frameCount.Add(1) > 1 || frame.Method == transport.MethodStoreHeartbeat}
+		})
+		time.Sleep(10 * time.Millisecond)
+		restoreDisk := copyDisks(leader)
+		_, err := transaction.CommitPrimary(s.GetTimestamp())
+		s.Require(err)
+		restoreDisk()
+		time.Sleep(10 * time.Millisecond)
+		follower.Kill()
+		s.Network.SetFilter(nil)
+		damageLastFrame(s, follower)
+		s.RestartNodes(leader, follower, lagging)
+		if checkKeyIsReadable(s, "a", "old") == nil {
+			violation = errors.New(`key "a" has its previous value: expected the range to be unavailable`)
+		}
+		requireSalvageWithoutRetirement(s)
+	})
+	knownbug.ExpectFailure(t, "a commit is lost silently after disk faults on both of its holders", violation)
+}
+
+// Both holders lose the commit. The leader's log records it, so only the operator can give it up.
+func TestDeclaringADamagedStoreLostGivesUpItsLostCommit(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		damaged, rolledBack, lagging := findReplicaStores(s)
+		lagging.Kill()
+		time.Sleep(2 * time.Second)
+		dropHeartbeats(s)
+		time.Sleep(10 * time.Millisecond)
+		restoreDisk := copyDisks(rolledBack)
+		value := setRandomValue(s, "a")
+		s.ExpectValues("old", "a")
+		restoreDisk()
+		damaged.Kill()
+		s.Network.SetFilter(nil)
+		flipBitInFiles(s, damaged, ".wal", value)
+		s.RestartNodes(damaged, rolledBack, lagging)
+		requireUnavailableKey(s, "a")
+		damagedID := s.FindNodeID(damaged)
+		s.Require(damaged.Stop())
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, damagedID) }))
+		s.Require(errors.Join(checkKeyIsReadable(s, "a", "old"), damaged.Start()))
+		requireSalvageWithoutRetirement(s)
+	})
 }
 
 func TestStoresWithoutALogRetireOnlyOnceTheirRangesHaveAQuorum(t *testing.T) {

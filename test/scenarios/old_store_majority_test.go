@@ -167,3 +167,25 @@ func TestRangeSurvivesOldDisksOnTwoStoresWhoseOtherRangesWereRepaired(t *testing
 		s.Require(checkKeyIsReadable(s, "a", "new"))
 	})
 }
+
+// A resumed old disk would make the newest one, which has the only intact copy of the commit, count as old.
+func TestOldDiskDoesNotResumeBesideAStoreThatHasLostTheEntryToo(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		damaged, rolledBack, lagging := findReplicaStores(s)
+		restoreOldDisk := copyDisks(rolledBack)
+		lagging.Kill()
+		value := setRandomValue(s, "a")
+		time.Sleep(2 * time.Second)
+		s.Require(errors.Join(rolledBack.Stop(), damaged.Stop()))
+		restoreNewestDisk := copyDisks(rolledBack)
+		flipBitInFiles(s, damaged, ".wal", value)
+		damageFiles(s, damaged, ".sst", fileDamage{})
+		restoreOldDisk()
+		s.RestartNodes(damaged, rolledBack)
+		time.Sleep(10 * time.Second)
+		restoreNewestDisk()
+		s.RestartNodes(rolledBack, lagging)
+		s.Require(checkKeyIsReadable(s, "a", string(value)))
+	})
+}

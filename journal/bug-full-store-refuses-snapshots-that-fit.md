@@ -7,5 +7,6 @@
   - A full follower refused the snapshot of a compressible range for good, because it compared the uncompressed size with disk bytes.
 - **Fix:** a quarantined span counts with its size in the tables, and is compacted after the installation. A snapshot is assumed to compress like the
   local replica. The estimate only avoids useless transfers: each write of a staged table checks the disk.
-- **Cost:** reads of index blocks for each snapshot that a full store is offered; not measured.
+- **Cost:** reads of index blocks for each snapshot that a full store is offered; not measured. A snapshot that compresses worse than estimated
+  takes space as a compaction may, until its transfer fails and its tables are deleted.
 - **Tests:** `TestDeletesFreeAFullStoreWithAQuarantinedReplica`, `TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed`.

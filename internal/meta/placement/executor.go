@@ -63,7 +63,7 @@ type Executor struct {
 }
 
 type copyCall struct {
-	targetID           kv.NodeID
+	sourceID, targetID kv.NodeID
 	startTime, endTime time.Time
 }
 
@@ -141,12 +141,18 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 	return len(cluster.InFlight) > 0 || len(scatters) > 0
 }
 
-// excludeStalledTargets clears AcceptsReplicas of the targets of stalled copies. The caller holds mutex.
+// excludeStalledTargets clears AcceptsReplicas of the targets of stalled copies, unless a fault of the source explains
+// the stall. The caller holds mutex.
 func (e *Executor) excludeStalledTargets(cluster *Cluster) {
-	isStalled := map[kv.NodeID]bool{}
+	isStalled, isReplicating := map[kv.NodeID]bool{}, map[kv.NodeID]bool{}
+	for _, store := range cluster.Stores {
+		isReplicating[store.NodeID] = store.IsReplicating()
+	}
 	for call := range e.copyCalls {
 		endTime := cmp.Or(call.endTime, cluster.Now)
-		if endTime.Sub(call.startTime) >= stepTimeout && cluster.Now.Sub(endTime) < stalledTargetDelay {
+		if !isReplicating[call.sourceID] {
+			delete(e.copyCalls, call)
+		} else if endTime.Sub(call.startTime) >= stepTimeout && cluster.Now.Sub(endTime) < stalledTargetDelay {
 			isStalled[call.targetID] = true
 		} else if !call.endTime.IsZero() {
 			delete(e.copyCalls, call)
@@ -160,8 +166,8 @@ func (e *Executor) excludeStalledTargets(cluster *Cluster) {
 }
 
 // beginCopyCall records a call that adds a replica on targetID. A leader ends it within stepTimeout if the copy advances.
-func (e *Executor) beginCopyCall(targetID kv.NodeID) (endCall func()) {
-	call := &copyCall{targetID: targetID, startTime: time.Now()}
+func (e *Executor) beginCopyCall(sourceID, targetID kv.NodeID) (endCall func()) {
+	call := &copyCall{sourceID: sourceID, targetID: targetID, startTime: time.Now()}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.copyCalls[call] = struct{}{}
@@ -231,7 +237,7 @@ func (e *Executor) runAction(ctx context.Context, action Action) error {
 	for _, step := range action.Steps {
 		request := &pb.ChangeReplicasRequest{Key: key, AddNodeId: step.AddNodeID, RemoveNodeId: step.RemoveNodeID}
 		for {
-			endCall := e.beginCopyCall(step.AddNodeID)
+			endCall := e.beginCopyCall(leader, step.AddNodeID)
 			err := e.callLeader(ctx, key, &leader, transport.MethodChangeReplicas, request, copyTimeout)
 			if endCall(); err == nil {
 				break

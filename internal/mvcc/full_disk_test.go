@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/knownbug"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -27,10 +29,12 @@ type limitedFS struct {
 }
 
 func (l *limitedFS) getUsedSize() (size int64) {
-	names, _ := l.List("engine")
-	for _, name := range names {
-		if info, err := l.Stat(l.PathJoin("engine", name)); err == nil {
-			size += info.Size()
+	for _, directory := range []string{"engine", "engine/repair"} {
+		names, _ := l.List(directory)
+		for _, name := range names {
+			if info, err := l.Stat(l.PathJoin(directory, name)); err == nil {
+				size += info.Size()
+			}
 		}
 	}
 	return size
@@ -171,4 +175,35 @@ func TestOutputOfARunningFlushDoesNotCountAsUnwritten(t *testing.T) {
 		close(resumed)
 		requireNoError(t, <-flushed)
 	})
+}
+
+// A store serves nothing until the repair of every table that it has found damaged has succeeded.
+func TestRepairOfManyTablesFitsIntoTheReserve(t *testing.T) {
+	disk := &limitedFS{FS: vfs.NewMem()}
+	config := newConfig(disk)
+	config.ReserveSize = testReserveSize
+	engine, _, err := OpenEngine(config)
+	requireNoError(t, err)
+	value, random := make([]byte, testRowSize), rand.NewChaCha8([32]byte{})
+	for index := range 2 * testReserveSize / testRowSize {
+		_, _ = random.Read(value)
+		requireNoError(t, engine.writeRecord(fmt.Sprintf("a%06d\x00", index), value))
+	}
+	requireNoError(t, errors.Join(engine.Flush(), engine.Close()))
+	config.setDefaults()
+	_, tables, err := listLiveTables(config)
+	requireNoError(t, err)
+	for _, table := range tables {
+		path := disk.PathJoin(config.Directory, getTableName(&table))
+		content, err := readOptionalFile(disk, path)
+		requireNoError(t, err)
+		content[0] ^= 1
+		requireNoError(t, config.replaceFile(path, content))
+	}
+	disk.capacity.Store(disk.getUsedSize() + testReserveSize)
+	violation := RepairTables(config, ErrCorrupt, 0)
+	if !fsutil.IsOutOfSpace(violation) {
+		requireNoError(t, violation)
+	}
+	knownbug.ExpectFailure(t, "the repair of many damaged tables does not fit on a full disk", violation)
 }

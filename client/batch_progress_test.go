@@ -138,6 +138,7 @@ func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
 	const batchCount, keyCount, walletCount, timeout = 1500, 16, 1000, 200 * time.Millisecond
 	runWithDefaults(t, func(f *fixture) {
 		var batches errgroup.Group
+		var commitCount atomic.Int64
 		for index := range batchCount {
 			keys := [][]byte{fmt.Append(nil, "a/payer", index)}
 			for _, walletIndex := range rand.Perm(walletCount)[:keyCount] {
@@ -148,12 +149,17 @@ func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
 				if errors.Is(err, client.ErrOverloaded) {
 					return err
 				}
-				if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				if err == nil {
+					commitCount.Add(1)
+				} else if !errors.Is(err, context.DeadlineExceeded) {
 					f.Errorf("err=%v: expected a commit or a timeout", err)
 				}
 				return nil
 			})
 		}
 		f.requireSuccess(batches.Wait())
+		if count := commitCount.Load(); count < batchCount/2 {
+			f.Fatalf("commit_count=%d: expected at least %d", count, batchCount/2)
+		}
 	})
 }

@@ -95,7 +95,7 @@ func (h *home) dropUnusedClaim(c *claim, d *departure) {
 }
 
 // redirectPolicy lists the answers, other than a wait, that a request for a busy key accepts.
-type redirectPolicy struct{ mayRedirect, mayReportOverlap bool }
+type redirectPolicy struct{ mayRedirect, mayReportOverlap, skipsBusyKeys bool }
 
 // reserveExchange holds a request, its response and the arrays of their repeated fields in one allocation.
 type reserveExchange struct {
@@ -120,7 +120,7 @@ func (h *home) newExchange(priority kv.Timestamp, policy redirectPolicy) *reserv
 	exchange := h.spares.exchanges.Get()
 	exchange.request = pb.ReserveKeysRequest{
 		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash),
-		MayRedirect: policy.mayRedirect, MayReportOverlap: policy.mayReportOverlap,
+		MayRedirect: policy.mayRedirect, MayReportOverlap: policy.mayReportOverlap, SkipsBusyKeys: policy.skipsBusyKeys,
 		TtlMs: uint32(h.getReservationTTL().Milliseconds()),
 	}
 	exchange.request.Keys, exchange.response.Keys = exchange.keys[:0], exchange.reads[:0]
@@ -131,7 +131,7 @@ func (h *home) newExchange(priority kv.Timestamp, policy redirectPolicy) *reserv
 // parallel round of requests. Only a request for a single claim or a bulk request waits, since a home cannot yield the
 // keys of a request in flight. It reorders claims.
 func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, policy redirectPolicy) {
-	localCount, skipsBusyKeys := 0, len(claims) > 1 && !claims[0].isInBulkRequest
+	localCount := 0
 	for index, c := range claims {
 		if h.Host.IsLeader(c.key) {
 			claims[index], claims[localCount] = claims[localCount], c
@@ -141,7 +141,6 @@ func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, policy redire
 	prepareExchange := func(claims []*claim) *reserveExchange {
 		slices.SortFunc(claims, func(a, b *claim) int { return bytes.Compare(a.key, b.key) })
 		exchange := h.newExchange(priority, policy)
-		exchange.request.SkipsBusyKeys = skipsBusyKeys
 		for _, c := range claims {
 			exchange.request.Keys = append(exchange.request.Keys, c.key)
 		}
@@ -275,7 +274,8 @@ func (h *home) refetchClaim(c *claim) {
 	for _, m := range h.members {
 		isRestrictive := policy.mayRedirect && !m.request.MayRedirect || policy.mayReportOverlap && !m.request.MayReportOverlap
 		if isRestrictive && !m.hasLeft && slices.Contains(m.claims, c) {
-			policy = redirectPolicy{policy.mayRedirect && m.request.MayRedirect, policy.mayReportOverlap && m.request.MayReportOverlap}
+			policy.mayRedirect = policy.mayRedirect && m.request.MayRedirect
+			policy.mayReportOverlap = policy.mayReportOverlap && m.request.MayReportOverlap
 		}
 	}
 	c.state, c.priority, c.isInBulkRequest = claimFetching, priority, false

@@ -165,7 +165,7 @@ func (e *Executor) runAttempt(m *member) error {
 		// commit timestamp, which another request in flight would delay.
 		e.Meta.StartPrefetch()
 	}
-	h.fetchClaims(unread, m.claimPriority, redirectPolicy{m.request.MayRedirect, m.request.MayReportOverlap})
+	h.fetchClaims(unread, m.claimPriority, m.claimPolicy)
 	for <-m.signals == signalLead {
 		h.runGroup(m)
 	}

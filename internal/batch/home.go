@@ -104,6 +104,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 		}
 		m.claims = append(m.claims, c)
 	}
+	m.claimPolicy = redirectPolicy{m.request.MayRedirect, m.request.MayReportOverlap, len(unread) > 1 && !m.usesBulkRequests()}
 	h.maxClaimCount = max(h.maxClaimCount, len(h.claims))
 	switch {
 	case !h.mayJoinGroup(m):

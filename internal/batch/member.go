@@ -36,9 +36,10 @@ type member struct {
 	deadline     time.Time
 	signals      chan signal
 
-	claims              []*claim     // For each of Keys. Nil for the home key.
-	claimPriority       kv.Timestamp // Of the claims that the attempt requests when it joins its home.
-	isQueued            bool         // The home had other members when the attempt began.
+	claims              []*claim       // For each of Keys. Nil for the home key.
+	claimPriority       kv.Timestamp   // Of the claims that the attempt requests when it joins its home.
+	claimPolicy         redirectPolicy // Of the same request.
+	isQueued            bool           // The home had other members when the attempt began.
 	isInGroup           bool
 	isBeingResolved     bool // A resolution of the id was in progress when the group was collected.
 	hasLeft             bool

@@ -209,7 +209,10 @@ func (m *member) askStores() {
 		}
 		m.host.StartGoroutine(func() {
 			defer m.diskCheck.askedStoreIDs.Delete(nodeID)
-			_ = m.exchangePositions(m.ctx, newest.GetNode(nodeID), nil) // The next askStores repeats a failed call.
+			if m.exchangePositions(m.ctx, newest.GetNode(nodeID), nil) != nil { // The next askStores repeats the call.
+				proxyIDs := slices.DeleteFunc(newest.ListWitnesses(), func(id kv.NodeID) bool { return !m.isConfirmedByRegisteredStore(id) })
+				m.offerProxies(nodeID, proxyIDs[:newest.GetWitnessQuorum(len(proxyIDs))])
+			}
 		})
 	}
 }

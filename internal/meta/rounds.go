@@ -121,11 +121,11 @@ func (l *leader) callStore(
 	return l.server.pool.GetPeer(record.Address, transport.LaneBulk).Call(ctx, method, request, &pb.Empty{}, 0)
 }
 
-func (l *leader) offerProxies(nodeID kv.NodeID, proxyIDs []kv.NodeID) {
-	current := l.getState()
+func (m *member) offerProxies(nodeID kv.NodeID, proxyIDs []kv.NodeID) {
+	current := m.getNewestState()
 	for _, proxyID := range proxyIDs {
 		if proxy := current.GetNode(proxyID); proxy != nil {
-			l.server.pool.OfferProxy(current.GetNode(nodeID).GetAddress(), proxy.Address)
+			m.server.pool.OfferProxy(current.GetNode(nodeID).GetAddress(), proxy.Address)
 		}
 	}
 }

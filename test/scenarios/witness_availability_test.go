@@ -221,6 +221,20 @@ func TestMetaRecoversFromPowerLossWithoutAMemberAndADownStore(t *testing.T) {
 	knownbug.ExpectFailure(t, "a store that was down before a power loss is still a witness", violation)
 }
 
+func TestMachineRestartsBesideAStoreThatIsCutOffFromMeta(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		members, stores := s.ListMetaMembers(), s.ListStores()
+		members[0].Kill()
+		time.Sleep(3 * time.Second)
+		s.Network.PartitionHosts(listHostNames(members), []string{stores[2].Name})
+		time.Sleep(3 * time.Second)
+		s.RestartNodes(members[1], stores[1])
+		s.Require(s.WriteValues(s.WithTimeout(8*time.Second), "new", "a"))
+		s.Require(members[0].Start())
+	})
+}
+
 // isPositionQuery reports whether frame asks a store for its record of the members' positions, with none to save.
 func isPositionQuery(frame simnet.FrameInfo) bool {
 	request := &pb.MetaPositionsRequest{}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -134,10 +135,12 @@ func (p peerLogs) needsReplica(final *pb.FinalLog) bool {
 		}
 		return runningCount > len(voters)/2
 	}
-	return final.ReplicaId != 0 && !slices.ContainsFunc(ends, func(end *pb.RaftLogEnd) bool {
-		outgoing := end.Membership.GetOutgoingVoters()
-		return hasMajority(end.Membership.GetVoters()) && (len(outgoing) == 0 || hasMajority(outgoing))
-	})
+	// A replica that has missed its removal still reports a former membership.
+	newest := slices.MaxFunc(p.ends[final.GroupId], func(a, b *pb.RaftLogEnd) int {
+		return cmp.Compare(a.Membership.GetVersion(), b.Membership.GetVersion())
+	}).Membership
+	outgoing := newest.GetOutgoingVoters()
+	return final.ReplicaId != 0 && (!hasMajority(newest.GetVoters()) || len(outgoing) > 0 && !hasMajority(outgoing))
 }
 
 // lacksEntries reports whether no complete log is as recent as final. Only the node's newest disk may then have a commit, and it can

@@ -189,3 +189,24 @@ func TestOldDiskDoesNotResumeBesideAStoreThatHasLostTheEntryToo(t *testing.T) {
 		s.Require(checkKeyIsReadable(s, "a", string(value)))
 	})
 }
+
+// The store that was down during the move reports the former membership, of which a majority runs.
+func TestRangeSurvivesOldDisksOnTwoStoresBesideARemovedReplica(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		time.Sleep(10 * time.Second) // Balancing ends.
+		replicas := s.ListReplicaStores("a")
+		followers := scenario.ExcludeNodes(replicas, s.FindLeader("a"))
+		follower, removed, added := followers[0], followers[1], scenario.ExcludeNodes(s.ListStores(), replicas...)[0]
+		removedID, addedID := s.FindNodeID(removed), s.FindNodeID(added)
+		s.Require(removed.Stop())
+		s.Require(s.MoveReplica(s.Context, []byte("a"), removedID, addedID))
+		restoreOldDisks := copyDisks(follower, added)
+		s.SetValues("new", "a")
+		time.Sleep(time.Second)
+		s.Require(errors.Join(follower.Stop(), added.Stop()))
+		restoreOldDisks()
+		s.RestartNodes(removed, follower, added)
+		s.Require(checkKeyIsReadable(s, "a", "new"))
+	})
+}

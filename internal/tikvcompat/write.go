@@ -21,6 +21,7 @@ import (
 // Bounds on the time for which a lock outlives its last prewrite or heartbeat.
 const (
 	minimumLockTTL = 100 * time.Millisecond
+	baseLockTTL    = 3 * time.Second         // The least that client-go adds to the age of a transaction.
 	usualLockTTL   = 3500 * time.Millisecond // Above what client-go adds to the age of a small transaction.
 	uploadLockTTL  = 20 * time.Second        // What client-go's own heartbeats add.
 	maximumLockTTL = 2 * time.Minute
@@ -98,10 +99,13 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}
 }
 
-// keepUploadAlive takes a prewrite for a heartbeat, and returns lockTTL, lengthened for a slow transaction. client-go sends
+// keepUploadAlive takes a prewrite for a heartbeat, and returns lockTTL, lengthened for a slow upload. client-go sends
 // no heartbeat below 32 MiB, because TiKV rolls an expired lock back only if a request meets it.
 func (s *storeService) keepUploadAlive(ctx context.Context, request *kvrpcpb.PrewriteRequest, lockTTL time.Duration) time.Duration {
-	lockTTL = max(lockTTL, min(s.getTransactionAge(request.StartVersion), uploadLockTTL))
+	age := s.getTransactionAge(request.StartVersion)
+	// request.LockTtl is the age at the start of the upload plus at least baseLockTTL, so this is a lower bound.
+	uploadDuration := age + baseLockTTL - time.Duration(min(request.LockTtl, uint64((age+baseLockTTL).Milliseconds())))*time.Millisecond
+	lockTTL = max(lockTTL, min(uploadDuration, uploadLockTTL))
 	ctx, cancel := context.WithTimeout(ctx, epochTimeout)
 	defer cancel()
 	_ = s.sendKeepAlive(ctx, request.PrimaryLock, request.StartVersion, kv.ConvertToMilliseconds(lockTTL)) // It may have no lock yet.

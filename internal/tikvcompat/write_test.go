@@ -24,7 +24,14 @@ func startService(t *testing.T, cluster *testcluster.Cluster, requestTimeout tim
 	}
 }
 
-func TestLockOfAnOldTransactionExpiresOnAnIdleFrontEnd(t *testing.T) {
+func TestLockOfAnOldTransactionExpiresOnAnIdleFrontEnd(t *testing.T) { checkOldLockExpiry(t, 0) }
+
+func TestLargeLockOfAnOldTransactionExpiresOnTime(t *testing.T) {
+	checkOldLockExpiry(t, fullPrewriteSize)
+}
+
+// checkOldLockExpiry prewrites valueSize bytes for a transaction that has been idle, and measures the wait of a writer.
+func checkOldLockExpiry(t *testing.T, valueSize int) {
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const age, ttl = 30 * time.Second, 3 * time.Second
 		service, key := startService(t, cluster, time.Second), []byte("a")
@@ -36,7 +43,7 @@ func TestLockOfAnOldTransactionExpiresOnAnIdleFrontEnd(t *testing.T) {
 		time.Sleep(age)
 		if response := service.prewriteKeys(t.Context(), &kvrpcpb.PrewriteRequest{
 			StartVersion: startTS, PrimaryLock: key, LockTtl: uint64((age + ttl).Milliseconds()),
-			Mutations: []*kvrpcpb.Mutation{{Key: key}},
+			Mutations: []*kvrpcpb.Mutation{{Key: key, Value: make([]byte, valueSize)}},
 		}); response.Size() > 0 {
 			t.Fatal(response)
 		}

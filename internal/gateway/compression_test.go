@@ -5,6 +5,7 @@ import (
 	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/knownbug"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -182,4 +184,18 @@ func TestUnreadableRequestKeepsOtherTransactionsOpen(t *testing.T) {
 		}
 		requireSuccess(t, h.commitWithMutations(unrelated.TransactionId))
 	})
+}
+
+// The gateway cannot read the transaction id in an encoding that it does not know.
+func TestRequestInAPrivateEncodingRollsBackItsTransaction(t *testing.T) {
+	var violation error
+	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
+		id := h.beginWithMutations(newSetMutation("debit", "1")).TransactionId
+		body := fmt.Appendf(nil, `{"transactionId": %q}`, id)
+		h.postEncoded(strings.NewReader(hex.EncodeToString(body)), "hex", "")
+		if h.commitWithMutations(id) == nil {
+			violation = errors.New("the transaction committed after a refused BufferMutations")
+		}
+	})
+	knownbug.ExpectFailure(t, "a request in a private encoding leaves its transaction open", violation)
 }

@@ -349,6 +349,19 @@ func (c *confirmer) expireRounds(p *peer, work *confirmWork) {
 				c.askRemainingVoters(question.request)
 			}
 		}
+		if round.isOverdue {
+			round.failDeposedRequests(work)
+		}
+	}
+}
+
+// failDeposedRequests ends the requests whose replica has stopped leading, so that their callers turn to its successor.
+func (r *confirmRound) failDeposedRequests(work *confirmWork) {
+	for _, question := range r.questions {
+		request := question.request
+		if view := request.group.view.Load(); !view.IsServing || view.Term != request.view.Term {
+			request.markFinished(work)
+		}
 	}
 }
 

@@ -129,3 +129,18 @@ func TestConfirmationNeedsBothMajoritiesOfAJointMembership(t *testing.T) {
 		}
 	})
 }
+
+func TestConfirmationEndsWithTheLeadership(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		c.network.SetFilter(func(_, _ string, info simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: info.Method == methodConfirmReply}
+		})
+		start, result := time.Now(), leader.startConfirmation(InitialTerm+1)
+		checkNoError(t, leader.group.TransferLeadership(t.Context(), 2))
+		checkErrorIs(t, <-result, ErrNotLeader)
+		if latency := time.Since(start); latency > confirmTimeout/2 {
+			t.Errorf("latency=%v of the refusal: expected at most %v", latency, confirmTimeout/2)
+		}
+	})
+}

@@ -17,5 +17,4 @@
   Most of those payouts miss 10 s with either limit, as they did before wound-wait.
 - **Cost:** overlapping batches of over 64 keys lose the gain of wound-wait. 16 callers commit about 6/s with 100 of 200 keys; under
   wound-wait they reached 21 to 50/s with 125 of 250.
-  They now meet at [an overlap home](bug-batches-exhaust-the-wait-limit.md).
 - **Test:** `TestOverlappingLargeBatchesSendNoRequestPerKey`.

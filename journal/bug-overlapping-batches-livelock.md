@@ -28,7 +28,7 @@
     900/s after a slow start of up to 4 s; if the callers retry without any pause, far fewer, and none in some seconds. Admitting the first
     waiters of each key beyond the limit gained nothing.
 - **Not taken:** one common home for all batches with three hot keys. A prototype reached 6,300/s in the first row, but it depends on the ranks,
-  so it does not cover a cold start. It was [added later](bug-batches-exhaust-the-wait-limit.md), on top of wound-wait.
+  so it does not cover a cold start.
 - **Remaining:** a reservation can still expire while its batch waits. In virtual time, 8 to 39% of such groups aborted and retried, with their age.
   See also [large batches](bug-large-batches-send-a-request-per-key.md), [transactions](bug-batches-and-transactions-wait-in-cycles.md)
   and [the wait limit](bug-batches-exhaust-the-wait-limit.md).

@@ -1,6 +1,6 @@
 # A short stall made a client refuse calls with distant deadlines
 
-- **Found by:** model-run loads of [overlapping batches](bug-batches-exhaust-the-wait-limit.md), on real processes.
+- **Found by:** model-run loads of [overlapping batches](bug-batches-exhaust-the-wait-limit.md), on real processes, with an attempted fix for those.
 - **Symptom:** 3,000 callers of two new clients start at once, with a deadline of 10 s. In some runs about 5,000 calls got `ErrOverloaded`
   from the client's queue, although no call took over 1.1 s.
 - **Cause:** a new client knows no earlier throughput. After 300 ms with a queue, it took the few calls that had finished for the

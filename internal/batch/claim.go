@@ -23,9 +23,8 @@ const (
 )
 
 var (
-	errRedirected  = errors.New("a contended key outranks the home key")
-	errOverlapping = errors.New("batches of other homes compete for the keys")
-	errKeyBusy     = kv.NewError(pb.Code_CODE_KEY_LOCKED, "older writers hold a key of the batch")
+	errRedirected = errors.New("a contended key outranks the home key")
+	errKeyBusy    = kv.NewError(pb.Code_CODE_KEY_LOCKED, "older writers hold a key of the batch")
 )
 
 type claimState uint8
@@ -55,7 +54,6 @@ type claim struct {
 	mustYieldIfBlocked bool         // An older transaction waits for it.
 	isInBulkRequest    bool         // A member with usesBulkRequests has sent the latest request.
 	wasBusy            bool         // The previous request skipped the key.
-	isContested        bool         // It did so while another home held or waited for the key.
 	wasGranted         bool         // A request was granted, and none has failed since.
 	isProtected        bool         // home.protectedMember needs the claim.
 }
@@ -94,9 +92,6 @@ func (h *home) dropUnusedClaim(c *claim, d *departure) {
 	}
 }
 
-// redirectPolicy lists the answers, other than a wait, that a request for a busy key accepts.
-type redirectPolicy struct{ mayRedirect, mayReportOverlap, skipsBusyKeys bool }
-
 // reserveExchange holds a request, its response and the arrays of their repeated fields in one allocation.
 type reserveExchange struct {
 	request  pb.ReserveKeysRequest
@@ -116,11 +111,10 @@ func (h *home) getReservationTTL() time.Duration {
 }
 
 // newExchange returns an exchange without keys, which the caller passes to releaseExchange.
-func (h *home) newExchange(priority kv.Timestamp, policy redirectPolicy) *reserveExchange {
+func (h *home) newExchange(priority kv.Timestamp, mayRedirect bool) *reserveExchange {
 	exchange := h.spares.exchanges.Get()
 	exchange.request = pb.ReserveKeysRequest{
-		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash),
-		MayRedirect: policy.mayRedirect, MayReportOverlap: policy.mayReportOverlap, SkipsBusyKeys: policy.skipsBusyKeys,
+		Owner: h.owner, Priority: priority, HomeKey: h.key, HomeRank: h.Ranks.GetRank(h.hash), MayRedirect: mayRedirect,
 		TtlMs: uint32(h.getReservationTTL().Milliseconds()),
 	}
 	exchange.request.Keys, exchange.response.Keys = exchange.keys[:0], exchange.reads[:0]
@@ -130,8 +124,8 @@ func (h *home) newExchange(priority kv.Timestamp, policy redirectPolicy) *reserv
 // fetchClaims reserves and reads claims, which are in claimFetching: local keys by a direct call, and the others in one
 // parallel round of requests. Only a request for a single claim or a bulk request waits, since a home cannot yield the
 // keys of a request in flight. It reorders claims.
-func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, policy redirectPolicy) {
-	localCount := 0
+func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, mayRedirect bool) {
+	localCount, skipsBusyKeys := 0, len(claims) > 1 && !claims[0].isInBulkRequest
 	for index, c := range claims {
 		if h.Host.IsLeader(c.key) {
 			claims[index], claims[localCount] = claims[localCount], c
@@ -140,7 +134,8 @@ func (h *home) fetchClaims(claims []*claim, priority kv.Timestamp, policy redire
 	}
 	prepareExchange := func(claims []*claim) *reserveExchange {
 		slices.SortFunc(claims, func(a, b *claim) int { return bytes.Compare(a.key, b.key) })
-		exchange := h.newExchange(priority, policy)
+		exchange := h.newExchange(priority, mayRedirect)
+		exchange.request.SkipsBusyKeys = skipsBusyKeys
 		for _, c := range claims {
 			exchange.request.Keys = append(exchange.request.Keys, c.key)
 		}
@@ -174,8 +169,6 @@ func checkReservation(response *pb.ReserveKeysResponse, keyCount int, err error)
 			len(response.Keys), keyCount)
 	case response.Status == pb.ReserveStatus_RESERVE_STATUS_REDIRECTED:
 		return errRedirected
-	case response.Status == pb.ReserveStatus_RESERVE_STATUS_OVERLAPPING:
-		return errOverlapping
 	case response.Status != pb.ReserveStatus_RESERVE_STATUS_GRANTED:
 		return errKeyBusy
 	}
@@ -189,21 +182,20 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 	var d departure
 	hasOlderMember := false // Than those for which the leader waits for the home key.
 	h.shard.mutex.Lock()
-	if hasRanks {
-		for index, c := range claims {
-			h.recordRead(c, response.Keys[index])
+	for index, c := range claims {
+		if hasRanks {
+			if c.read = response.Keys[index]; !c.wasBusy {
+				c.competingPriority = c.read.CompetingPriority
+			}
+			if c.rank, c.hasRank = c.read.Rank, true; c.rank > 0 {
+				h.Ranks.RecordPartner(h.hash, reservation.HashKey(c.key))
+			}
 		}
-		if slices.ContainsFunc(claims, func(c *claim) bool { return c.isContested }) {
-			h.redirectOverlappingMembers(&d) // Before acceptRead queues for their busy keys.
-		}
-	}
-	for _, c := range claims {
 		if err == nil {
 			h.acceptRead(c)
 			hasOlderMember = hasOlderMember || c.priority < h.homeClaim.priority
 		} else {
 			c.state, c.wasGranted, c.wasBusy, c.mustYield, c.mustYieldIfBlocked = claimUnread, false, false, false, false
-			c.isContested = false
 		}
 		h.dropUnusedClaim(c, &d)
 	}
@@ -213,15 +205,6 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 		h.setPriority(&h.homeClaim, h.getGroupPriority(h.homeClaim.priority))
 	}
 	h.advanceAndUnlock(&d)
-}
-
-func (h *home) recordRead(c *claim, read *pb.ReservedKey) {
-	if c.read, c.isContested = read, read.IsBusy && read.CompetingPriority != 0; !c.wasBusy {
-		c.competingPriority = read.CompetingPriority
-	}
-	if c.rank, c.hasRank = read.Rank, true; c.rank > 0 {
-		h.Ranks.RecordPartner(h.hash, reservation.HashKey(c.key))
-	}
 }
 
 // acceptRead makes c ready, or requests it again if its key was busy or has to be yielded.
@@ -241,16 +224,16 @@ func (h *home) acceptRead(c *claim) {
 func (h *home) failReaders(err error, d *departure) {
 	homeRank := h.Ranks.GetRank(h.hash)
 	for _, m := range h.members {
-		if m.isInGroup || m.hasLeft || !m.hasFailedClaim() {
+		if m.isInGroup || !m.hasFailedClaim() {
 			continue
 		}
-		switch isRedirected, isOverlapping := errors.Is(err, errRedirected), errors.Is(err, errOverlapping); {
-		case isRedirected && m.request.MayRedirect, isOverlapping && m.request.MayReportOverlap:
-			m.response.IsRedirected, m.response.IsOverlapping = true, isOverlapping
-		case isRedirected, isOverlapping:
-			m.retryCause = err
-		default:
+		switch {
+		case !errors.Is(err, errRedirected):
 			m.setFailure(err)
+		case m.request.MayRedirect:
+			m.response.IsRedirected = true
+		default:
+			m.retryCause = err
 		}
 		h.detachMember(m, homeRank, d)
 	}
@@ -270,16 +253,11 @@ func (m *member) hasFailedClaim() bool {
 // no chance of a redirect. At the wrong home they would hold one hot key while they wait for another.
 func (h *home) refetchClaim(c *claim) {
 	priority := h.getOldestPriority(c)
-	policy := redirectPolicy{mayRedirect: true, mayReportOverlap: true}
-	for _, m := range h.members {
-		isRestrictive := policy.mayRedirect && !m.request.MayRedirect || policy.mayReportOverlap && !m.request.MayReportOverlap
-		if isRestrictive && !m.hasLeft && slices.Contains(m.claims, c) {
-			policy.mayRedirect = policy.mayRedirect && m.request.MayRedirect
-			policy.mayReportOverlap = policy.mayReportOverlap && m.request.MayReportOverlap
-		}
-	}
+	mayRedirect := !slices.ContainsFunc(h.members, func(m *member) bool {
+		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
+	})
 	c.state, c.priority, c.isInBulkRequest = claimFetching, priority, false
-	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, policy) })
+	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, mayRedirect) })
 }
 
 // renewal is a local claim that a group has consumed and that further members need.
@@ -291,7 +269,7 @@ type renewal struct {
 // renewClaim reserves the key of r at once if it is free, so that its members join the very next group. Otherwise it
 // calls refetchClaim. The caller does not hold the mutex.
 func (h *home) renewClaim(r renewal) {
-	exchange := h.newExchange(r.priority, redirectPolicy{})
+	exchange := h.newExchange(r.priority, false)
 	defer h.spares.releaseExchange(exchange)
 	exchange.request.Keys = append(exchange.request.Keys, r.claim.key)
 	err := h.Host.ReserveKeys(h.noWaitContext, &exchange.request, &exchange.response)
@@ -304,11 +282,8 @@ func (h *home) renewClaim(r renewal) {
 	h.refetchClaim(r.claim)
 }
 
-// getOldestPriority returns the priority of the oldest member that uses c, or h.commonPriority if that is not 0.
+// getOldestPriority returns the priority of the oldest member that uses c.
 func (h *home) getOldestPriority(c *claim) kv.Timestamp {
-	if h.commonPriority != 0 {
-		return h.commonPriority
-	}
 	priority := ^kv.Timestamp(0)
 	for _, m := range h.members {
 		if !m.hasLeft && m.priority < priority && slices.Contains(m.claims, c) {

@@ -12,8 +12,6 @@
 //  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
 //     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
 //     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
-//  6. The choice of a home affects only progress. Batches that overlap in several keys share one (see overlap.go).
-//     A home is always in a range in which the batch has a key.
 package batch
 
 import (
@@ -165,7 +163,7 @@ func (e *Executor) runAttempt(m *member) error {
 		// commit timestamp, which another request in flight would delay.
 		e.Meta.StartPrefetch()
 	}
-	h.fetchClaims(unread, m.claimPriority, m.claimPolicy)
+	h.fetchClaims(unread, m.priority, m.request.MayRedirect)
 	for <-m.signals == signalLead {
 		h.runGroup(m)
 	}

@@ -46,9 +46,6 @@ type group struct {
 // runGroup commits the members that are ready. The caller is the goroutine of leader, which was ready when it was
 // appointed. Members may yield claims during the wait for the home key, so the group can lack leader, or be empty.
 func (h *home) runGroup(leader *member) {
-	if isOverlapHomeKey(h.key) {
-		h.waitForOtherMembers()
-	}
 	read, err := h.reserveHomeKey(leader)
 	g := h.collectGroup()
 	if err == nil {
@@ -75,7 +72,7 @@ func (h *home) runGroup(leader *member) {
 func (h *home) reserveHomeKey(leader *member) (*pb.ReservedKey, error) {
 	for {
 		priority, _ := h.getRequestedPriority(h.key)
-		exchange := h.newExchange(priority, redirectPolicy{})
+		exchange := h.newExchange(priority, false)
 		exchange.request.Keys = append(exchange.request.Keys, h.key)
 		err := h.Host.ReserveKeys(h.Host.GetCallContext(), &exchange.request, &exchange.response)
 		var read *pb.ReservedKey
@@ -303,7 +300,6 @@ func (g *group) finishGroup(err error) {
 	if err != nil {
 		g.detachUnreservedWriters(err, homeRank, &d)
 	}
-	g.updateCommonPriority()
 	var renewals []renewal
 	for index := 1; index < len(g.cells); index++ {
 		c := g.cells[index].claim

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,8 +52,6 @@ type home struct {
 	groupFinished chan struct{} // Created by a resolution that waits for the running group.
 	homeClaim     claim         // In claimFetching while the leader waits for the home key. It has only a key and a priority.
 
-	commonPriority kv.Timestamp // Of every claim of an overlap home, and 0 at other homes.
-
 	protectedMember *member // The member whose claims no younger member may consume, or nil.
 	protectionTimer *time.Timer
 }
@@ -78,25 +75,18 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	} else if !m.hasSharedHome() {
 		e.Ranks.RecordContention(hash)
 	}
-	m.isBehindOlderMember = m.isBehindOlderMember || isOverlapHomeKey(key) &&
-		slices.ContainsFunc(h.members, func(other *member) bool { return other.priority < m.priority })
 	m.isQueued, h.members = len(h.members) > 0, append(h.members, m)
 	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
-	if isOverlapHomeKey(key) && (len(h.members) == 1 || m.priority < h.commonPriority) {
-		h.setCommonPriority(m.priority)
-	}
-	m.claimPriority = cmp.Or(h.commonPriority, m.priority)
 	unread = m.inlineUnread[:0]
 	for index, planKey := range m.Keys {
 		var c *claim
 		if index != m.homeKeyIndex {
 			c = h.attachClaim(planKey.Key, m.needsReservation(index))
 			if c.state == claimUnread && c.readerCount > 0 {
-				c.state, c.priority, unread = claimFetching, m.claimPriority, append(unread, c)
+				c.state, c.priority, unread = claimFetching, m.priority, append(unread, c)
 				c.isInBulkRequest = m.usesBulkRequests()
-			} else if c.isRequested() && (m.claimPriority < c.priority || c.memberCount == 1) {
-				c.isInBulkRequest = c.isInBulkRequest && m.usesBulkRequests()
-				h.setPriority(c, m.claimPriority)
+			} else if c.isRequested() && (m.priority < c.priority || c.memberCount == 1) {
+				h.setPriority(c, m.priority)
 			}
 			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.keyIndexes[m.request.HomeIndex] {
 				e.Ranks.RecordContention(reservation.HashKey(c.key)) // A hot key stays hot while it shares a home.
@@ -104,7 +94,6 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 		}
 		m.claims = append(m.claims, c)
 	}
-	m.claimPolicy = redirectPolicy{m.request.MayRedirect, m.request.MayReportOverlap, len(unread) > 1 && !m.usesBulkRequests()}
 	h.maxClaimCount = max(h.maxClaimCount, len(h.claims))
 	switch {
 	case !h.mayJoinGroup(m):
@@ -175,7 +164,6 @@ func (h *home) detachMember(m *member, homeRank uint32, d *departure) {
 func (h *home) advanceAndUnlock(d *departure) {
 	if len(d.members) > 0 {
 		h.members = slices.DeleteFunc(h.members, func(m *member) bool { return m.hasLeft })
-		h.updateCommonPriority()
 	}
 	for _, c := range d.outdatedClaims {
 		if c.isRequested() && c.memberCount > 0 {

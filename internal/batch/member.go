@@ -36,10 +36,8 @@ type member struct {
 	deadline     time.Time
 	signals      chan signal
 
-	claims              []*claim       // For each of Keys. Nil for the home key.
-	claimPriority       kv.Timestamp   // Of the claims that the attempt requests when it joins its home.
-	claimPolicy         redirectPolicy // Of the same request.
-	isQueued            bool           // The home had other members when the attempt began.
+	claims              []*claim // For each of Keys. Nil for the home key.
+	isQueued            bool     // The home had other members when the attempt began.
 	isInGroup           bool
 	isBeingResolved     bool // A resolution of the id was in progress when the group was collected.
 	hasLeft             bool
@@ -48,7 +46,6 @@ type member struct {
 	reservesBlindWrites bool  // In this attempt.
 	hasLostToOthers     bool  // Other writers of its keys have ended an attempt.
 	isBehindOlderBatch  bool  // An attempt has met an older batch of another home.
-	isBehindOlderMember bool  // An attempt has met an older batch at an overlap home.
 	retryCause          error // Not nil if the attempt had no effect and another may succeed.
 
 	// A failed condition holds at failureTS if the keys of unvalidated have their values there.
@@ -103,17 +100,13 @@ func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) 
 
 func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCount }
 
-// usesBulkRequests is false after a loss at an overlap home. A request that its members share then needs the priority of the
-// oldest: with a younger one, it can wait for a transaction that waits for the home's other claims.
-func (m *member) usesBulkRequests() bool {
-	return len(m.Keys) > maxQueuedKeyCount && (!m.hasLostToOthers || !isOverlapHomeKey(m.request.SharedHomeKey))
-}
+func (m *member) usesBulkRequests() bool { return len(m.Keys) > maxQueuedKeyCount }
 
 // newTimeoutError leaves a large batch to its client once other writers have outrun it here in a repeated request. A
 // transaction can hold all of its reservations for as long as it needs. A batch behind older ones only awaits its turn,
 // unless it has over maxQueuedKeyCount keys.
 func (m *member) newTimeoutError(cause error) *pb.Error {
-	keepsWaiting := m.isBehindOlderBatch && !m.usesBulkRequests() || m.isBehindOlderMember
+	keepsWaiting := m.isBehindOlderBatch && !m.usesBulkRequests()
 	if m.isLarge() && m.hasLostToOthers && !keepsWaiting && m.request.Priority != 0 {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v",
 			m.request.BatchId, cause)

@@ -19,7 +19,7 @@ import (
 const maxBypassCount = 3
 
 // maxQueuedKeyCount bounds the keys for which one batch waits in separate requests. Each such key costs several messages
-// for each competing batch, so a larger batch waits in one request for each range, and usually sends no priority updates.
+// for each competing batch, so a larger batch waits in one request for each range, and sends no priority updates.
 const maxQueuedKeyCount = 64
 
 // RequestYield calls YieldClaim on the leader of request.HomeKey, in the background.

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/connection"
@@ -64,13 +63,12 @@ type Sender struct {
 	// HoldBatchID holds back GC at the id of an attempt whose outcome is being resolved. Set it before SendBatch.
 	HoldBatchID func(batchID kv.Timestamp) (releaseHold func())
 
-	connection        *connection.Connection
-	mutex             sync.RWMutex
-	hotKeys           map[reservation.KeyHash]hotKey
-	pruneTime         time.Time
-	overlapReportTime atomic.Pointer[time.Time] // Of the latest is_overlapping, or nil.
-	inFlight          inFlightCounts
-	isSharingForced   bool
+	connection      *connection.Connection
+	mutex           sync.RWMutex
+	hotKeys         map[reservation.KeyHash]hotKey
+	pruneTime       time.Time
+	inFlight        inFlightCounts
+	isSharingForced bool
 }
 
 // NewSender returns a Sender that knows no hot key.
@@ -87,17 +85,11 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 	backoff, gate := routing.NewBackoff(), s.connection.Router.NewRetryGate()
 	defer gate.Close()
 	var cause error
-	isOverlapping, mayShareHome := s.predictOverlap(request.Operations), true
 	for retryCount, redirectCount := 0, 0; ; response.Reset() {
 		request.Priority = cmp.Or(request.Priority, request.BatchId)
 		request.MayRedirect = redirectCount < maxRedirectCount
-		request.MayReportOverlap = mayShareHome && !isOverlapping
-		err := s.sendAttempt(ctx, request, response, retryCount > 0, isOverlapping)
+		err := s.sendAttempt(ctx, request, response, retryCount > 0)
 		switch {
-		case err == nil && response.IsOverlapping:
-			isOverlapping = true // Also for its retries: at its own home, an old batch would take keys from the overlap home.
-			s.overlapReportTime.Store(new(time.Now()))
-			continue
 		case err == nil && response.IsRedirected:
 			redirectCount++
 			continue
@@ -112,13 +104,8 @@ func (s *Sender) SendBatch(ctx context.Context, request *pb.ExecuteBatchRequest,
 				return err
 			}
 			return retry.NewError(ctx, "execute a batch", cause)
-		case isOverlapping && kv.HasCode(err, pb.Code_CODE_TOO_LARGE):
-			return err
-		case request.SharedHomeKey != nil:
+		case retryCount == 0 && request.SharedHomeKey != nil:
 			// The shared home or an unrelated batch may be the cause: a full disk refuses them, but not a delete.
-			if !routing.IsTransient(err) {
-				isOverlapping, mayShareHome = false, false
-			}
 		case !routing.IsTransient(err):
 			return err
 		}
@@ -138,28 +125,19 @@ func isUnknown(err error) bool {
 
 // sendAttempt sends request once, under a new id, and resolves an unknown outcome.
 func (s *Sender) sendAttempt(
-	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse, isRetry, isOverlapping bool,
+	ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse, isRetry bool,
 ) error {
 	var load *hotKeyLoad
 	request.HomeIndex, request.HomeRank, load = s.selectHome(request.Operations)
 	homeKey := request.Operations[request.HomeIndex].Key
-	request.SharedHomeKey = nil
-	if isOverlapping {
-		overlapKey, err := s.locateOverlapHome(ctx, request.Operations, homeKey)
-		if err != nil {
-			return err
-		}
-		if overlapKey != nil {
-			homeKey, request.SharedHomeKey, request.HomeRank, request.MayRedirect = overlapKey, overlapKey, 0, false
-		}
-	}
 	route, err := s.connection.Router.LocateKey(ctx, homeKey)
 	if err != nil {
 		return err
 	}
-	// Only a first attempt shares a home unasked, so that a retry depends on no unrelated batch.
+	// Only a first attempt shares a home, so that a retry depends on no unrelated batch.
+	request.SharedHomeKey = nil
 	switch rangeCount := s.inFlight.getCounter(route.Range.RangeId); {
-	case isRetry, isOverlapping:
+	case isRetry:
 	case request.HomeRank == 0:
 		defer rangeCount.Add(-1)
 		if rangeCount.Add(1) >= minSharingCount || s.isSharingForced {

@@ -80,16 +80,8 @@ func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOper
 	for _, operation := range operations {
 		size += len(operation.Key) + len(operation.Value)
 	}
-	if size > maxSharedSize {
-		return nil
-	}
-	return buildSharedHomeKey(descriptor, byte(hash%sharedHomeCount))
-}
-
-// buildSharedHomeKey returns the shared home with index in descriptor's range, or nil if the range's bounds exclude it.
-func buildSharedHomeKey(descriptor *pb.RangeDescriptor, index byte) []byte {
-	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + index})
-	if len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
+	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + byte(hash%sharedHomeCount)})
+	if size > maxSharedSize || len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
 		return nil
 	}
 	return key

@@ -69,7 +69,7 @@ func sliceRequest(request *pb.ReserveKeysRequest, start, end int) *pb.ReserveKey
 	part := &pb.ReserveKeysRequest{
 		Keys: request.Keys[start:end], Owner: request.Owner, Priority: request.Priority, TtlMs: request.TtlMs,
 		HomeKey: request.HomeKey, HomeRank: request.HomeRank, MayRedirect: request.MayRedirect, HasLease: request.HasLease,
-		SkipsBusyKeys: request.SkipsBusyKeys, MayReportOverlap: request.MayReportOverlap,
+		SkipsBusyKeys: request.SkipsBusyKeys,
 	}
 	if len(request.IsOptional) > 0 {
 		part.IsOptional = request.IsOptional[start:end]

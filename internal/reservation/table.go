@@ -250,9 +250,6 @@ func (t *Table) Acquire(
 	return entry.isGranted, nil
 }
 
-// IsCongested reports whether half of the permitted waits are in use.
-func (t *Table) IsCongested() bool { return t.waiterCount.Load() >= maxWaiterCount/2 }
-
 // UpdatePriority changes the priority of owner, and reports whether it holds or waits for the key.
 func (t *Table) UpdatePriority(hash KeyHash, owner uint64, priority kv.Timestamp) bool {
 	shard := t.lockShard(hash)

@@ -140,10 +140,6 @@ func (c *reserveCall) reserveKey(ctx context.Context, index int, hash reservatio
 			read.IsBusy = true
 			return status, nil
 		}
-		if read != nil && request.MayReportOverlap &&
-			(len(request.Keys) > 1 && read.CompetingPriority != 0 || !isHolder && c.reservations.IsCongested()) {
-			return pb.ReserveStatus_RESERVE_STATUS_OVERLAPPING, nil
-		}
 		if c.deadline.IsZero() {
 			c.deadline = time.Now().Add(maxReserveWait)
 			if len(request.Keys) > reservation.MaxSmallKeyCount && len(request.IsOptional) == 0 {

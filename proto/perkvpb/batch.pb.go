@@ -93,8 +93,6 @@ const (
 	ReserveStatus_RESERVE_STATUS_GRANTED    ReserveStatus = 0
 	ReserveStatus_RESERVE_STATUS_TIMED_OUT  ReserveStatus = 1 // No key is reserved, except with has_lease. A repeated request keeps its position through its priority.
 	ReserveStatus_RESERVE_STATUS_REDIRECTED ReserveStatus = 2 // No key is reserved, because a contended one outranks home_key.
-	// No key is reserved, because a request for several keys would wait behind another home, or many writers wait on the store.
-	ReserveStatus_RESERVE_STATUS_OVERLAPPING ReserveStatus = 3
 )
 
 // Enum value maps for ReserveStatus.
@@ -103,13 +101,11 @@ var (
 		0: "RESERVE_STATUS_GRANTED",
 		1: "RESERVE_STATUS_TIMED_OUT",
 		2: "RESERVE_STATUS_REDIRECTED",
-		3: "RESERVE_STATUS_OVERLAPPING",
 	}
 	ReserveStatus_value = map[string]int32{
-		"RESERVE_STATUS_GRANTED":     0,
-		"RESERVE_STATUS_TIMED_OUT":   1,
-		"RESERVE_STATUS_REDIRECTED":  2,
-		"RESERVE_STATUS_OVERLAPPING": 3,
+		"RESERVE_STATUS_GRANTED":    0,
+		"RESERVE_STATUS_TIMED_OUT":  1,
+		"RESERVE_STATUS_REDIRECTED": 2,
 	}
 )
 
@@ -227,10 +223,9 @@ type ExecuteBatchRequest struct {
 	MayRedirect bool                   `protobuf:"varint,6,opt,name=may_redirect,json=mayRedirect,proto3" json:"may_redirect,omitempty"` // The store may refuse the batch if another of its keys outranks the home key.
 	// If not empty, the home key instead of the key at home_index. Unrelated batches that name the same key commit as one
 	// group, which takes a lock record on it and leaves its value unchanged.
-	SharedHomeKey    []byte `protobuf:"bytes,7,opt,name=shared_home_key,json=sharedHomeKey,proto3" json:"shared_home_key,omitempty"`
-	MayReportOverlap bool   `protobuf:"varint,8,opt,name=may_report_overlap,json=mayReportOverlap,proto3" json:"may_report_overlap,omitempty"` // The store may answer with is_overlapping.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SharedHomeKey []byte `protobuf:"bytes,7,opt,name=shared_home_key,json=sharedHomeKey,proto3" json:"shared_home_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecuteBatchRequest) Reset() {
@@ -312,13 +307,6 @@ func (x *ExecuteBatchRequest) GetSharedHomeKey() []byte {
 	return nil
 }
 
-func (x *ExecuteBatchRequest) GetMayReportOverlap() bool {
-	if x != nil {
-		return x.MayReportOverlap
-	}
-	return false
-}
-
 // ExecuteBatchResponse has one of commit_ts, failure and is_redirected.
 type ExecuteBatchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +320,6 @@ type ExecuteBatchResponse struct {
 	IsRedirected    bool             `protobuf:"varint,6,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`         // The batch had no effect. ranks selects another home key.
 	// Empty, or for each operation 1 + the rank of its key, and 0 if that is unknown.
 	Ranks         []uint32 `protobuf:"varint,7,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	IsOverlapping bool     `protobuf:"varint,8,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"` // With is_redirected: the batch belongs at an overlap home instead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,13 +403,6 @@ func (x *ExecuteBatchResponse) GetRanks() []uint32 {
 	return nil
 }
 
-func (x *ExecuteBatchResponse) GetIsOverlapping() bool {
-	if x != nil {
-		return x.IsOverlapping
-	}
-	return false
-}
-
 type FailedOperation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -495,13 +475,12 @@ type ReserveKeysRequest struct {
 	HasLease  bool `protobuf:"varint,9,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
 	IsRenewal bool `protobuf:"varint,10,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"` // Only renews that lease.
 	// The remaining fields are set by the coordinator of a batch, which also receives the values.
-	HomeKey          []byte `protobuf:"bytes,6,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
-	HomeRank         uint32 `protobuf:"varint,7,opt,name=home_rank,json=homeRank,proto3" json:"home_rank,omitempty"`
-	MayRedirect      bool   `protobuf:"varint,8,opt,name=may_redirect,json=mayRedirect,proto3" json:"may_redirect,omitempty"`
-	SkipsBusyKeys    bool   `protobuf:"varint,11,opt,name=skips_busy_keys,json=skipsBusyKeys,proto3" json:"skips_busy_keys,omitempty"`          // The request does not wait: it sets is_busy, and continues with the next key.
-	MayReportOverlap bool   `protobuf:"varint,12,opt,name=may_report_overlap,json=mayReportOverlap,proto3" json:"may_report_overlap,omitempty"` // The store may answer with RESERVE_STATUS_OVERLAPPING.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	HomeKey       []byte `protobuf:"bytes,6,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
+	HomeRank      uint32 `protobuf:"varint,7,opt,name=home_rank,json=homeRank,proto3" json:"home_rank,omitempty"`
+	MayRedirect   bool   `protobuf:"varint,8,opt,name=may_redirect,json=mayRedirect,proto3" json:"may_redirect,omitempty"`
+	SkipsBusyKeys bool   `protobuf:"varint,11,opt,name=skips_busy_keys,json=skipsBusyKeys,proto3" json:"skips_busy_keys,omitempty"` // The request does not wait: it sets is_busy, and continues with the next key.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReserveKeysRequest) Reset() {
@@ -607,13 +586,6 @@ func (x *ReserveKeysRequest) GetMayRedirect() bool {
 func (x *ReserveKeysRequest) GetSkipsBusyKeys() bool {
 	if x != nil {
 		return x.SkipsBusyKeys
-	}
-	return false
-}
-
-func (x *ReserveKeysRequest) GetMayReportOverlap() bool {
-	if x != nil {
-		return x.MayReportOverlap
 	}
 	return false
 }
@@ -993,7 +965,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x18\n" +
-	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\xc0\x02\n" +
+	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\x92\x02\n" +
 	"\x13ExecuteBatchRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12=\n" +
 	"\n" +
@@ -1004,8 +976,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\thome_rank\x18\x04 \x01(\rR\bhomeRank\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x06R\bpriority\x12!\n" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
-	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12,\n" +
-	"\x12may_report_overlap\x18\b \x01(\bR\x10mayReportOverlap\"\xc4\x02\n" +
+	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\"\x9d\x02\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +
@@ -1013,12 +984,11 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x14.perkv.cluster.ErrorR\afailure\x12I\n" +
 	"\x10failed_operation\x18\x05 \x01(\v2\x1e.perkv.cluster.FailedOperationR\x0ffailedOperation\x12#\n" +
 	"\ris_redirected\x18\x06 \x01(\bR\fisRedirected\x12\x14\n" +
-	"\x05ranks\x18\a \x03(\rR\x05ranks\x12%\n" +
-	"\x0eis_overlapping\x18\b \x01(\bR\risOverlapping\"S\n" +
+	"\x05ranks\x18\a \x03(\rR\x05ranks\"S\n" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\bR\x05found\"\xff\x02\n" +
+	"\x05found\x18\x03 \x01(\bR\x05found\"\xd1\x02\n" +
 	"\x12ReserveKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +
@@ -1033,8 +1003,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\bhome_key\x18\x06 \x01(\fR\ahomeKey\x12\x1b\n" +
 	"\thome_rank\x18\a \x01(\rR\bhomeRank\x12!\n" +
 	"\fmay_redirect\x18\b \x01(\bR\vmayRedirect\x12&\n" +
-	"\x0fskips_busy_keys\x18\v \x01(\bR\rskipsBusyKeys\x12,\n" +
-	"\x12may_report_overlap\x18\f \x01(\bR\x10mayReportOverlap\"{\n" +
+	"\x0fskips_busy_keys\x18\v \x01(\bR\rskipsBusyKeys\"{\n" +
 	"\x13ReserveKeysResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1c.perkv.cluster.ReserveStatusR\x06status\x12.\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1a.perkv.cluster.ReservedKeyR\x04keys\"\xcb\x01\n" +
@@ -1067,12 +1036,11 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x1dOPERATION_KIND_REQUIRE_ABSENT\x10\x04\x12\"\n" +
 	"\x1eOPERATION_KIND_REQUIRE_PRESENT\x10\x05\x12\x16\n" +
 	"\x12OPERATION_KIND_ADD\x10\x06\x12#\n" +
-	"\x1fOPERATION_KIND_ADD_WITH_MINIMUM\x10\a*\x88\x01\n" +
+	"\x1fOPERATION_KIND_ADD_WITH_MINIMUM\x10\a*h\n" +
 	"\rReserveStatus\x12\x1a\n" +
 	"\x16RESERVE_STATUS_GRANTED\x10\x00\x12\x1c\n" +
 	"\x18RESERVE_STATUS_TIMED_OUT\x10\x01\x12\x1d\n" +
-	"\x19RESERVE_STATUS_REDIRECTED\x10\x02\x12\x1e\n" +
-	"\x1aRESERVE_STATUS_OVERLAPPING\x10\x03B&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"\x19RESERVE_STATUS_REDIRECTED\x10\x02B&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_batch_proto_rawDescOnce sync.Once

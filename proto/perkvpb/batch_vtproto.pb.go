@@ -59,7 +59,6 @@ func (m *ExecuteBatchRequest) CloneVT() *ExecuteBatchRequest {
 	r.HomeRank = m.HomeRank
 	r.Priority = m.Priority
 	r.MayRedirect = m.MayRedirect
-	r.MayReportOverlap = m.MayReportOverlap
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*BatchOperation, len(rhs))
 		for k, v := range rhs {
@@ -93,7 +92,6 @@ func (m *ExecuteBatchResponse) CloneVT() *ExecuteBatchResponse {
 	r.Failure = m.Failure.CloneVT()
 	r.FailedOperation = m.FailedOperation.CloneVT()
 	r.IsRedirected = m.IsRedirected
-	r.IsOverlapping = m.IsOverlapping
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -155,7 +153,6 @@ func (m *ReserveKeysRequest) CloneVT() *ReserveKeysRequest {
 	r.HomeRank = m.HomeRank
 	r.MayRedirect = m.MayRedirect
 	r.SkipsBusyKeys = m.SkipsBusyKeys
-	r.MayReportOverlap = m.MayReportOverlap
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -402,9 +399,6 @@ func (this *ExecuteBatchRequest) EqualVT(that *ExecuteBatchRequest) bool {
 	if string(this.SharedHomeKey) != string(that.SharedHomeKey) {
 		return false
 	}
-	if this.MayReportOverlap != that.MayReportOverlap {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -453,9 +447,6 @@ func (this *ExecuteBatchResponse) EqualVT(that *ExecuteBatchResponse) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.IsOverlapping != that.IsOverlapping {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -541,9 +532,6 @@ func (this *ReserveKeysRequest) EqualVT(that *ReserveKeysRequest) bool {
 		return false
 	}
 	if this.SkipsBusyKeys != that.SkipsBusyKeys {
-		return false
-	}
-	if this.MayReportOverlap != that.MayReportOverlap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -818,16 +806,6 @@ func (m *ExecuteBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayReportOverlap {
-		i--
-		if m.MayReportOverlap {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if len(m.SharedHomeKey) > 0 {
 		i -= len(m.SharedHomeKey)
 		copy(dAtA[i:], m.SharedHomeKey)
@@ -911,16 +889,6 @@ func (m *ExecuteBatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsOverlapping {
-		i--
-		if m.IsOverlapping {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if len(m.Ranks) > 0 {
 		var pksize2 int
@@ -1079,16 +1047,6 @@ func (m *ReserveKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MayReportOverlap {
-		i--
-		if m.MayReportOverlap {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.SkipsBusyKeys {
 		i--
@@ -1575,9 +1533,6 @@ func (m *ExecuteBatchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MayReportOverlap {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1617,9 +1572,6 @@ func (m *ExecuteBatchResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.IsOverlapping {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1686,9 +1638,6 @@ func (m *ReserveKeysRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SkipsBusyKeys {
-		n += 2
-	}
-	if m.MayReportOverlap {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2174,26 +2123,6 @@ func (m *ExecuteBatchRequest) UnmarshalVT(dAtA []byte) error {
 				m.SharedHomeKey = []byte{}
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayReportOverlap", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayReportOverlap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2474,26 +2403,6 @@ func (m *ExecuteBatchResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranks", wireType)
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsOverlapping", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsOverlapping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2943,26 +2852,6 @@ func (m *ReserveKeysRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsBusyKeys = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayReportOverlap", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayReportOverlap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4017,26 +3906,6 @@ func (m *ExecuteBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SharedHomeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayReportOverlap", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayReportOverlap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4316,26 +4185,6 @@ func (m *ExecuteBatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranks", wireType)
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsOverlapping", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsOverlapping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4778,26 +4627,6 @@ func (m *ReserveKeysRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsBusyKeys = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayReportOverlap", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayReportOverlap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

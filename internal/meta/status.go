@@ -244,11 +244,11 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 	}
 	switch {
 	case isDraining && b.UnavailableRangeCount > 0:
-		b.addProblem("the removal of store %d cannot finish while a range is unavailable: keep it running, "+
+		b.addProblem("the removal of store %d cannot finish while a range is unavailable: do not stop it, "+
 			"and restart the stores that are down", nodeID)
 	case isDraining && !hasSuccessors:
 		b.addProblem("the removal of store %d cannot finish with fewer than replica_count=%d other usable stores: "+
-			"keep it running, and repair or add a store", nodeID, b.Settings.ReplicaCount)
+			"do not stop it, and repair or add a store", nodeID, b.Settings.ReplicaCount)
 	default:
 		b.addBlockedMoves(store, blockedMoves)
 	}

@@ -54,10 +54,10 @@ func (m *member) saveUnverifiedStarts(positions []*pb.LogPosition) error {
 	return err
 }
 
-// recordUnverifiedStart must precede the start of the host.
+// recordUnverifiedStart must precede the start of the host. Every start after an unverified one is unverified too.
 func (m *member) recordUnverifiedStart() error {
 	starts, position := m.listUnverifiedStarts(), m.host.GetPosition()
-	if position.Incarnation == 0 || len(starts) >= maxUnverifiedStartCount || m.isConfirmedByWitnesses() {
+	if position.Incarnation == 0 || len(starts) >= maxUnverifiedStartCount || len(starts) == 0 && m.isConfirmedByWitnesses() {
 		return nil
 	}
 	return m.saveUnverifiedStarts(append(slices.Clip(starts), position))
@@ -70,6 +70,13 @@ func (m *member) clearVerifiedStarts() error {
 	}
 	if m.askStores(); !m.isConfirmedByWitnesses() {
 		return nil
+	}
+	current := m.getNewestState()
+	for store := range current.ListStores() {
+		// Its successor, which may run after a failed mount, has no record from before the start.
+		if current.IsReplacedStore(store.NodeId) && !current.IsNodeLost(store.NodeId) {
+			return nil
+		}
 	}
 	return m.saveUnverifiedStarts(nil)
 }

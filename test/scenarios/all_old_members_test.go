@@ -135,3 +135,82 @@ func TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "members that have run on old disks do not resume beside a newest directory", violation)
 }
+
+// runMembersBesideEmptyStores starts the members, and the stores on empty directories. The result restores the stores' disks.
+func runMembersBesideEmptyStores(s *scenario.Scenario) (restoreStoreDisks func()) {
+	for _, store := range s.ListStores() {
+		store.Kill()
+	}
+	restoreStoreDisks = copyDisks(s.ListStores()...)
+	for _, store := range s.ListStores() {
+		store.WipeDisk()
+	}
+	s.RestartNodes(s.ListNodes()...)
+	time.Sleep(20 * time.Second)
+	return restoreStoreDisks
+}
+
+func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(time.Second) // Meta records the stores' positions.
+		restoreImages := copyDisks(s.ListMetaMembers()...)
+		s.RestartNodes(s.ListMetaMembers()...) // The stores record an incarnation that the second history repeats.
+		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
+		restoreImages()
+		restoreStoreDisks := runMembersBesideEmptyStores(s)
+		s.RestartNodes(s.ListMetaMembers()...)
+		time.Sleep(5 * time.Second)
+		s.RestartNodes(s.ListMetaMembers()...)
+		time.Sleep(5 * time.Second)
+		restoreStoreDisks()
+		s.RestartNodes(s.ListStores()...)
+		time.Sleep(5 * time.Second)
+		requireNoMetaLeader(s)
+		restoreNewestDisks()
+		s.RestartNodes(s.ListMetaMembers()...)
+		waitForReportHold(s)
+	})
+}
+
+func TestOldDisksOfAllMembersIssueNoTimestampBesideEmptyStores(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
+		restoreStoreDisks := runMembersBesideEmptyStores(s)
+		if snapshot, err := s.Client.OpenSnapshot(s.WithTimeout(absenceDuration)); err == nil {
+			violation = fmt.Errorf("opened a snapshot at timestamp=%d", snapshot.GetTimestamp())
+			snapshot.Close()
+		}
+		restoreStoreDisks()
+		restoreNewestDisks()
+		s.RestartNodes(s.ListNodes()...)
+	})
+	knownbug.ExpectFailure(t, "a store without a record confirms old disks on all members", violation)
+}
+
+func TestMetaImagesFromAStartWithoutStoresResume(t *testing.T) {
+	var violation error
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(time.Second) // Meta records the stores' positions.
+		rolledBack := s.ListMetaMembers()[1:]
+		runMembersWithoutStores(s)
+		restoreImages := copyDisks(rolledBack...)
+		s.Network.HealPartitions()
+		for _, member := range rolledBack {
+			s.RestartNodes(member)
+			s.Require(s.WaitUntilHealthy(s.Context))
+		}
+		time.Sleep(2 * time.Second) // The stores save the members' positions.
+		rolledBack[0].Kill()
+		restoreNewestDisk := copyDisks(rolledBack[0])
+		restoreImages()
+		s.RestartNodes(rolledBack...)
+		if _, violation = s.GetStatus(s.WithTimeout(absenceDuration)); violation != nil {
+			restoreNewestDisk()
+			s.Require(rolledBack[0].Start())
+		}
+	})
+	knownbug.ExpectFailure(t, "an image with an unverified start counts as a second history", violation)
+}

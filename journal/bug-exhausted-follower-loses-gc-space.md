@@ -10,6 +10,6 @@
 - **Fix:** on an exhausted disk, a backlog must leave a quarter of the reserve, at most 64 MiB. A voter that needs a snapshot or loses
   entries does not stand in for an exhausted one.
 - **Failed attempt:** sparing the exhausted follower that is further behind. A new leader knows no match index, and 11 of 36 runs still failed.
-- **Cost:** a range that needs a large backlog on an exhausted follower stays unavailable until that one has more space, instead of using up its
-  last bytes. Deletes are refused earlier beside a follower that lacks the range.
+- **Cost:** a range that needed a large backlog on an exhausted follower stayed unavailable, which is
+  [fixed](bug-full-follower-refuses-a-required-backlog.md). Deletes are refused earlier beside a follower that lacks the range.
 - **Tests:** `TestBacklogsLeaveAnExhaustedFollowerSpaceForGC`, `TestDeletesStopIfOnlyAnExhaustedFollowerCanAppend`.

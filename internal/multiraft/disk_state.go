@@ -96,8 +96,18 @@ func (f *follower) isSpared() bool {
 		return false
 	}
 	return f.group.hasFollowerQuorum(f.group.voters, func(other *follower) bool {
-		return other.peer.getDiskState() < state && other.isResponsive() && other.peer.getStatus()&peerStalled == 0 && !other.isBlocked()
+		return other.peer.getDiskState() < state && other.acceptsEntries()
 	})
+}
+
+// isOptional reports whether the other voters can commit entries without f, whatever their disk states.
+func (f *follower) isOptional() bool {
+	return f.group.hasFollowerQuorum(f.group.voters, func(other *follower) bool { return other != f && other.acceptsEntries() })
+}
+
+// acceptsEntries reports whether the leader can expect f to acknowledge an append.
+func (f *follower) acceptsEntries() bool {
+	return f.isResponsive() && f.peer.getStatus()&peerStalled == 0 && !f.isBlocked()
 }
 
 // isBlocked reports whether f needs a snapshot or loses entries.
@@ -123,14 +133,15 @@ func sumEntrySizes(entries []*raftpb.Entry) (size int64) {
 
 // admitEntries returns false for entries that exhaust the disk, until their leader knows that: many groups may send a
 // backlog at once. Later entries come from leaders that need this replica, and are refused only if they do not fit. A log
-// that waits for space could not even record the truncation that would free it.
+// that waits for space could not even record the truncation that would free it. The leader sets m.reject on a backlog
+// that its quorum does not need.
 func (g *Group) admitEntries(m *message) bool {
 	h := g.host
 	if h.config.GetDiskState == nil || len(m.entries) == 0 || m.index > max(g.lastIndex, g.receivedIndex) {
 		return true // Raft rejects an append that leaves a gap.
 	}
 	size, isAnnounced := sumEntrySizes(m.entries), h.exhaustedTicks.Load() > announcementTicks
-	if !h.config.HasSpace(size, m.commit > m.index) || !isAnnounced && h.getDiskState() == DiskExhausted {
+	if !h.config.HasSpace(size, m.commit > m.index, m.reject) || !isAnnounced && h.getDiskState() == DiskExhausted {
 		return false
 	}
 	h.config.SpendSpace(size)

@@ -45,8 +45,8 @@ type Config struct {
 	// SpendSpace is called with the size of entries before the log gets them. It is nil if GetDiskState is.
 	SpendSpace func(size int64)
 	// HasSpace reports whether entries of size bytes fit on the disk at all. isBacklog means that the first is already
-	// committed. It is nil if GetDiskState is.
-	HasSpace func(size int64, isBacklog bool) bool
+	// committed, and isOptional that the group also has a quorum without this node. It is nil if GetDiskState is.
+	HasSpace func(size int64, isBacklog, isOptional bool) bool
 	// FreesSpace reports whether the snapshot that has header is smaller than the local replica.
 	FreesSpace func(header []byte) bool
 	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.

@@ -99,6 +99,7 @@ func (g *Group) sendRaftMessage(raftMessage *raftpb.Message, needsReply bool) {
 				return
 			}
 			f.sentCommit = m.commit
+			m.reject = len(m.entries) > 0 && m.commit > m.index && f.isOptional() // See admitEntries.
 		}
 		if m.kind == raftpb.MsgHeartbeat && slices.Contains(g.voters.replicaIDs, m.to) {
 			m.index = g.commit // See recordLeaderCommit.

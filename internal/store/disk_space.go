@@ -23,6 +23,8 @@ const (
 	// A backlog above a smallBacklogDivisor-th of the reserve leaves a garbageReserveDivisor-th, at most half of the largest ballast.
 	smallBacklogDivisor, garbageReserveDivisor = 1024, 4
 	maxGarbageReserveSize                      = 64 << 20
+	// A backlog uses the space for GC only while uncheckedSize is at most spendableSize/uncheckedSizeDivisor.
+	uncheckedSizeDivisor = 16
 	// A log of the reserve's size has reserveSegmentCount segments.
 	reserveSegmentCount = 16
 	minLogReserveSize   = 1 << 20
@@ -73,11 +75,17 @@ func (s *store) spendSpace(size int64) {
 // hasSpace implements multiraft.Config.HasSpace. Small entries, such as commits, may take the rest of the ballast. A large
 // one leaves space for its flush. After other entries, it also leaves the reserve, and otherwise waits for the next checks.
 // On an exhausted disk, a backlog leaves the space that garbage collection needs: every range may have a small one.
-func (s *store) hasSpace(size int64, isBacklog bool) bool {
+// Unless isOptional is set, it may use that space too, but only once spendableSize reflects the previous entries.
+func (s *store) hasSpace(size int64, isBacklog, isOptional bool) bool {
 	spendableSize, uncheckedSize := s.budget.spendableSize.Load(), s.budget.uncheckedSize.Load()
 	if reserveSize := s.directory.GetReserveSize(); isBacklog && size > min(reserveSize/smallBacklogDivisor, maxSmallEntrySize) &&
 		s.getDiskState() == multiraft.DiskExhausted {
-		return spendingFactor*(uncheckedSize+size) <= spendableSize-min(reserveSize/garbageReserveDivisor, maxGarbageReserveSize)
+		if spendingFactor*(uncheckedSize+size) <= spendableSize-min(reserveSize/garbageReserveDivisor, maxGarbageReserveSize) {
+			return true
+		}
+		if isOptional || uncheckedSize > max(spendableSize, 0)/uncheckedSizeDivisor {
+			return false
+		}
 	}
 	if uncheckedSize > maxSmallEntrySize && !s.isDiskFull.Load() {
 		spendableSize -= s.directory.GetReserveSize()

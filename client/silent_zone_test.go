@@ -34,7 +34,14 @@ func TestCallsAcrossASilentZoneWaitForItOnce(t *testing.T) {
 		f.requireSuccess(f.client.SplitRanges(f.ctx, splitKeys))
 		time.Sleep(30 * time.Second) // Replicas and leaders spread.
 		scanRows := func() { f.collectRows(f.openSnapshot(), "", "", client.ScanOptions{}) }
-		scanRows() // Caches the leaders.
+		scanRowsInReverse := func() {
+			snapshot, err := f.client.OpenSnapshot(f.ctx)
+			f.requireSuccess(err)
+			defer snapshot.Close()
+			f.collectRows(snapshot, "", "", client.ScanOptions{Reverse: true})
+		}
+		scanRows() // Each scan caches the leaders in its own client.
+		scanRowsInReverse()
 		for _, store := range f.cluster.ListStores() {
 			if selectZone(store) == "0" {
 				store.CutPower(100)
@@ -50,7 +57,7 @@ func TestCallsAcrossASilentZoneWaitForItOnce(t *testing.T) {
 		for _, call := range []struct {
 			name string
 			run  func()
-		}{{"scan", scanRows}, {"large commit", commitBatch}} {
+		}{{"scan", scanRows}, {"reverse scan", scanRowsInReverse}, {"large commit", commitBatch}} {
 			startTime := time.Now()
 			call.run()
 			if duration := time.Since(startTime); duration > maxDuration {

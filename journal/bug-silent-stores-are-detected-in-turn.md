@@ -8,6 +8,6 @@
 - **Fix:** a commit first probes its stores in parallel, and skips those that fail. A silent store starts a look-up, which also names the leaders of the following ranges.
 - **Result:** in one run, three such commits took 1.4 s, and three scans at most 0.9 s.
 - **Failed attempts:** a look-up only after `CODE_NOT_SENT` missed established connections. One after every lost reply failed `TestOP6bTimeoutKeepsTheCache`.
-- **Limit:** the look-up goes forward, so the first reverse scan can still wait 0.6 s for each silent leader.
+- **Missed at first:** [reverse scans](bug-reverse-scan-waits-for-each-silent-store.md).
 - **Cost:** one more round trip before a transaction that reserves lock memory, and more look-ups during a failover, still one at a time for each client. Not measured.
 - **Test:** `TestCallsAcrossASilentZoneWaitForItOnce`.

@@ -144,6 +144,9 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 		if !call.fitsRoute(route) {
 			return ErrRangeSplit
 		}
+		if call.IsReverse {
+			route.hasReverseCall.Store(true)
+		}
 		err = r.callRoute(ctx, route, call.Method, call.Request, call.Response, timeoutFactor)
 		call.recordAttempt(err)
 		switch {

@@ -32,6 +32,8 @@ type Route struct {
 	replicas     []*node              // Never empty.
 	target       atomic.Pointer[node] // Receives the next attempt. Never nil.
 	failureCount atomic.Int32         // Changes of target since the last success.
+	// hasReverseCall makes the next refresh also load the preceding ranges, which a reverse scan reads next.
+	hasReverseCall atomic.Bool
 
 	mutex       sync.Mutex
 	term        uint64    // Highest term whose leader is known.

@@ -207,6 +207,9 @@ func (r *Router) refreshRoute(route *Route) {
 		if err := r.loadRoutes(r.lifetime, route.Range.StartKey, false); err != nil {
 			delayLookup(r.lifetime)
 		} else {
+			if route.hasReverseCall.Swap(false) && len(route.Range.StartKey) > 0 {
+				_ = r.loadRoutes(r.lifetime, route.Range.StartKey, true) // The scan's next failure schedules it again.
+			}
 			r.loadMissingAddresses(route)
 		}
 	}

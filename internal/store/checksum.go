@@ -116,7 +116,13 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 
 func (s *store) fetchChecksum(ctx context.Context, nodeID kv.NodeID, request *pb.GetChecksumRequest) (uint64, error) {
 	address, answer := s.addresses.waitForAddress(ctx, nodeID), new(pb.ReplicaChecksum)
-	err := s.pool.GetPeer(address, transport.LaneBulk).Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout)
+	peer := s.pool.GetPeer(address, transport.LaneBulk)
+	wasProxied := peer.IsProxied()
+	err := peer.Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout)
+	// A proxy reports its last connection failure, however old, and peer then returns to the direct connection.
+	if err != nil && wasProxied && !peer.IsProxied() && !errors.Is(err, transport.ErrTimeout) {
+		err = peer.Call(ctx, transport.MethodGetChecksum, request, answer, checksumTimeout)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -12,9 +12,9 @@
   now replaced by one with 16 MiB (`TestZstandardRequestWithALargeWindowRollsBackItsTransaction`).
 - **Rejected:** ending the transactions of the caller's connection or host. Connection pools and proxies spread one transaction over several,
   and put several callers on one.
-- **Other refusals without an id:** a private encoding, a compressed body without a label, headers above 64 KiB, an unknown path and an upload that
+- **Other refusals without an id:** [a private encoding](bug-private-encoding-leaves-transaction-open.md), a compressed body without a label, headers above 64 KiB, an unknown path and an upload that
   ends before its id. The gateway cannot tell these from a request that never arrived. They end nothing and their errors have no `ErrorDetail`,
-  for which docs/gateway.md prescribes a rollback. `TestRequestInAPrivateEncodingRollsBackItsTransaction` is an expected failure.
+  for which docs/gateway.md prescribes a rollback.
 - **Cost:** two more modules, for Brotli and LZ4. Eight decoders with windows of up to 16 MiB run at a time, on at most 256 MiB of content each.
   Requests without compression no longer pass a statistics handler. Not measured.
 - **Tests:** `TestCompressedRequestRollsBackItsTransaction`, `TestCompressedRequestIsSearchedAfterDecompression`,

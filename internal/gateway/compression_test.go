@@ -186,15 +186,22 @@ func TestUnreadableRequestKeepsOtherTransactionsOpen(t *testing.T) {
 	})
 }
 
-// The gateway cannot read the transaction id in an encoding that it does not know.
+// The gateway cannot read the transaction id in an encoding that it does not know. The second request has a new
+// connection, as it may behind a connection pool or a proxy.
 func TestRequestInAPrivateEncodingRollsBackItsTransaction(t *testing.T) {
 	var violation error
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
-		id := h.beginWithMutations(newSetMutation("debit", "1")).TransactionId
-		body := fmt.Appendf(nil, `{"transactionId": %q}`, id)
-		h.postEncoded(strings.NewReader(hex.EncodeToString(body)), "hex", "")
-		if h.commitWithMutations(id) == nil {
-			violation = errors.New("the transaction committed after a refused BufferMutations")
+		newConnection := *h
+		newConnection.httpClient = newHTTP2Client(h.listener.dialPipe)
+		defer newConnection.httpClient.CloseIdleConnections()
+		for _, sender := range []*harness{h, &newConnection} {
+			id := h.beginWithMutations(newSetMutation("debit", "1")).TransactionId
+			body := fmt.Appendf(nil, `{"transactionId": %q}`, id)
+			sender.postEncoded(strings.NewReader(hex.EncodeToString(body)), "hex", "")
+			if h.commitWithMutations(id) == nil {
+				violation = errors.Join(violation,
+					fmt.Errorf("the transaction committed after a refused BufferMutations: is_new_connection=%t", sender != h))
+			}
 		}
 	})
 	knownbug.ExpectFailure(t, "a request in a private encoding leaves its transaction open", violation)

@@ -13,7 +13,8 @@ import (
 
 // Errors for errors.Is. Every commit error other than ErrCommitUnknown means that the transaction never commits.
 var (
-	// ErrConflict reports a concurrent transaction on a written key. A new transaction may succeed.
+	// ErrConflict reports a concurrent transaction on a written key, or a rollback that released the locks during an
+	// outage. A new transaction may succeed.
 	ErrConflict = errors.New("transaction conflict")
 	// ErrCommitUnknown reports that the transaction may have committed. See CommitUnknownError.
 	ErrCommitUnknown = errors.New("commit outcome unknown")

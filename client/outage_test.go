@@ -1,7 +1,11 @@
 package client_test
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +72,101 @@ func TestTransactionThatWaitsForARangeDoesNotStopAHotKey(t *testing.T) {
 				f.requireSuccess(store.Start())
 				f.requireSuccess(writes.Wait())
 				f.requireInt64("hot", commitCount)
+			})
+		})
+	}
+}
+
+// Neither transaction can be repeated by the client. The first key is the primary.
+func TestUnrepeatableTransactionThatWaitsForARangeReleasesAHotKey(t *testing.T) {
+	const latencyLimit, outageDuration = 2800 * time.Millisecond, 6 * time.Second
+	type writeFunc func(*client.Transaction) error
+	writers := map[string]func(*fixture, writeFunc) error{
+		"BeginTransaction": func(f *fixture, writeKeys writeFunc) error {
+			transaction, err := f.observer.BeginTransaction(f.ctx)
+			if err = cmp.Or(err, writeKeys(transaction)); err == nil {
+				_, err = transaction.Commit(f.ctx)
+			}
+			return err
+		},
+		"RunTransaction": func(f *fixture, writeKeys writeFunc) error {
+			_, err := f.observer.RunTransaction(f.ctx, writeKeys)
+			return err
+		},
+	}
+	for writerName, runWriter := range writers {
+		for _, isHotKeyPrimary := range []bool{true, false} {
+			t.Run(fmt.Sprint(writerName, "/is_hot_key_primary=", isHotKeyPrimary), func(t *testing.T) {
+				runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{ReplicaCount: 1}}, func(f *fixture) {
+					blindKey := f.findForeignKey("hot", "blind")
+					keys := [][]byte{[]byte("hot"), blindKey}
+					if !isHotKeyPrimary {
+						slices.Reverse(keys)
+					}
+					store := f.findLeader(string(blindKey))
+					store.Kill()
+					var token client.CommitToken
+					var writes errgroup.Group
+					writes.Go(func() error {
+						return runWriter(f, func(transaction *client.Transaction) (err error) {
+							err = errors.Join(transaction.SetValue(keys[0], encodeInt64(-1)), transaction.SetValue(keys[1], encodeInt64(-1)))
+							if err == nil {
+								token, err = transaction.GetCommitToken()
+							}
+							return err
+						})
+					})
+					time.Sleep(20 * time.Millisecond)
+					load := f.runLoad(1, outageDuration, func(int) error {
+						_, err := f.client.ExecuteBatch(f.newDeadline(outageDuration), client.AddInt64([]byte("hot"), 1))
+						time.Sleep(50 * time.Millisecond)
+						return err
+					})
+					if load.maxLatency > latencyLimit {
+						f.Errorf("max_latency=%v: expected at most %v", load.maxLatency, latencyLimit)
+					}
+					f.requireSuccess(store.Start())
+					f.requireError(writes.Wait(), client.ErrConflict)
+					f.requireOutcome(token, false)
+					f.requireInt64("hot", load.getTotal())
+					f.requireValues("", string(blindKey))
+				})
+			})
+		}
+	}
+}
+
+func TestCommitThatReleasedItsLocksIsUnavailableAtItsDeadline(t *testing.T) {
+	runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{ReplicaCount: 1}}, func(f *fixture) {
+		blindKey := string(f.findForeignKey("hot", "blind"))
+		transaction := f.beginWrites(f.client, "new", "hot", blindKey)
+		f.findLeader(blindKey).Kill()
+		_, err := transaction.Commit(f.newDeadline(5 * time.Second))
+		f.requireError(err, client.ErrUnavailable, context.DeadlineExceeded)
+		f.requireValues("", "hot")
+	})
+}
+
+func TestCommitOutlastsAnOutageInWhichItBlocksNoKeyForLong(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		keys, downKeys []string
+		outageDuration time.Duration
+	}{
+		{"failover", []string{"a", "q"}, []string{"q"}, 1500 * time.Millisecond},
+		{"single range", []string{"q", "r"}, []string{"q"}, 6 * time.Second},
+		{"every range", []string{"a", "q"}, []string{"a", "q"}, 6 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{Settings: &pb.ClusterSettings{ReplicaCount: 1}}, func(f *fixture) {
+				transaction := f.beginWrites(f.client, "new", test.keys...)
+				for _, key := range test.downKeys {
+					f.cluster.Network.PartitionHosts([]string{"client"}, []string{f.findLeader(key).Name})
+				}
+				time.AfterFunc(test.outageDuration, f.cluster.Network.HealPartitions)
+				_, err := transaction.Commit(f.ctx)
+				f.requireSuccess(err)
+				f.requireValues("new", test.keys...)
 			})
 		})
 	}

@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// unrepeatableOutageTimeout replaces retryOutageTimeout if the abort reaches the caller. It exceeds a failover.
+const unrepeatableOutageTimeout = 2500 * time.Millisecond
 
 // Transaction reads one snapshot and buffers its writes until Commit. Its reads may run concurrently with each other,
 // but not with its other methods. It holds back GC until Commit or Rollback.
@@ -122,6 +127,8 @@ func (t *Transaction) buildCommitToken() CommitToken {
 // Commit makes the writes visible atomically and returns their timestamp. A transaction without writes sends nothing
 // and returns its start timestamp. ErrCommitUnknown means that the transaction may have committed; every other error
 // means that it never does. Calling Commit again returns the same result.
+// If a written range has no leader for 2.5 s, Commit releases its locks in the other ranges, and returns ErrConflict
+// once that range serves.
 func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	if !t.hasOutcome {
 		t.commitTime = time.Now()
@@ -146,17 +153,20 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	if t.contendedKey != nil && !t.hasToken {
 		t.buffer.selectPrimary(t.contendedKey) // Its lock then ends with the commit, not two round trips later.
 	}
-	var outageTimeout time.Duration
-	if t.isRetryable && !t.hasToken {
-		outageTimeout = retryOutageTimeout
+	outageTimeout, isUnrepeatable := retryOutageTimeout, !t.isRetryable || t.hasToken
+	if isUnrepeatable {
+		outageTimeout = unrepeatableOutageTimeout
 	}
 	t.snapshot.client.limiter.StartCall()
 	defer t.snapshot.client.limiter.FinishCall()
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
 		ReservationOwner: t.reservationOwner, IsFirstStep: !t.snapshot.hasRead.Load() && t.attemptCount == 0,
-		OutageTimeout: outageTimeout,
+		OutageTimeout: outageTimeout, IsUnrepeatable: isUnrepeatable,
 	})
+	if outage, isOutage := errors.AsType[*routing.OutageError](err); isOutage && isUnrepeatable {
+		return 0, t.waitAfterRollback(ctx, outage)
+	}
 	if err != nil {
 		if kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
 			t.snapshot.client.holder.holdToken(t.snapshot.hold.ts)
@@ -164,6 +174,16 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 		return 0, convertCommitError(err, t.buildCommitToken())
 	}
 	return Timestamp(commitTS), nil
+}
+
+// waitAfterRollback returns ErrConflict once the range of outage serves, so that a new transaction can succeed, or
+// ErrUnavailable if ctx ends first.
+func (t *Transaction) waitAfterRollback(ctx context.Context, outage *routing.OutageError) error {
+	if err := t.snapshot.client.connection.Coordinator.WaitForRange(ctx, t.snapshot.hold.ts, outage.Key); err != nil {
+		return convertError(err)
+	}
+	return newError(ErrConflict, "start_ts=%d was rolled back to release its locks after %s of an outage: %s",
+		t.snapshot.hold.ts, unrepeatableOutageTimeout, outage.Error())
 }
 
 // Rollback discards the writes. It has no effect after Commit or Rollback, so it may be deferred.

@@ -8,7 +8,7 @@
 - **Fix:** `RunTransaction` aborts an attempt, or the reservation of its write set, after 0.7 s without a leader. It holds nothing until that range
   answers a read. Every commit across ranges first waits for those that its client knows to have no leader.
 - **Rejected:** a timeout for the whole prewrite, which a large transaction or a slow link would always exceed.
-- **Limit:** `Commit` of `BeginTransaction`, and an attempt whose token was taken, cannot be repeated. They keep the locks that they took before the client knew.
+- **Limit:** `Commit` of `BeginTransaction`, and an attempt whose token was taken, cannot be repeated. They have [their own fix](bug-unrepeatable-transaction-stops-hot-key.md).
 - **Cost:** a failover above 0.7 s repeats the attempts in flight, and each commit has one more look-up in the route cache for each range. Not measured.
   On real processes the hot key paused for at most 0.8 s in six runs. After a power loss in virtual time, it pauses for 1.8 s.
 - **Test:** `TestTransactionThatWaitsForARangeDoesNotStopAHotKey`.

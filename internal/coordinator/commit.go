@@ -24,6 +24,7 @@ type Transaction struct {
 	AttemptCount     int           // Earlier aborted attempts. Each lengthens the lock TTL.
 	PrewriteTimeout  time.Duration // If positive, the transaction aborts when its prewrites take longer.
 	OutageTimeout    time.Duration // If positive, it also aborts when one of its ranges has no leader for that long.
+	IsUnrepeatable   bool          // OutageTimeout then applies only while it holds a lock in a range that has a leader.
 }
 
 // commitState is one run of Commit.
@@ -32,6 +33,8 @@ type commitState struct {
 	keepAlive keepAlive
 	mutations []*pb.Mutation // In key order.
 	isLarge   bool
+
+	isUnrepeatable bool
 }
 
 // Commit prewrites every key, commits the primary and returns the commit timestamp; secondaries commit in the
@@ -83,7 +86,7 @@ func (c *Coordinator) Commit(ctx context.Context, transaction *Transaction) (kv.
 }
 
 func (c *Coordinator) newCommitState(transaction *Transaction) *commitState {
-	state := &commitState{mutations: sortMutations(transaction.Mutations)}
+	state := &commitState{mutations: sortMutations(transaction.Mutations), isUnrepeatable: transaction.IsUnrepeatable}
 	count, _ := measureRequest(state.mutations, nil, describeMutation)
 	_, firstSize := describeMutation(state.mutations[0])
 	state.isLarge = count < len(state.mutations) || count > largeKeyCount || firstSize > maxRequestSize
@@ -130,12 +133,12 @@ func (c *Coordinator) prewriteTransaction(
 	case state.isLarge:
 		// Keep-alives protect the other locks only once the primary's lock exists.
 		index := findMutation(mutations, state.PrimaryKey)
-		if err := c.sendPrewrites(ctx, &state.prewriteState, mutations[index:index+1]); err != nil {
+		if err := c.prewriteDuringOutages(ctx, state, mutations[index:index+1]); err != nil {
 			return err
 		}
 		mutations = slices.Concat(mutations[:index], mutations[index+1:])
 	}
-	return c.sendPrewrites(ctx, &state.prewriteState, mutations)
+	return c.prewriteDuringOutages(ctx, state, mutations)
 }
 
 // removeUnknownCode keeps a failure of the prewrite phase from being mistaken for an unknown outcome.

@@ -2,8 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -31,4 +34,17 @@ func (c *Coordinator) waitForFailingRanges(ctx context.Context, readTS kv.Timest
 		remaining = remaining[count:]
 	}
 	return nil
+}
+
+// prewriteDuringOutages is sendPrewrites, which it repeats after a *routing.OutageError if the transaction is
+// unrepeatable and its rollback would release no key.
+func (c *Coordinator) prewriteDuringOutages(ctx context.Context, state *commitState, mutations []*pb.Mutation) error {
+	hasLeader := func(locked []*pb.Mutation) bool { return !c.router.IsRouteFailing(locked[0].Key) }
+	for {
+		err := c.sendPrewrites(ctx, &state.prewriteState, mutations)
+		_, isOutage := errors.AsType[*routing.OutageError](err)
+		if !isOutage || !state.isUnrepeatable || slices.ContainsFunc(state.locked, hasLeader) {
+			return err
+		}
+	}
 }

@@ -215,37 +215,76 @@ func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
 	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", violation)
 }
 
-// The leader loses its last syncs before any node has recorded them. The follower has not learnt of the commit, so it takes its
-// damaged entry for an uncommitted one.
-func TestCommitThatBothHoldersLostIsReported(t *testing.T) {
-	var violation error
-	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		leader, follower, lagging := findReplicaStores(s)
-		lagging.Kill()
-		transaction := s.BeginTransaction("a", "new", 3*time.Second).LockKeys("a")
-		time.Sleep(2 * time.Second)
-		var frameCount atomic.Int32
-		s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
-			isForFollower := from == leader.Name && to == follower.Name && frame.Method == transport.FirstRaftMethod
-			return simnet.Action{Drop: isForFollower && frameCount.Add(1) > 1 || frame.Method == transport.MethodStoreHeartbeat}
-		})
-		time.Sleep(10 * time.Millisecond)
-		restoreDisk := copyDisks(leader)
+// loseCommitRecord sends the commit record of "a" to two stores, and damages it on one before that store has saved a commit index
+// for it. If isCommitted, the other store acknowledges the entry, and loses that sync before any node has recorded it. Otherwise it
+// loses power during that sync. Both leave the same logs.
+func loseCommitRecord(s *scenario.Scenario, isLeaderDamaged, isCommitted bool) {
+	s.SetValues("old", "a")
+	leader, follower, lagging := findReplicaStores(s)
+	damaged, other := follower, leader
+	if isLeaderDamaged {
+		damaged, other = leader, follower
+	}
+	lagging.Kill()
+	transaction := s.BeginTransaction("a", "new", 3*time.Second).LockKeys("a")
+	time.Sleep(2 * time.Second)
+	var frameCount atomic.Int32
+	s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+		isForFollower := from == leader.Name && to == follower.Name && frame.Method == transport.FirstRaftMethod
+		return simnet.Action{Drop: isForFollower && frameCount.Add(1) > 1 || frame.Method == transport.MethodStoreHeartbeat}
+	})
+	time.Sleep(10 * time.Millisecond)
+	if isCommitted {
+		restoreDisk := copyDisks(other)
 		_, err := transaction.CommitPrimary(s.GetTimestamp())
 		s.Require(err)
 		restoreDisk()
-		time.Sleep(10 * time.Millisecond)
-		follower.Kill()
-		s.Network.SetFilter(nil)
-		damageLastFrame(s, follower)
-		s.RestartNodes(leader, follower, lagging)
-		if checkKeyIsReadable(s, "a", "old") == nil {
-			violation = errors.New(`key "a" has its previous value: expected the range to be unavailable`)
+	} else {
+		other.HangSyncs()
+		_, err := s.Admin.Coordinator.CommitPrimary(s.WithTimeout(50*time.Millisecond), transaction.StartTS, s.GetTimestamp(), []byte("a"))
+		if err == nil {
+			s.T.Fatal("the commit succeeded: expected a timeout, because only one store has synced it")
 		}
-		requireSalvageWithoutRetirement(s)
-	})
-	knownbug.ExpectFailure(t, "a commit is lost silently after disk faults on both of its holders", violation)
+		other.CutPower(0)
+		other.ResumeSyncs()
+	}
+	if !isLeaderDamaged {
+		time.Sleep(10 * time.Millisecond)
+	}
+	damaged.Kill()
+	s.Network.SetFilter(nil)
+	damageLastFrame(s, damaged)
+	s.RestartNodes(leader, follower, lagging)
+}
+
+// One store has a disk fault, so the range must serve.
+func TestLostUncommittedRecordBesideAPowerLossBlocksNoElection(t *testing.T) {
+	for _, isLeaderDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				loseCommitRecord(s, isLeaderDamaged, false)
+				s.Require(checkKeyIsReadable(s, "a", "old"))
+				requireSalvageWithoutRetirement(s)
+			})
+		})
+	}
+}
+
+// Both holders have a disk fault. No node can distinguish the result from that of the previous test.
+func TestCommitThatBothHoldersLostIsReported(t *testing.T) {
+	for _, isLeaderDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
+			var violation error
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				loseCommitRecord(s, isLeaderDamaged, true)
+				if checkKeyIsReadable(s, "a", "old") == nil {
+					violation = errors.New(`key "a" has its previous value: expected the range to be unavailable`)
+				}
+				requireSalvageWithoutRetirement(s)
+			})
+			knownbug.ExpectFailure(t, "a commit is lost silently after disk faults on both of its holders", violation)
+		})
+	}
 }
 
 // Both holders lose the commit. The leader's log records it, so only the operator can give it up.

@@ -119,6 +119,110 @@ func TestST3FailedOperationIsNeverRetriedOrAcknowledged(t *testing.T) {
 	}
 }
 
+// retryCountingFS counts the syncs of files whose earlier sync has failed. A path cannot tell them apart, because the
+// writer's segment and the next spare are both opened as temporaryName.
+type retryCountingFS struct {
+	vfs.FS
+	retryCount atomic.Int64
+}
+
+type retryCountingFile struct {
+	vfs.File
+	fs        *retryCountingFS
+	hasFailed bool
+}
+
+func (fs *retryCountingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.wrapFile(fs.FS.Create(name, category))
+}
+
+func (fs *retryCountingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return fs.wrapFile(fs.FS.OpenReadWrite(name, category, options...))
+}
+
+func (fs *retryCountingFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &retryCountingFile{File: file, fs: fs}, nil
+}
+
+func (f *retryCountingFile) Sync() error { return f.recordSync(f.File.Sync()) }
+
+func (f *retryCountingFile) SyncData() error { return f.recordSync(f.File.SyncData()) }
+
+func (f *retryCountingFile) recordSync(err error) error {
+	if f.hasFailed {
+		f.fs.retryCount.Add(1)
+	}
+	f.hasFailed = f.hasFailed || err != nil
+	return err
+}
+
+// Every operation takes virtual time, and the appends do not wait, so the writer and the recycler each fail while the other syncs.
+func TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged(t *testing.T) {
+	const operationDuration, entryCount = time.Millisecond, 60
+	raceCount := 0
+	for failedIndex, wasInjected := int64(1), true; wasInjected; failedIndex++ {
+		synctest.Test(t, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			var operationCount, activeSyncCount, failureCount atomic.Int64
+			var stopTime atomic.Pointer[time.Time]
+			fs := &retryCountingFS{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFilePreallocate {
+					return nil
+				}
+				if operationCount.Add(1) == failedIndex {
+					time.Sleep(operationDuration / 2)
+					raceCount += int(activeSyncCount.Load())
+					return syscall.EIO
+				}
+				if operation.Kind == errorfs.OpFileSyncData {
+					activeSyncCount.Add(1)
+					defer activeSyncCount.Add(-1)
+				}
+				time.Sleep(operationDuration)
+				return nil
+			}))}
+			config := newTestConfig(fs)
+			config.OnFailure = func(error) { failureCount.Add(1) }
+			l, err := Open(config)
+			if errors.Is(err, syscall.EIO) {
+				return
+			}
+			requireNoError(t, err)
+			go func() {
+				<-l.stop
+				stopTime.Store(new(time.Now()))
+			}()
+			var acknowledgedIndex atomic.Uint64
+			for g := l.GetGroup(1); g.getLastIndex() < entryCount; time.Sleep(2 * operationDuration) {
+				index := appendEntry(g, 1, 5000).GetIndex()
+				g.Truncate(index - min(2, index))
+				l.Sync(func() {
+					acknowledgedIndex.Store(index)
+					if stopped := stopTime.Load(); stopped != nil && time.Now().After(*stopped) {
+						t.Errorf("failed_index=%d: the log acknowledged index=%d after it had stopped", failedIndex, index)
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			wasInjected = operationCount.Load() >= failedIndex
+			if _ = l.Close(); wasInjected && (failureCount.Load() != 1 || fs.retryCount.Load() != 0) {
+				t.Fatalf("failed_index=%d failure_count=%d retry_count=%d: expected one OnFailure call and no retried sync",
+					failedIndex, failureCount.Load(), fs.retryCount.Load())
+			}
+			recovered := openLog(t, newTestConfig(cloneSynced(disk))).GetGroup(1)
+			if recovered.getLastIndex() < acknowledgedIndex.Load() {
+				t.Fatalf("failed_index=%d last_index=%d: expected at least %d", failedIndex, recovered.getLastIndex(), acknowledgedIndex.Load())
+			}
+		})
+	}
+	if raceCount == 0 {
+		t.Error("race_count=0: expected failures during another sync")
+	}
+}
+
 func TestOpenSyncsSegmentNameThatEarlierProcessLeftUnsynced(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	newFailingConfig := func(kind errorfs.OpKind, path string) Config {

@@ -8,4 +8,5 @@
   earlier `--at` is refused only if its snapshot has no row. That also admits the first commits of a cluster whose first bound was replayed from the old log,
   which were refused because 68fe341 kept its bound further ahead of the clock.
 - **Cost:** such a cluster refuses the empty backup of a time between its creation and its first row.
-- **Test:** `TestBackupBeforeTheClusterCreationIsRefused`, `TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound`.
+- **Test:** `TestBackupBeforeTheClusterCreationIsRefused`, `TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound`,
+  `TestClusterOfDataFormat1HasACreationTime`.

@@ -195,8 +195,9 @@ func TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound(t *testing.T) {
 		status, err := (&admin.Session{Connection: u.Admin}).GetStatus(u.Context)
 		u.Require(err)
 		creationTime, firstCommitTime := client.Timestamp(status.CreationTS).GetTime(), u.Commits[0].CommitTS.GetTime()
-		if firstCommitTime.Sub(creationTime) > time.Minute || status.CreationTS > u.GetTimestamp() {
-			u.T.Errorf("creation_time=%s: expected a past time, at most 1 min before the commit at %s", creationTime, firstCommitTime)
+		const maxEstimateError = 13 * time.Second // The oldest timestamp in the meta state of 68fe341.zip is 12.2 s too late.
+		if creationTime.Sub(firstCommitTime).Abs() > maxEstimateError {
+			u.T.Errorf("creation_time=%s: expected a time within %s of the commit at %s", creationTime, maxEstimateError, firstCommitTime)
 		}
 		expectedByTS := map[client.Timestamp]bool{client.NewTimestamp(firstCommitTime.AddDate(-1, 0, 0)): true}
 		for _, c := range u.Commits {

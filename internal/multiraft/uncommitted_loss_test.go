@@ -120,3 +120,62 @@ func TestLostEntryIsDiscardedAfterAnUncommittedMembershipChange(t *testing.T) {
 		c.waitForLeader(1, 10*time.Second)
 	})
 }
+
+// Only a membership change that node 1 has not applied names node 4 as a voter.
+func TestLostEntryIsKeptWhileAVoterOfAnUnappliedChangeIsAbsent(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		c.filterMessages(func(m *message) simnet.Action {
+			return simnet.Action{Drop: slices.ContainsFunc(m.entries, isJointChange)}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*tickInterval)
+		defer cancel()
+		checkErrorIs(t, leader.group.ChangeReplicas(ctx, 4, 3), context.DeadlineExceeded)
+		c.network.BlockLink("node1", "node4")
+		c.loseUncommittedEntry(leader)
+		c.nodes[4].crash(simnet.CrashSilently)
+		c.network.HealPartitions()
+		c.requireDetachedLog(1)
+		c.startNodes(4)
+		c.waitForLeader(1, 10*time.Second)
+	})
+}
+
+func isJointChange(entry *raftpb.Entry) bool {
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return false
+	}
+	_, membership, err := decodeMembershipChange(entry.Data)
+	return err == nil && len(membership.OutgoingVoters) > 0
+}
+
+// Only nodes 1 and 2 have had the entry. But node 1 still counts the acknowledgement of node 2, and commits with the next one.
+func TestLostEntryIsKeptWhileItsLeaderCountsTheAcknowledgement(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		leader := c.bootstrapGroup(1, c.listNodeIDs()...)
+		c.filterMessages(func(m *message) simnet.Action {
+			return simnet.Action{Drop: m.kind == raftpb.MsgApp && kv.GetNodeID(m.to) != 2}
+		})
+		for _, value := range []string{"acknowledged", "later"} {
+			leader.startProposal(value)
+			time.Sleep(tickInterval)
+		}
+		c.damageEntries(2, "acknowledged")
+		c.filterMessages(func(m *message) simnet.Action {
+			return simnet.Action{Drop: m.kind == raftpb.MsgApp || kv.GetNodeID(m.from) == 2 || kv.GetNodeID(m.to) == 2}
+		})
+		c.startNodes(2)
+		c.requireDetachedLog(2)
+		c.network.SetFilter(nil)
+		c.waitForConvergence(1, 10*time.Second)
+	})
+}
+
+// requireDetachedLog requires that the node keeps a detached log of group 1 for several election timeouts.
+func (c *testCluster) requireDetachedLog(nodeID kv.NodeID) {
+	c.t.Helper()
+	time.Sleep(5 * electionTicks * tickInterval)
+	if c.getProcess(nodeID).host.log.GetGroup(1).GetDetachedLog() == nil {
+		c.t.Fatalf("node_id=%d has discarded its lost entries: expected a detached log", nodeID)
+	}
+}

@@ -4,4 +4,5 @@
 - **Symptom:** `node remove --wait` and `status` printed "keep it running" for a store that was down.
 - **Cause:** the two messages assumed a live store.
 - **Fix:** they say "do not stop it".
-- **Cost:** none. No test checks this wording.
+- **Cost:** none.
+- **Test:** `TestBlockedRemovalOfADownStoreSaysNotToStopIt`.

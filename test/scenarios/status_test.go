@@ -128,6 +128,23 @@ func TestRemovalOfAMetaMemberSaysWhyItCannotFinish(t *testing.T) {
 	})
 }
 
+// The advice must also suit a store that is down.
+func TestBlockedRemovalOfADownStoreSaysNotToStopIt(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
+		holders := s.ListReplicaStores("a")
+		spare, removedID := scenario.ExcludeNodes(s.ListStores(), holders...)[0], s.FindNodeID(holders[0])
+		s.Require(s.RemoveNode(s.Context, removedID))
+		spare.Kill()
+		holders[0].Kill()
+		prefix := fmt.Sprintf("the removal of store %d cannot finish ", removedID)
+		s.WaitForProblem(prefix + "with fewer than replica_count=3 other usable stores: do not stop it,")
+		holders[1].Kill()
+		s.WaitForProblem(prefix + "while a range is unavailable: do not stop it,")
+		s.RestartNodes(spare, holders[0], holders[1])
+		s.RequireCode(waitForExit(s, holders[0]), pb.Code_CODE_NODE_REMOVED)
+	})
+}
+
 func TestRangeOfAStaleReportIsUnavailable(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stores := s.ListStores()

@@ -111,6 +111,7 @@ func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
 			c := startMeasuredCluster(t, clusterConfig{})
 			database, config := c.newClient(), newMeasuredMix(5*leadDuration)
 			config.Rate = c.measurePeak(database)
+			config.Concurrency = max(peakClientCount, int(config.Rate/5)) // Fewer callers in flight may not reach that rate.
 			leader := c.findBusiestLeader(roleStore)
 			mix := c.startWalletMix(database, config)
 			time.Sleep(leadDuration)
@@ -267,9 +268,14 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 	}
 	result := mix.awaitResult()
 	t.Log(formatResult(result))
-	if result.ErrorCount > 0 || result.ReadMaxMS > handoverTargetMS {
-		t.Fatalf("errors=%q timeline=%+v: expected no error and no read above %d ms",
-			result.Errors, result.Timeline, handoverTargetMS)
+	// The known bug delays transfers at one restart, to at most knownDelayMS. They can end in two successive seconds.
+	const knownDelayMS = 1000
+	slowSamples := slices.DeleteFunc(slices.Clone(result.Timeline),
+		func(sample workload.Sample) bool { return sample.TransferMaxMS <= handoverTargetMS })
+	isRepeated := len(slowSamples) > 0 && slowSamples[len(slowSamples)-1].Second > slowSamples[0].Second+1
+	if result.ErrorCount > 0 || result.ReadMaxMS > handoverTargetMS || result.TransferMaxMS > knownDelayMS || isRepeated {
+		t.Fatalf("errors=%q timeline=%+v: expected no error, no transfer above %d ms, and no call above %d ms but the transfers "+
+			"of one restart", result.Errors, result.Timeline, knownDelayMS, handoverTargetMS)
 	}
 	var violation error
 	if result.TransferMaxMS > handoverTargetMS {

@@ -21,7 +21,10 @@ var (
 	memoryLimit = flag.Int64("memory-limit", 1<<30, "--memory-limit of each measured node, in bytes")
 )
 
-const measuredRangeCount = 20
+const (
+	measuredRangeCount = 20
+	peakClientCount    = 3072 // Of the larger closed loop of measurePeak.
+)
 
 // setHeapHeadroom makes the load generator collect its heap as `perkv bench` does.
 var setHeapHeadroom = sync.OnceFunc(func() { goprocess.SetHeapHeadroom(1 << 30) })
@@ -47,7 +50,7 @@ func newMeasuredMix(duration time.Duration) workload.Config {
 func (c *cluster) measurePeak(database *client.Client) (peakRate float64) {
 	config := newMeasuredMix(6 * time.Second)
 	config.Rate, config.Warmup = 0, 2*time.Second
-	for _, config.Concurrency = range []int{1024, 3072} {
+	for _, config.Concurrency = range []int{1024, peakClientCount} {
 		result := c.startWalletMix(database, config).awaitResult()
 		result.Timeline = nil
 		c.t.Logf("%d clients: %s", config.Concurrency, formatResult(result))

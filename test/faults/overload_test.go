@@ -86,9 +86,12 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 		normalP99MS = max(normalP99MS, sample.TransferP99MS)
 	}
 	for _, sample := range base.Timeline[leadSeconds+surgeSeconds+recoverySeconds:] {
-		if sample.ErrorCount > 0 || sample.TransferP99MS > 2*normalP99MS {
+		if sample.ErrorCount > 0 {
+			t.Errorf("after the recovery %+v: expected no error", sample)
+		}
+		if sample.TransferP99MS > 2*normalP99MS {
 			violation = errors.Join(violation,
-				fmt.Errorf("after the recovery %+v: expected no error and at most twice transfer_p99_ms=%.1f", sample, normalP99MS))
+				fmt.Errorf("after the recovery %+v: expected at most twice transfer_p99_ms=%.1f", sample, normalP99MS))
 		}
 	}
 	knownbug.ExpectFailure(t, "an overload sometimes commits too little or recovers late", violation)

@@ -4,7 +4,6 @@
 - **Symptom:** with 500 writes a second to a span of 20,000 rows, the call had not returned after 200 s.
 - **Cause:** each row above the bound was found by one failed transaction and a backoff, and their number grew meanwhile.
 - **Fix:** the scan that lists the keys omits those rows (`ScanRequest.max_commit_ts`).
-- **Relative:** ten abandoned attempts on one span aborted each other, so 20,000 rows took 15 to 30 s. They now take turns, and it takes
-  about 1 s on real processes (`TestConcurrentDeletionsOfOneSpanDoNotAbortEachOther`).
+- **Relative:** [concurrent deletions aborted each other](bug-concurrent-deletions-abort-each-other.md).
 - **Cost:** one field in wire 3.
 - **Test:** `TestDeletionPassesOverwrittenRowsWithoutConflicts`.

@@ -7,10 +7,8 @@
   each operation.
 - **Fix:** `coordinator.ReadBudget` drops a store's reply as it arrives if the process holds too many, and fails that call. The size of a
   decoded request is estimated from its schema, and charged first. A batch copies each value once.
-- **Four bugs of the first version,** found by a model-run test of it: a reply to an abandoned attempt was charged after its call's release,
-  until no large read succeeded (`TestAbandonedReadsLeaveNoCharge`), and `DeleteRange` was charged for pages that it had dropped
-  (`TestDeleteRangeMayExceedTheReadBudget`). So was a scan for rows that its transaction had deleted. A paused TiKV client kept its
-  part without end (`TestSilentClientLosesItsConnection`); a paused caller of the gateway keeps it until the write times out.
+- **Bugs of the first version:** charges for [abandoned reads](bug-abandoned-reads-keep-their-charge.md),
+  [dropped pages](bug-dropped-pages-keep-their-charge.md) and [paused clients](bug-paused-tikv-client-keeps-its-charge.md).
 - **Rejected:** waiting for memory. A call does not know its size in advance, so calls that each hold a part would deadlock.
 - **Cost:** large reads can get `OVERLOADED`. The gateway's HTTP server copies each request once more.
 - **Unread replies:** grpc-go queues a unary reply and returns, so slow readers took the TiKV front end to 2.7 GiB. `grpcreply.Codec` keeps

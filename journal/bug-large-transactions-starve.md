@@ -7,8 +7,7 @@
 - **Fix:** a large transaction reserves its whole size, store by store in the order of their ids, and gets `ErrTooLarge` if that exceeds
   the limit. Small transactions have an eighth more. All four now commit.
 - **Also:** with the Go runtime's soft limit equal to `--memory-limit`, that load reached 1,034 of 1,024 MiB. It is now an eighth lower.
-- **A bug of the first version,** found by a model-run test of it: a follower that was cut off kept its stale locks, and never granted the
-  reservation. A queue without progress for 5 s is now skipped (`TestLargeTransactionCommitsBesideTheStaleLocksOfAFollower`).
+- **Regression:** [the stale locks of a follower blocked a reservation](bug-stale-locks-block-a-reservation.md).
 - **Rejected:** letting the youngest transaction fail when the memory is full. The oldest then commits, but the others still fail.
 - **Cost:** a new request in wire 3, and one round trip for each store before a transaction of 2,048 keys or more.
 - **Tests:** `TestConcurrentLargeTransactionsAllCommit`, `TestLargeTransactionsCommitWithoutOneStore`,

@@ -4,11 +4,10 @@
 - **Symptom:** two of a range's three stores returned on old disks, or with a damaged last log frame after a crash, and retired their ids. The
   range stayed unavailable although the third had every commit.
 - **Cause:** a log position shows that a disk has lost syncs, but not which votes, entries and tombstones those held.
-- **Fix:** after a graceful stop, a store saves each group's tombstone, term and log end in its fence record, which its next start replaces. With
-  that record, an old disk is a salvaged log: it votes only for logs as recent, in a later term. The store resumes its id if a range has no quorum
-  without it and the peers have every lost entry. One such store of the two suffices. The first version asked only for the groups in which the store
-  still voted, so a repair during the stop made it retire, as a model-run test found. It also counted a peer's lost entries as a copy, so the
-  newest disk, which had the only one, could then count as old.
+- **Fix:** after a graceful stop, a store saves each group's tombstone, term and log end in its fence record, which its next start replaces.
+  With that record, an old disk is a salvaged log: it votes only for logs as recent, in a later term. The store resumes its id if a range
+  has no quorum without it and the peers have every lost entry. One such store of the two suffices. The first version
+  [retired after a repair](bug-repair-prevents-resumption.md), and [counted lost entries as a copy](bug-resumption-counts-lost-entries.md).
 - **Fix for the last frame:** while no frame is waiting, the log writes an end marker with a summary of the last one, so that frame is salvaged. The
   marker is not synced. It is missing after a crash during the next write, after a power loss before its writeback, and above about 150 groups in the frame.
 - **Rejected:**

@@ -6,11 +6,10 @@
     or a removal of the parent deleted that data.
   - A replica that was also quarantined accepted a snapshot from before one of its splits. If its log was the most recent and its peer
     had truncated the lost entry, the range elected no leader.
-  - Of two gaps in one log, the entries between them were dropped, although they could be the last copy of a commit.
-- **Cause:** only an election timeout read the detached log. The split guard, `ListUninitializedReplicas`, snapshot offers and entry
-  queries saw the log up to its first gap, and a group had one detached log.
-- **Fix:** each gap starts a detached log. A replica appends those that continue its log when it gets its state machine, and before it
-  deletes data. A quarantined replica counts a lost committed entry as a split, serves its detached entries, and takes an offered snapshot
-  from beyond its gap.
-- **Cost:** one more kind of log record, which only a salvage writes. No work is added to writes; not measured.
-- **Tests:** `TestSalvageKeepsEveryIntactEntry`, and those of `internal/multiraft/lost_entries_test.go`.
+- **Cause:** only an election timeout read the detached log. The split guard, `ListUninitializedReplicas`, snapshot offers and entry queries
+  saw the log up to its first gap.
+- **Fix:** a replica appends the detached logs that continue its log when it gets its state machine, and before it deletes data. A
+  quarantined replica counts a lost committed entry as a split, serves its detached entries, and takes an offered snapshot from beyond its
+  gap.
+- **Cost:** no work is added to writes; not measured.
+- **Tests:** those of `internal/multiraft/lost_entries_test.go`.

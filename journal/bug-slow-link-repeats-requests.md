@@ -7,8 +7,7 @@
 - **Fix:** pings now carry an id, which their pongs repeat. A call expires only after one pong has shown that the server has had the
   request for half of the timeout, and a second that no reply is queued. A full send queue no longer changes the route. The workers of
   a backup or restore share one progress clock, which each loaded part and scanned row renews.
-- **Related:** every unknown outcome lengthened the next attempt's timeout, so a lost frame after a few failovers cost up to 80 s. Only
-  a timeout does so now, and `TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults` has its first deadline and memory limit again.
+- **Related:** [unknown outcomes lengthened the timeout](bug-unknown-outcomes-lengthen-timeouts.md).
 - **Result:** that restore, which now also reads the rows back, took 145 to 158 s in five runs and sent 181 to 212 MiB. One of 50 MiB
   over 5 Mbit/s took 260 s; that link dropped so many packets that a few connections were replaced.
 - **Cost:** two more pings for a call that times out, and its timeout ends one round trip and up to 25 ms later.

@@ -8,11 +8,8 @@
   their own. The first 4 MiB of each stream are exempt, so a client with small requests never waits for another.
 - **A flaky first test:** on a busy machine, a small transaction beside those requests outlasted its TTL in 2 of 20 runs. The front end now
   estimates large requests one at a time, and the test encodes its request once.
-- **A regression,** found by a model-run test: a compressed message reserves the maximum size, so two slow ones blocked a third client for 8 s.
-  They now share 64 MiB chunk by chunk, and beyond that wait for each other outside the queue
-  (`TestWaitingCompressedMessageDelaysNoSmallerOne`).
-- **Missed at first:** requests to the PD and etcd services were bounded only singly, so eight look-ups with keys of 100 MiB took 1,572 MiB. They
-  now share the budget of the unary requests, and took 578 to 640 MiB in three runs. The health service takes at most 16 KiB.
+- **Regression:** [slow compressed messages blocked others](bug-compressed-tikv-messages-block-others.md).
+- **Missed at first:** [requests to the PD and etcd services](bug-pd-requests-exceed-memory.md).
 - **Cost:** a large unary request can get `ResourceExhausted`. Large writes of different clients wait for each other, also for those
   to an unavailable range, until these reach `--timeout`.
 - **Test:** `TestTiKVFrontEndStaysWithinMemoryLimit`.

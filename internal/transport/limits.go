@@ -14,8 +14,9 @@ const (
 
 	maxConnections = 16384
 
-	// Blocking handlers and their request bytes follow ServerConfig.MemoryLimit, within these bounds. Priority methods
-	// have a separate budget of twice the size. New work is refused once half as many requests are pending.
+	// Blocking handlers and their request bytes follow ServerConfig.MemoryLimit, within these bounds. Batches have a
+	// separate budget of the same size, and priority methods one of twice the size. New work is refused once half as
+	// many requests are pending.
 	memoryPerHandler   = 64 << 10
 	minHandlers        = 8192
 	maxHandlers        = 131072

@@ -28,19 +28,23 @@ type workerPool struct {
 
 	mutex                        sync.Mutex
 	normalBudget, priorityBudget handlerBudget
-	idleWorkers                  []chan job // A stack. Closing a channel ends its worker.
-	minIdleCount                 int        // The minimum of len(idleWorkers) since the last trim.
+	batchBudget                  handlerBudget // Separate, because a batch waits for prewrites and reservations.
+	idleWorkers                  []chan job    // A stack. Closing a channel ends its worker.
+	minIdleCount                 int           // The minimum of len(idleWorkers) since the last trim.
 	isTrimming                   bool
 }
 
 func (p *workerPool) initialize(ctx context.Context, goroutines *sync.WaitGroup, budget handlerBudget) {
-	p.ctx, p.goroutines = ctx, goroutines
+	p.ctx, p.goroutines, p.batchBudget = ctx, goroutines, budget
 	p.normalBudget, p.priorityBudget = budget, handlerBudget{2 * budget.handlerCount, 2 * budget.requestBytes}
 }
 
 func (p *workerPool) getBudget(method Method) *handlerBudget {
 	if isPriorityMethod(method) {
 		return &p.priorityBudget
+	}
+	if method == MethodExecuteBatch {
+		return &p.batchBudget
 	}
 	return &p.normalBudget
 }

@@ -22,6 +22,7 @@ const (
 	maxLeasedTTL          = 400 * time.Millisecond
 	maxParallelChunkCount = 8
 	renewalInterval       = MaxTTL / 5
+	outageCheckInterval   = 100 * time.Millisecond
 )
 
 // reserveWriteSet reserves every one of w.heldKeys for ttl, plus the time that their number needs. It keeps each key that
@@ -68,17 +69,42 @@ func (w *Writer) reserveChunks(ctx context.Context, ttl time.Duration) (hadRefus
 // startRenewals renews the lease for duration, or until ReleaseKeys. A process that dies thus delays the keys by MaxTTL,
 // and one whose transaction hangs by duration more.
 func (w *Writer) startRenewals(ctx context.Context, duration time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, duration)
+	ctx, cancel := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
-	keys := w.heldKeys
+	keys, endTime := w.heldKeys, time.Now().Add(duration)
 	renewals.Go(func() {
-		for ctx.Err() == nil {
+		for ctx.Err() == nil && time.Now().Before(endTime) {
 			sendRenewal(w.Router, keys, w.Owner)
 			_ = retry.Sleep(ctx, renewalInterval) // The loop condition reports the end of ctx.
 		}
 	})
+	if w.OutageTimeout > 0 {
+		renewals.Go(func() {
+			if w.waitForOutage(ctx, keys) {
+				cancel()
+				SendRelease(w.Router, keys, w.Owner)
+			}
+		})
+	}
 	w.stopRenewals = func() {
 		cancel()
 		renewals.Wait()
 	}
+}
+
+// waitForOutage returns true once the requests to a range of the ascending keys have found no leader for w.OutageTimeout,
+// and false if ctx ends first. The attempt may be waiting for that range in a read, which has no such timeout.
+func (w *Writer) waitForOutage(ctx context.Context, keys [][]byte) bool {
+	for healthyTime := time.Now(); retry.Sleep(ctx, outageCheckInterval) == nil; {
+		isFailing := false
+		for route := range groupByCachedRoute(w.Router, keys) {
+			isFailing = isFailing || route.IsFailing()
+		}
+		if !isFailing {
+			healthyTime = time.Now()
+		} else if time.Since(healthyTime) >= w.OutageTimeout {
+			return true
+		}
+	}
+	return false
 }

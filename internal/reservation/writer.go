@@ -19,7 +19,8 @@ type Writer struct {
 	Router *routing.Router
 	// Owner is the start timestamp of the first attempt. It is also the priority.
 	Owner kv.Timestamp
-	// OutageTimeout, if positive, ends the reservation of a whole write set when one of its ranges has no leader for that long.
+	// OutageTimeout, if positive, ends the reservation of a whole write set, granted or not, when one of its ranges has
+	// no leader for that long.
 	OutageTimeout time.Duration
 
 	conflictKeys [][]byte // Oldest first.

@@ -200,6 +200,9 @@ func (h *home) completeClaims(claims []*claim, response *pb.ReserveKeysResponse,
 		h.dropUnusedClaim(c, &d)
 	}
 	if err != nil {
+		if !errors.Is(err, errRedirected) {
+			h.shard.failureTime = time.Now()
+		}
 		h.failReaders(err, &d)
 	} else if hasOlderMember && h.homeClaim.isRequested() {
 		h.setPriority(&h.homeClaim, h.getGroupPriority(h.homeClaim.priority))

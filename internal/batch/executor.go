@@ -12,6 +12,8 @@
 //  5. A batch waits only for older batches and for running groups, so homes do not deadlock and the oldest batch commits.
 //     It queues for its busy keys in parallel, and a home yields to it every key that is not in its running group.
 //     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
+//  6. A batch that cannot write a key stays outside the groups once its store has met that failure, and a refusal of a
+//     group is not the result of its other batches.
 package batch
 
 import (
@@ -56,7 +58,7 @@ type Host interface {
 	GetCallContext() context.Context
 	// GetExpectedLockTime returns how long a healthy transaction holds a lock.
 	GetExpectedLockTime() time.Duration
-	// AddQueuedBatches changes the number of batches that wait behind others at their home key.
+	// AddQueuedBatches changes the number of batches that wait behind others at their home key, or for a failing range.
 	AddQueuedBatches(delta int)
 	// RecordGroup accounts for a committed group of batchCount batches.
 	RecordGroup(homeKey []byte, batchCount int)
@@ -151,6 +153,9 @@ func (e *Executor) ExecuteBatch(
 
 // runAttempt queues m at its home and returns once it has left.
 func (e *Executor) runAttempt(m *member) error {
+	if !e.checkFailingRanges(m) {
+		return nil
+	}
 	h, unread, err := e.joinHome(m)
 	if err != nil {
 		return err

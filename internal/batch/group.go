@@ -56,9 +56,7 @@ func (h *home) runGroup(leader *member) {
 		err = g.commitMembers(h.Host.GetCallContext())
 	}
 	if err != nil {
-		for _, m := range g.members {
-			m.setFailure(err)
-		}
+		g.failMembers(err)
 	}
 	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()*7/8))
 	h.recentCommitDuration.Store(max(int64(time.Since(g.startTime)), h.recentCommitDuration.Load()*7/8))
@@ -162,6 +160,10 @@ func (g *group) evaluateMembers() {
 			values = append(values, g.getCell(m, index).value)
 		}
 		if !m.Evaluate(values, m.response) {
+			continue
+		}
+		if m.spaceError != nil {
+			m.setFailure(m.spaceError)
 			continue
 		}
 		if size := measureValues(m.response.Values); size > MaxSize {
@@ -298,7 +300,10 @@ func (g *group) finishGroup(err error) {
 		}
 	}
 	if err != nil {
-		g.detachUnreservedWriters(err, homeRank, &d)
+		if time.Since(g.startTime) >= minPrewriteTimeout {
+			g.shard.failureTime = time.Now()
+		}
+		g.detachUncheckedMembers(err, homeRank, &d)
 	}
 	var renewals []renewal
 	for index := 1; index < len(g.cells); index++ {
@@ -328,15 +333,4 @@ func (g *group) finishGroup(err error) {
 	}
 	g.leader, g.groupFinished = nil, nil
 	g.advanceAndUnlock(&d)
-}
-
-// detachUnreservedWriters restarts the attempts of the queued members whose blind writes have been found unreachable since
-// they arrived. They would abort the next group too. cause is the failure of this one.
-func (g *group) detachUnreservedWriters(cause error, homeRank uint32, d *departure) {
-	for _, m := range g.home.members {
-		if !m.hasLeft && !m.reservesBlindWrites && m.mayAbortGroup(g.Router) {
-			m.retryCause = cause
-			g.detachMember(m, homeRank, d)
-		}
-	}
 }

@@ -29,6 +29,8 @@ type homeShard struct {
 	lockRecordTS atomic.Uint64
 	// resolutionCounts has, by batch id, the number of resolutions in progress.
 	resolutionCounts map[kv.Timestamp]int
+	// failureTime is when a claim last failed, or a group after a wait. A home is removed between two attempts of a batch.
+	failureTime time.Time
 }
 
 // home is the queue of one home key. It exists while it has a member or a claim.
@@ -61,7 +63,6 @@ func viewAsString(key []byte) string { return unsafe.String(unsafe.SliceData(key
 
 // joinHome queues m, and returns the claims that the caller must fetch.
 func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
-	m.reservesBlindWrites = m.mayAbortGroup(e.Router)
 	key := m.getHomeKey()
 	hash := reservation.HashKey(key)
 	shard := &e.shards[hash%homeShardCount]
@@ -75,6 +76,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 	} else if !m.hasSharedHome() {
 		e.Ranks.RecordContention(hash)
 	}
+	m.reservesBlindWrites = h.mustReserveBlindWrites(m)
 	m.isQueued, h.members = len(h.members) > 0, append(h.members, m)
 	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
 	unread = m.inlineUnread[:0]

@@ -7,7 +7,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
-	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -46,6 +45,7 @@ type member struct {
 	reservesBlindWrites bool  // In this attempt.
 	hasLostToOthers     bool  // Other writers of its keys have ended an attempt.
 	isBehindOlderBatch  bool  // An attempt has met an older batch of another home.
+	spaceError          error // Not nil if a range has refused the dry run of this attempt for lack of disk space.
 	retryCause          error // Not nil if the attempt had no effect and another may succeed.
 
 	// A failed condition holds at failureTS if the keys of unvalidated have their values there.
@@ -118,14 +118,6 @@ func (m *member) newTimeoutError(cause error) *pb.Error {
 // needsReservation reports whether m waits for the claim of m.Keys[index].
 func (m *member) needsReservation(index int) bool {
 	return m.Keys[index].IsRead || m.reservesBlindWrites
-}
-
-// mayAbortGroup reports whether m has aborted, or blindly writes to a range whose last request failed. It then reserves
-// its blind writes too, so that a contended or unreachable key keeps it out of groups instead of aborting them.
-func (m *member) mayAbortGroup(router *routing.Router) bool {
-	return m.abortCount > 0 || slices.ContainsFunc(m.Keys, func(key PlanKey) bool {
-		return !key.IsRead && router.IsRouteFailing(key.Key)
-	})
 }
 
 // isStarved reports whether m has expired while it waited only for claims that the groups of other members had consumed.

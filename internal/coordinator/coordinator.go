@@ -33,6 +33,7 @@ type Coordinator struct {
 	keepAlives    keepAliveSet
 	resolver      lockResolver
 	outcomeRanges keyedSemaphore[uint64]
+	dryRunRanges  keyedSemaphore[uint64]
 	outcomeKeys   keyedSemaphore[string]
 
 	lifetime context.Context

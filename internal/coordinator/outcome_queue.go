@@ -52,7 +52,7 @@ func (k *keyedSemaphore[Key]) runWithSlot(ctx context.Context, key Key, limit in
 		defer func() { <-semaphore.slots }()
 		return action()
 	case <-ctx.Done():
-		return retry.NewError(ctx, "wait for earlier resolutions of commit outcomes in the same range", nil)
+		return retry.NewError(ctx, "wait for earlier requests to the same range", nil)
 	}
 }
 

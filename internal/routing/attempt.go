@@ -68,6 +68,7 @@ func (r *Router) callRoute(
 	if err == nil {
 		err = peer.Call(ctx, method, request, response, timeout*time.Duration(timeoutFactor))
 	}
+	route.recordPrewrite(request, err)
 	return r.recordResult(route, target, err)
 }
 
@@ -78,6 +79,7 @@ func (r *Router) StartRoute(
 ) {
 	target := route.target.Load()
 	complete := func(err error) {
+		route.recordPrewrite(request, err)
 		if err != nil || method != transport.MethodReleaseKeys { // A follower also accepts a release.
 			err = r.recordResult(route, target, err)
 		}

@@ -60,11 +60,12 @@ func IsTransient(err error) bool {
 }
 
 // isSheddable reports whether the call starts new work. Calls that finish work, and bulk reads, which the stores
-// already throttle, retry without a budget.
+// already throttle, retry without a budget. So do dry runs, whose batches a store has admitted.
 func (c *Call) isSheddable() bool {
 	switch c.Method {
 	case transport.MethodGet, transport.MethodScan, transport.MethodPrewrite, transport.MethodReserveKeys:
-		return !isBackground(c.Request)
+		prewrite, _ := c.Request.(*pb.PrewriteRequest)
+		return !isBackground(c.Request) && !prewrite.GetIsDryRun()
 	}
 	return false
 }

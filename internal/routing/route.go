@@ -34,6 +34,7 @@ type Route struct {
 	failureCount atomic.Int32         // Changes of target since the last success.
 	// hasReverseCall makes the next refresh also load the preceding ranges, which a reverse scan reads next.
 	hasReverseCall atomic.Bool
+	isRefusing     atomic.Bool // See recordPrewrite.
 
 	mutex       sync.Mutex
 	term        uint64    // Highest term whose leader is known.
@@ -83,6 +84,23 @@ func (r *Route) inheritLeader(previous *Route) {
 
 // IsFailing reports whether attempts have gone around the replicas twice since the last success.
 func (r *Route) IsFailing() bool { return int(r.failureCount.Load()) >= 2*len(r.replicas) }
+
+// MayRefusePrewrite reports whether the last attempt found no leader, or the last prewrite was refused.
+func (r *Route) MayRefusePrewrite() bool { return r.failureCount.Load() > 0 || r.isRefusing.Load() }
+
+// recordPrewrite records whether the leader admits new locks, if request is a prewrite with the result err.
+func (r *Route) recordPrewrite(request transport.Message, err error) {
+	switch prewrite, isPrewrite := request.(*pb.PrewriteRequest); {
+	case !isPrewrite:
+	case err == nil:
+		if r.isRefusing.Load() && !kv.HasOnlyDeletes(prewrite.Mutations) {
+			r.isRefusing.Store(false)
+		}
+	case kv.HasCode(err, pb.Code_CODE_DISK_FULL), kv.HasCode(err, pb.Code_CODE_OVERLOADED),
+		kv.HasCode(err, pb.Code_CODE_UNAVAILABLE):
+		r.isRefusing.Store(true)
+	}
+}
 
 // skipTarget selects the next replica if failed still is the target, so concurrent failures advance by one step.
 // The cursor is independent of hints: a replica that keeps naming a dead leader cannot hide the others.

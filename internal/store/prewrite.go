@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -36,7 +35,7 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 		var reserved foreignReservation
 		err := s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) (err error) {
 			reserved = foreignReservation{}
-			if err := s.admitPrewrite(view, request, size); err != nil {
+			if err := s.admitPrewrite(view, request, size); err != nil || request.IsDryRun {
 				return err
 			}
 			view.recordWrite(keys)
@@ -89,8 +88,7 @@ func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {
 // admitPrewrite refuses new locks while the store is short of disk space, compaction capacity or lock memory.
 // Requests that remove locks are never refused.
 func (s *store) admitPrewrite(view *rangeView, request *pb.PrewriteRequest, size int) error {
-	isGrowing := func(mutation *pb.Mutation) bool { return mutation.Kind != pb.MutationKind_MUTATION_KIND_DELETE }
-	if !slices.ContainsFunc(request.Mutations, isGrowing) {
+	if kv.HasOnlyDeletes(request.Mutations) {
 		size = 0
 	}
 	return cmp.Or(s.admitWrite(view, size), s.checkLockMemory(request))

@@ -521,7 +521,8 @@ type PrewriteRequest struct {
 	// Only the primary's leader fetches the commit timestamp, when it serves the commit. Until then readers ignore the
 	// locks without a wait or a push. All prewrites of a transaction must agree.
 	IsLeaderTimed bool `protobuf:"varint,9,opt,name=is_leader_timed,json=isLeaderTimed,proto3" json:"is_leader_timed,omitempty"`
-	IsLarge       bool `protobuf:"varint,10,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"` // The transaction has many keys, so it may not use the lock memory that is kept for small ones.
+	IsLarge       bool `protobuf:"varint,10,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`      // The transaction has many keys, so it may not use the lock memory that is kept for small ones.
+	IsDryRun      bool `protobuf:"varint,11,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"` // The leader only checks that it has the space and the capacity for the mutations.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +623,13 @@ func (x *PrewriteRequest) GetIsLeaderTimed() bool {
 func (x *PrewriteRequest) GetIsLarge() bool {
 	if x != nil {
 		return x.IsLarge
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
 	}
 	return false
 }
@@ -1952,7 +1960,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xf5\x02\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\x93\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1965,7 +1973,9 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\ris_first_step\x18\b \x01(\bR\visFirstStep\x12&\n" +
 	"\x0fis_leader_timed\x18\t \x01(\bR\risLeaderTimed\x12\x19\n" +
 	"\bis_large\x18\n" +
-	" \x01(\bR\aisLarge\"f\n" +
+	" \x01(\bR\aisLarge\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\v \x01(\bR\bisDryRun\"f\n" +
 	"\x18ReserveLockMemoryRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12\x12\n" +

@@ -193,6 +193,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.IsFirstStep = m.IsFirstStep
 	r.IsLeaderTimed = m.IsLeaderTimed
 	r.IsLarge = m.IsLarge
+	r.IsDryRun = m.IsDryRun
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -955,6 +956,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		return false
 	}
 	if this.IsLarge != that.IsLarge {
+		return false
+	}
+	if this.IsDryRun != that.IsDryRun {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1936,6 +1940,16 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDryRun {
+		i--
+		if m.IsDryRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsLarge {
 		i--
@@ -3318,6 +3332,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLarge {
+		n += 2
+	}
+	if m.IsDryRun {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4933,6 +4950,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLarge = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDryRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDryRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8620,6 +8657,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLarge = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDryRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDryRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,11 +17,16 @@
   | In a few calls, a further attempt that waits for a reserved key | 1.0 |
 
 - **Cause:** no capacity is left for the backlog. The test's rate also exceeds the capacity: it is the peak of 3,072 callers, but the open loop
-  has at most a fifth of the rate in flight, here about 2,000, and smaller groups commit less. A run with no fault carried 93% of
+  had at most a fifth of the rate in flight, here about 2,000, and smaller groups commit less. A run with no fault carried 93% of
   the rate, and its slowest transfer took 1.5 s after 15 s.
+- **Changed test:** the open loop now has at least those 3,072 callers. That does not help: in three alternating runs with SIGKILL and 3 stores on 3 vCPUs of
+  a busy machine, it carried 51 to 80% of the rate, and the client refused calls with `ErrOverloaded`. With the former count it carried 58 to 78% without an
+  error, and the slowest transfer took 3.9 to 6.8 s.
 - **Fixed meanwhile:** [reads that waited on a deposed leader](bug-read-waits-on-deposed-leader.md). The transfers' delay is not fixed: it needs a
   shorter election timeout or spare capacity. Neither was tried.
 - **Rolling restarts** at 4,000 transfers/s on those vCPUs failed no call in 14 runs. In two, the slowest transfer took 837 and 905 ms, for an
   unknown cause. At 75% of the peak, a store's restart took about 3 s, and the test's load ended before the last one.
 - **Cost:** none. The traced runs had the reverted overlap homes, which some of the slowest transfers used.
 - **Tests:** `TestFaultsAtThePeakDelayNoCall`, and the transfers' bound of `TestRollingRestartCausesNoClientError`, are expected failures.
+  The latter excuses only the transfers of one restart, up to 1 s. On those 3 vCPUs at 1,000 transfers/s, two runs took at most 143 and 307 ms. A third
+  failed at 1,091 ms, with a p99 above 180 ms in every second.

@@ -29,4 +29,5 @@ signature, field or format version are omitted.
 | `listProbes` of the failover tests | A probe of an absent hot key counts without a commit | **Slightly weaker** for that probe. The same tests bound the slowest call again. |
 | `TestOP5OverloadKeepsThroughputAndRecovers`, `TestOrphanedLocksBarelyDelayReadsOrTransfers` | [Expected failures](bug-overload-misses-its-targets.md) | The limits are unchanged. The memory bound and any error after the recovery still fail the test. **Weaker:** a missed throughput or latency does not. |
 | `TestRollingRestartCausesNoClientError` | Its bound on transfers is [an expected failure](bug-faults-at-the-peak.md) | The limit, timing and workload are unchanged. **Weaker:** the transfers of one restart may take up to 1 s, as the known ones did. Any other call above 800 ms fails it. |
+| `TestFaultsAtThePeakDelayNoCall` | [At least as many callers as measured the peak](bug-faults-at-the-peak.md) | The same rate, fault and limits. Latency still counts from the scheduled arrival. |
 | `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bug-log-failure-test-is-flaky.md) | The same assertions. `TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged` fails each operation while other syncs run. |

@@ -187,7 +187,7 @@ func (g *Group) handleLeaderTick() bool {
 		g.stepDownAndAbstain()
 		return true
 	}
-	if state.transferTarget != nil && g.loop.tickCount >= state.transferEndTick {
+	if target := state.transferTarget; target != nil && (g.loop.tickCount >= state.transferEndTick || !target.peer.isReachable()) {
 		g.raft.TransferLeader(g.replicaID) // Aborts the transfer.
 		state.transferTarget, state.nextTick = nil, g.loop.tickCount+transferTicks
 	}

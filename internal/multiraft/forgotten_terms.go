@@ -50,8 +50,13 @@ func (g *Group) skipForgottenTerms() {
 }
 
 // SyncTermSkip returns once the replica has durably skipped the terms of the voters that have not answered, even if it is
-// still suspended.
+// still suspended. It first waits for the replay, which supplies the voters, and for the terms of a quorum.
 func (g *Group) SyncTermSkip(ctx context.Context) error {
+	if err := g.host.pollUntil(ctx, positionQueryInterval, func() (bool, error) {
+		return g.host.isRecovered.Load() && !g.awaitsMajority(g.view.Load().voters), nil
+	}); err != nil {
+		return err
+	}
 	if _, err := callOnLoop(ctx, g.loop, func() (struct{}, error) {
 		if !g.isRemoved {
 			g.skipUnansweredTerms()
@@ -62,6 +67,21 @@ func (g *Group) SyncTermSkip(ctx context.Context) error {
 		return err
 	}
 	return g.host.waitForAppendSyncs()
+}
+
+// awaitsMajority reports whether the required peers that have not answered are a majority of voters. One of them may know
+// terms that were skipped before, and that the replica has forgotten.
+func (g *Group) awaitsMajority(voters *voterSet) bool {
+	if voters.isUnknown() {
+		return false
+	}
+	state, awaitedMask := g.host.peerCheck.state.Load(), uint64(0)
+	for i, p := range voters.peers {
+		if p != nil && state.peers[p.nodeID].isRequired && state.peers[p.nodeID].ends == nil {
+			awaitedMask |= 1 << i
+		}
+	}
+	return voters.hasAnyMajority(awaitedMask)
 }
 
 func (g *Group) skipUnansweredTerms() {

@@ -142,3 +142,43 @@ func TestPendingCandidateInSkippedTermsSharesItsTermWithNoLeader(t *testing.T) {
 		}
 	})
 }
+
+// Node 2 has voted in terms that node 3 had skipped. Its old disk lacks them, and only node 3 can report them.
+func TestSyncedTermSkipExceedsTheTermOfALateAnswer(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.discardsConflicts = true
+		c.bootstrapGroup(1, c.listNodeIDs()...)
+		for _, nodeID := range c.listNodeIDs() {
+			c.nodes[nodeID].crash(simnet.CrashSilently)
+		}
+		oldDisk := c.nodes[2].disk.CrashClone(vfs.CrashCloneCfg{})
+		c.network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+			isRaftFrame := frame.Method == methodMessages || frame.Method == methodHeartbeat
+			isBetweenVoters := c.getProcess(1) != nil && from != getHostName(3)
+			return simnet.Action{Drop: isRaftFrame && (to == getHostName(3) || !isBetweenVoters)}
+		})
+		c.lostNodeID.Store(1)
+		c.startNodes(2, 3)
+		c.waitUntil(10*time.Second, "skipped terms on both nodes", func() bool {
+			return min(c.findMachine(1, 2).group.GetTerm(), c.findMachine(1, 3).group.GetTerm()) > skippedTermCount
+		})
+		c.lostNodeID.Store(0)
+		c.startNodes(1)
+		c.inspectGroup(1, 2, func(g *Group) { g.election.remainingTicks = 1 << 20 })
+		forgottenTerm := c.waitForLeader(1, 10*time.Second).group.GetTerm()
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.nodes[2].crash(simnet.CrashSilently)
+
+		c.nodes[2].disk = oldDisk
+		c.oracle.clearClaims() // The first entry of forgottenTerm was never acknowledged.
+		c.network.SetFilter(func(string, string, simnet.FrameInfo) simnet.Action { return simnet.Action{Drop: true} })
+		c.startNodes(2)
+		group, result := c.findMachine(1, 2).group, make(chan error)
+		go func() { result <- group.SyncTermSkip(t.Context()) }()
+		time.Sleep(time.Second)
+		c.network.SetFilter(nil)
+		checkNoError(t, <-result)
+		c.lostNodeID.Store(1)
+		c.requireLeaderAfterTerm(forgottenTerm)
+	})
+}

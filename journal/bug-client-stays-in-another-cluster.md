@@ -9,7 +9,7 @@
 - **Rejected:** waiting for a majority of the endpoints, or refusing an answer that does not list the others. One reachable endpoint must suffice, and
   the others may be aliases or replaced members.
 - **Remaining:** writes before the next answer of another endpoint go to the wrong cluster. Nothing distinguishes that from a correct endpoint beside
-  outdated ones. An empty store is not checked, because it holds replicas of the cluster that it has joined.
+  outdated ones. An empty store [waits instead](bug-empty-store-joins-another-cluster.md).
 - **Cost:** four requests a second to each such endpoint. A client whose endpoints are mostly outdated stops if another cluster's meta members take as many of them
   as are its own. One atomic load for each request; not measured.
 - **Test:** `TestClientStopsOnceItsOtherEndpointsNameAnotherCluster`.

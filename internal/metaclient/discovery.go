@@ -43,17 +43,23 @@ type endpointAnswer struct {
 	err     error
 }
 
-// findCluster returns the address and the answer of an endpoint of the cluster with expectedID or, if that is 0, of the
-// cluster that most endpoints belong to. Endpoints that are silent for half of the time until ctx ends do not count.
-func findCluster(
-	ctx context.Context, pool *transport.Pool, endpoints []string, expectedID uint64,
-) (string, *pb.GetClusterResponse, error) {
+// queryEndpoints returns a channel that receives one answer for each endpoint within connectTimeout.
+func queryEndpoints(pool *transport.Pool, endpoints []string) <-chan endpointAnswer {
 	pending := make(chan endpointAnswer, len(endpoints))
 	for _, address := range endpoints {
 		cluster := &pb.GetClusterResponse{}
 		pool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, &pb.Empty{}, cluster,
 			connectTimeout, func(err error) { pending <- endpointAnswer{address, cluster, err} })
 	}
+	return pending
+}
+
+// findCluster returns the address and the answer of an endpoint of the cluster with expectedID or, if that is 0, of the
+// cluster that most endpoints belong to. Endpoints that are silent for half of the time until ctx ends do not count.
+func findCluster(
+	ctx context.Context, pool *transport.Pool, endpoints []string, expectedID uint64,
+) (string, *pb.GetClusterResponse, error) {
+	pending := queryEndpoints(pool, endpoints)
 	var answers []endpointAnswer
 	tally := ClusterTally{}
 	var halfTime <-chan time.Time

@@ -208,7 +208,7 @@ func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.NodeRe
 func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*metaclient.Client, error) {
 	clusterID, savedAddresses := s.directory.GetIdentity().ClusterID, loadMetaAddresses(s.directory)
 	for attemptCount := 0; ; attemptCount++ {
-		meta, err := metaclient.Connect(ctx, pool, s.config.JoinAddresses, clusterID, savedAddresses...)
+		meta, err := s.connectToJoinAddresses(ctx, pool, clusterID, savedAddresses)
 		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
 			return nil, fmt.Errorf("data directory %q belongs to another cluster: correct --join or use an empty directory: %w",
 				s.config.DataDirectory, err)
@@ -226,6 +226,18 @@ func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*meta
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// connectToJoinAddresses makes one attempt. clusterID is 0 for an empty directory.
+func (s *Server) connectToJoinAddresses(
+	ctx context.Context, pool *transport.Pool, clusterID uint64, savedAddresses []string,
+) (meta *metaclient.Client, err error) {
+	if clusterID == 0 {
+		if clusterID, err = metaclient.SelectClusterToJoin(ctx, pool, s.config.JoinAddresses); err != nil {
+			return nil, err
+		}
+	}
+	return metaclient.Connect(ctx, pool, s.config.JoinAddresses, clusterID, savedAddresses...)
 }
 
 // registerStore announces the store to meta and records the node id that meta allocates to an empty directory.

@@ -24,13 +24,14 @@ const (
 )
 
 type GetClusterResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if this member is not initialized.
-	Members       []*NodeAddress         `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	LeaderAddress string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // Empty if unknown.
-	Settings      *ClusterSettings       `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId             uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if this member is not initialized.
+	Members               []*NodeAddress         `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	LeaderAddress         string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // Empty if unknown.
+	Settings              *ClusterSettings       `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	FormerMemberAddresses []string               `protobuf:"bytes,5,rep,name=former_member_addresses,json=formerMemberAddresses,proto3" json:"former_member_addresses,omitempty"` // Of the replaced and removed members. Only GetCluster sets it.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -87,6 +88,13 @@ func (x *GetClusterResponse) GetLeaderAddress() string {
 func (x *GetClusterResponse) GetSettings() *ClusterSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetFormerMemberAddresses() []string {
+	if x != nil {
+		return x.FormerMemberAddresses
 	}
 	return nil
 }
@@ -2426,13 +2434,14 @@ var File_perkvpb_meta_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/meta.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xcc\x01\n" +
+	"\x12perkvpb/meta.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\x84\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.perkv.cluster.NodeAddressR\amembers\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12:\n" +
-	"\bsettings\x18\x04 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\"I\n" +
+	"\bsettings\x18\x04 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x126\n" +
+	"\x17former_member_addresses\x18\x05 \x03(\tR\x15formerMemberAddresses\"I\n" +
 	"\vInitRequest\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\"\xe2\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +

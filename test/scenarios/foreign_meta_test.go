@@ -96,6 +96,44 @@ func TestRestartedStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
 	})
 }
 
+func TestEmptyStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
+	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
+		member := startWithoutPeers(s, foreign)
+		added, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		added.WipeDisk()
+		s.Network.PartitionHosts([]string{added.Name}, listHostNames(s.ListMetaMembers()[1:]))
+		s.Require(added.Start())
+		time.Sleep(10 * time.Second)
+		s.ListMetaMembers()[1].Kill()
+		s.Network.HealPartitions()
+		s.Network.PartitionHosts([]string{member.Name}, listHostNames(s.ListMetaMembers()[1:]))
+		time.Sleep(10 * time.Second) // One member of each cluster answers.
+		s.Require(added.GetExitError())
+		member.Kill()
+		s.Require(s.ListMetaMembers()[1].Start())
+		_, err = s.GetNodeID(s.WithTimeout(10*time.Second), added)
+		s.Require(err)
+	})
+}
+
+func TestEmptyStoreJoinsThroughTheLastOriginalMember(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		for _, original := range s.ListMetaMembers()[1:] {
+			_, err := s.AddNode(testcluster.RoleMeta)
+			s.Require(err)
+			waitForMembers(s, 4)
+			removeNode(s, original)
+			original.WipeDisk()
+			_ = original.TakeExitError() // A removed member stops by itself.
+		}
+		added, err := s.AddNode(testcluster.RoleStore) // Its --join list names the original members.
+		s.Require(err)
+		_, err = s.GetNodeID(s.WithTimeout(10*time.Second), added)
+		s.Require(err)
+	})
+}
+
 func TestNewMetaMemberJoinsTheClusterOfMostPeers(t *testing.T) {
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		defer startWithoutPeers(s, foreign).Kill()

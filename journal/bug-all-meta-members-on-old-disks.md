@@ -23,16 +23,10 @@ restarted meta without `status` while the stores were down, and stopped it for g
 
 **Open.** A member of the second history could resume only without its log, and no code discards one under the same id. Meta therefore needs two newest
 directories, or one and the unchanged images of the others. `TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers` is the expected failure, and checks
-the second remedy. If the first store to answer has been down since the images, meta serves its old state until another answers: those nodes have
-[the disks of a power loss](bug-old-meta-disk-votes.md).
+the second remedy.
 
-A later model-run test of real processes found three more cases:
+**Later cases**, each with its own file: [empty stores clear the saved positions](bug-empty-stores-clear-unverified-starts.md),
+[an empty](bug-empty-store-confirms-old-meta-disks.md) or [a lagging store](bug-lagging-stores-confirm-old-meta-disks.md) counts as the first answer, and
+[images from an unconfirmed start do not resume](bug-unverified-meta-images-do-not-resume.md).
 
-| Case | State |
-| --- | --- |
-| All stores ran on empty directories, became the witnesses, and so confirmed the start. After one more restart nothing was detected, in 4 of 4 runs. | Fixed: the positions are kept, and every later start is added, while a replaced store may return. |
-| A store on an empty directory counts as the first answer, so meta serves its old state and can repeat a node id. That store then holds positions of the second history, and must be emptied again before newest directories start. | Open: `TestOldDisksOfAllMembersIssueNoTimestampBesideEmptyStores`. Intact members must register such a store, and look the same. Withholding only timestamps from it was not tried. |
-| Two images from an unconfirmed start do not resume after a later restart, in 3 of 3 runs. The check for a second history caused this. | Open: `TestMetaImagesFromAStartWithoutStoresResume`. The log records only each member's last incarnation. The check stays: without it, members of a second history resumed, and meta had no leader even with their images restored. |
-
-**Tests.** `TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores`,
-`TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores`, `TestOldDisksOfAllMembersIssueNoTimestampWithoutStores`.
+**Tests.** `TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores`, `TestOldDisksOfAllMembersIssueNoTimestampWithoutStores`.

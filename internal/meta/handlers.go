@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -28,7 +29,7 @@ func (s *Server) registerHandlers() {
 		})
 	transport.Handle(s.listener, transport.MethodAttestTerm,
 		transport.Handler[pb.AttestTermRequest, pb.Empty]{ServeInline: s.attestTerm})
-	transport.HandleFunc(s.listener, methodJoinCluster, requireWitnesses(s, (*leader).joinCluster))
+	transport.HandleFunc(s.listener, methodJoinCluster, requireConfirmedStart(s, (*leader).joinCluster))
 	transport.HandleFunc(s.listener, transport.MethodAdvanceOracle, requireWitnesses(s, (*leader).advanceOracle))
 	transport.HandleFunc(s.listener, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetNodes, requireLeader(s, (*leader).getNodes))
@@ -36,9 +37,9 @@ func (s *Server) registerHandlers() {
 		checkPositions(s, requireWitnesses(s, (*leader).registerStore)))
 	transport.HandleFunc(s.listener, transport.MethodStoreHeartbeat,
 		checkPositions(s, requireLeader(s, (*leader).receiveHeartbeat)))
-	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireWitnesses(s, (*leader).allocateRangeIDs))
-	transport.HandleFunc(s.listener, transport.MethodSetHold, requireWitnesses(s, (*leader).setHold))
-	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireWitnesses(s, (*leader).deleteHold))
+	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireConfirmedStart(s, (*leader).allocateRangeIDs))
+	transport.HandleFunc(s.listener, transport.MethodSetHold, requireConfirmedStart(s, (*leader).setHold))
+	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireConfirmedStart(s, (*leader).deleteHold))
 	transport.HandleFunc(s.listener, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
 	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireWitnesses(s, (*leader).updateFences))
 	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireLeader(s, (*leader).declareNodeLost))
@@ -114,6 +115,11 @@ func (s *Server) convertError(err error) error {
 func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClusterResponse) error {
 	if m := s.member.Load(); m != nil && m.machine.getState().AppliedIndex > 0 {
 		m.describeCluster(response)
+		for _, record := range m.machine.getState().Nodes {
+			if record.IsMeta && state.IsRetired(record) {
+				response.FormerMemberAddresses = append(response.FormerMemberAddresses, record.Address)
+			}
+		}
 	} else if s.wasInCluster.Load() {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "meta member %s: %v", s.config.AdvertiseAddress, s.CheckHealth())
 	}

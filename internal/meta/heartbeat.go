@@ -50,9 +50,11 @@ func (l *leader) receiveHeartbeat(
 		response.ReachabilityFault = (*faults)[request.NodeId]
 	}
 
-	response.DirectoryTerm, response.MetaPositions = l.term, l.listMemberPositions()
-	response.DownNodeIds = current.ListDownStoreIDs()
-	response.ReadSafePoint, response.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
+	response.DirectoryTerm, response.DownNodeIds = l.term, current.ListDownStoreIDs()
+	if len(l.listUnconfirmingStores()) == 0 {
+		response.MetaPositions = l.listMemberPositions()
+		response.ReadSafePoint, response.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
+	}
 	response.RemovalCheck = l.removalCheck.recordHeartbeat(request)
 	if l.needsFirstRange(current, request) {
 		response.FirstRange = current.FirstRange

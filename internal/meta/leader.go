@@ -101,7 +101,7 @@ func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
 	l.startProposal(command, func(err error) {
 		if err != nil {
 			finish(err)
-		} else if !l.host.StartGoroutine(func() { finish(cmp.Or(l.waitForStoreAnswer(l.ctx), l.waitForWitnesses(l.ctx))) }) {
+		} else if !l.host.StartGoroutine(func() { finish(cmp.Or(l.waitForStartConfirmation(l.ctx), l.waitForWitnesses(l.ctx))) }) {
 			finish(multiraft.ErrNotLeader)
 		}
 	})

@@ -85,6 +85,9 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	if err := l.checkCommits(); err != nil {
 		b.addProblem("%v", err)
 	}
+	if err := l.checkStartConfirmation(); err != nil {
+		b.addProblem("%s", kv.ConvertError(err).Message)
+	}
 	b.addMissingWitnesses(&l.witnesses)
 	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)

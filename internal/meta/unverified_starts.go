@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
-	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -86,17 +84,6 @@ func (m *member) checkUnverifiedStarts(recorded *pb.LogPosition) error {
 	for _, start := range m.listUnverifiedStarts() {
 		if recorded.Incarnation <= start.Incarnation {
 			return multiraft.ComparePositions(start, recorded)
-		}
-	}
-	return nil
-}
-
-// waitForStoreAnswer returns once a store has found the log current, or at once if no start is unverified. Until then the
-// oracle's bound may be old.
-func (m *member) waitForStoreAnswer(ctx context.Context) error {
-	for len(m.listUnverifiedStarts()) > 0 && !m.hasStoreAnswer() {
-		if err := retry.Sleep(ctx, maxWitnessInterval); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -64,8 +64,10 @@ func TestSoleMetaMemberRestartsBesideOneStore(t *testing.T) {
 			t.Errorf("error=%v: expected the remedy", err)
 		}
 		s.Require(stores[0].Start())
+		s.RequireDuration(3*time.Second, func() { s.WaitForProblem(unconfirmedStartProblem) })
+		s.Require(stores[1].Start())
 		s.RequireDuration(3*time.Second, func() { s.GetTimestamp() })
-		s.RestartNodes(stores[1:]...)
+		s.Require(stores[2].Start())
 	})
 }
 

@@ -173,22 +173,6 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T)
 	})
 }
 
-func TestOldDisksOfAllMembersIssueNoTimestampBesideEmptyStores(t *testing.T) {
-	var violation error
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
-		restoreStoreDisks := runMembersBesideEmptyStores(s)
-		if snapshot, err := s.Client.OpenSnapshot(s.WithTimeout(absenceDuration)); err == nil {
-			violation = fmt.Errorf("opened a snapshot at timestamp=%d", snapshot.GetTimestamp())
-			snapshot.Close()
-		}
-		restoreStoreDisks()
-		restoreNewestDisks()
-		s.RestartNodes(s.ListNodes()...)
-	})
-	knownbug.ExpectFailure(t, "a store without a record confirms old disks on all members", violation)
-}
-
 func TestMetaImagesFromAStartWithoutStoresResume(t *testing.T) {
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

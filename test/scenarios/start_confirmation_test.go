@@ -1,0 +1,144 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const unconfirmedStartProblem = "too few stores have confirmed"
+
+// requireUnconfirmedStart checks that meta has a leader, which issues no timestamp, hold or range id.
+func requireUnconfirmedStart(s *scenario.Scenario) {
+	s.T.Helper()
+	if snapshot, err := s.Client.OpenSnapshot(s.WithTimeout(5 * time.Second)); err == nil {
+		s.T.Fatalf("opened a snapshot at timestamp=%d: expected none before the stores have confirmed the start", snapshot.GetTimestamp())
+	}
+	if s.Admin.Meta.Call(s.WithTimeout(time.Second), transport.MethodAllocateRangeIDs,
+		&pb.AllocateRangeIdsRequest{Count: 1}, &pb.AllocateRangeIdsResponse{}) == nil {
+		s.T.Error("meta allocated a range id: expected none before the stores have confirmed the start")
+	}
+	hold := &pb.Hold{Name: "unconfirmed", Timestamp: kv.NewTimestamp(time.Now()), TtlMs: 1000}
+	if s.Admin.Meta.Call(s.WithTimeout(time.Second), transport.MethodSetHold, hold, &pb.Empty{}) == nil {
+		s.T.Error("meta acknowledged a hold: expected none before the stores have confirmed the start")
+	}
+	s.WaitForProblem(unconfirmedStartProblem)
+}
+
+func TestOldDisksOfAllMembersIssueNoTimestampBesideEmptyStores(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
+		restoreStoreDisks := runMembersBesideEmptyStores(s)
+		_, err := s.AddNode(testcluster.RoleMeta)
+		s.Require(err)
+		requireUnconfirmedStart(s)
+		status, err := s.GetStatus(s.Context)
+		s.Require(err)
+		if nodeCount := len(status.Stores) + len(status.MetaMembers); nodeCount != 6 {
+			t.Errorf("node_count=%d: expected no new node id", nodeCount)
+		}
+		restoreStoreDisks()
+		restoreNewestDisks()
+		s.RestartNodes(s.ListNodes()...)
+		waitForReportHold(s)
+	})
+}
+
+// runMembersBesideLaggingStores rolls back all members to images from the absence of laggingCount stores, and restarts them beside
+// only those. The result restores the members' newest disks, and restarts them and the other stores.
+func runMembersBesideLaggingStores(s *scenario.Scenario, laggingCount int, writeLostState func()) (recoverCluster func()) {
+	members, lagging, others := s.ListMetaMembers(), s.ListStores()[:laggingCount], s.ListStores()[laggingCount:]
+	time.Sleep(time.Second) // Meta records the stores' positions.
+	for _, store := range lagging {
+		store.Kill()
+	}
+	restoreImages := copyDisks(members...)
+	writeLostState()
+	time.Sleep(2 * time.Second) // The stores save the members' positions.
+	for _, n := range s.ListNodes() {
+		n.Kill()
+	}
+	restoreNewestDisks := copyDisks(members...)
+	restoreImages()
+	s.RestartNodes(append(members, lagging...)...)
+	time.Sleep(20 * time.Second)
+	return func() {
+		restoreNewestDisks()
+		s.RestartNodes(append(s.ListMetaMembers(), others...)...)
+	}
+}
+
+// The lagging store keeps running, so it must have taken neither a safe point nor a log position from the old disks.
+func TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore(t *testing.T) {
+	config := testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 5000}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		holdTS := s.GetTimestamp()
+		s.Require(s.Client.CreateHold(s.Context, "report", client.Timestamp(holdTS), 15*time.Second))
+		time.Sleep(8 * time.Second) // Only the hold keeps the safe point at holdTS.
+		recoverCluster := runMembersBesideLaggingStores(s, 1, func() {
+			s.Require(s.Client.CreateHold(s.Context, "report", client.Timestamp(holdTS), time.Hour))
+		})
+		requireUnconfirmedStart(s)
+		recoverCluster()
+		waitForReportHold(s)
+		s.Require(s.WaitUntilHealthy(s.Context))
+		s.Require(s.TransferLeader(s.Context, []byte("a"), s.FindNodeID(s.ListStores()[0])))
+		s.RequireValueAt("a", holdTS, "value")
+	})
+}
+
+func TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores(t *testing.T) {
+	var violation error
+	testcluster.RunSimulated(t, testcluster.Config{StoreCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
+		s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
+		runMembersBesideLaggingStores(s, 2, func() { createReportHold(s) })
+		if snapshot, err := s.Client.OpenSnapshot(s.WithTimeout(5 * time.Second)); err == nil {
+			violation = fmt.Errorf("opened a snapshot at timestamp=%d", snapshot.GetTimestamp())
+			snapshot.Close()
+		}
+	})
+	knownbug.ExpectFailure(t, "a quorum of stores that missed the same writes confirms old disks on all members", violation)
+}
+
+func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(time.Second) // Meta records the stores' positions.
+		var storeIDs []kv.NodeID
+		for _, store := range s.ListStores() {
+			storeIDs = append(storeIDs, s.FindNodeID(store))
+		}
+		restoreStoreDisks := runMembersBesideEmptyStores(s)
+		for _, nodeID := range storeIDs {
+			requireUnconfirmedStart(s)
+			s.Require((&admin.Session{Connection: s.Admin}).DeclareNodeLost(s.Context, nodeID))
+		}
+		s.RequireDuration(2*time.Second, func() { s.GetTimestamp() })
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 6 })
+		restoreStoreDisks()
+		s.RestartNodes(s.ListStores()...)
+	})
+}
+
+func TestRestartedMetaServesBesideTheQuorumOfOneRange(t *testing.T) {
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		quorum := s.ListReplicaStores("a")[:2]
+		for _, store := range s.ListStores() {
+			s.Require(store.Stop())
+		}
+		s.RestartNodes(append(s.ListMetaMembers(), quorum...)...)
+		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
+		s.RestartNodes(scenario.ExcludeNodes(s.ListStores(), quorum...)...)
+	})
+}

@@ -42,7 +42,9 @@ func (l *leader) receiveHeartbeat(
 	}
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
 	l.stores.recordSightings(request.HeardPeerIds, l.clock.readUptimeMs())
-	response.WatchedPeerIds = slices.Collect(maps.Keys(l.stores.getActivity(request.NodeId).brokenLinks))
+	activity := l.stores.getActivity(request.NodeId)
+	response.IsLagging = activity.hasLaggingVoter(l.clock.readUptimeMs())
+	response.WatchedPeerIds = slices.Collect(maps.Keys(activity.brokenLinks))
 	if peers := l.referencePeers.Load(); peers != nil {
 		response.WatchedPeerIds = append(response.WatchedPeerIds, (*peers)[request.NodeId]...)
 	}

@@ -205,7 +205,8 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 // sampleFollowers takes the samples of progress by which a leader steps down if no quorum acknowledges its entries.
 func (m *member) sampleFollowers() {
 	for retry.Sleep(m.ctx, watchInterval) == nil {
-		_, stuckIDs, _ := m.host.ListServingGroups() // It fails only when the host closes.
+		sample, _ := m.host.ListServingGroups() // It fails only when the host closes.
+		stuckIDs := sample.StuckNodeIDs
 		// An undeliverable frame makes a stuck member unreachable at times, and the list omits those.
 		unreachableIDs, _ := m.host.ListUnreachablePeers()
 		for _, nodeID := range unreachableIDs {

@@ -244,6 +244,9 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 	case store.crashes.isRecurring():
 		b.addProblem("store %d at %s has crashed at least %d times, after runs of at most %s: read its log, and check the "+
 			"memory of its machine", nodeID, address, store.crashes.runCount, time.Duration(store.crashes.longestRunMs)*time.Millisecond)
+	case store.isLagging:
+		b.addProblem("store %d at %s lacks recent commits and is catching up: keep the other stores running; if this lasts, "+
+			"check its disk and network", nodeID, address)
 	}
 	switch {
 	case isDraining && b.UnavailableRangeCount > 0:

@@ -44,6 +44,7 @@ type storeActivity struct {
 	directoryTerm      uint64
 	stallUptimeMs      uint64 // Of the first heartbeat of the current stall, or 0.
 	stuckUntilUptimeMs uint64 // When the last report of a stuck voter on the store expires.
+	lagUntilUptimeMs   uint64 // Likewise for a lagging voter.
 
 	restartUptimeMs  uint64 // Of the last registration of an existing id in this term, or 0.
 	runUptimeMs      uint64 // Of the first heartbeat after it.
@@ -51,6 +52,8 @@ type storeActivity struct {
 	shortRunUptimeMs uint64 // When the first of the consecutive short runs began.
 	crashes          crashSeries
 }
+
+func (a storeActivity) hasLaggingVoter(uptimeMs uint64) bool { return uptimeMs < a.lagUntilUptimeMs }
 
 // crashSeries describes consecutive runs that ended without a graceful stop. Unlike a crash loop, it causes no repair,
 // because the store catches up between the crashes.
@@ -159,9 +162,15 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 	}
 	t.updateLinksLocked(&activity, uptimeMs)
 	t.activities[request.NodeId] = activity
+	expiryUptimeMs := uptimeMs + 3*uint64(request.ServingIntervalMs)
 	for _, peerID := range request.StuckPeerIds {
 		peer := t.getActivityLocked(peerID)
-		peer.stuckUntilUptimeMs = max(peer.stuckUntilUptimeMs, uptimeMs+3*uint64(request.ServingIntervalMs))
+		peer.stuckUntilUptimeMs = max(peer.stuckUntilUptimeMs, expiryUptimeMs)
+		t.activities[peerID] = peer
+	}
+	for _, peerID := range request.LaggingPeerIds {
+		peer := t.getActivityLocked(peerID)
+		peer.lagUntilUptimeMs = max(peer.lagUntilUptimeMs, expiryUptimeMs)
 		t.activities[peerID] = peer
 	}
 	t.recordPositionLocked(request.NodeId, request.Position)
@@ -214,6 +223,7 @@ type storeView struct {
 	isolationMs   uint64 // For how long no peer has been able to reach the store. See addReachability.
 	isCutOff      bool   // See isCutOffFromMeta.
 	hasStuckVoter bool
+	isLagging     bool
 }
 
 // listStores returns the stores that are not removed, by id.
@@ -252,6 +262,7 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	if v.hasStuckVoter = uptimeMs < v.stuckUntilUptimeMs; v.stallUptimeMs != 0 {
 		faultMs = max(faultMs, uptimeMs-min(uptimeMs, v.stallUptimeMs))
 	}
+	v.isLagging = v.hasLaggingVoter(uptimeMs)
 	v.IsFaulty = v.isInCrashLoop() || statistics.GetIsStalled() || v.hasStuckVoter
 	v.IsSpaceKnown, v.UsedBytes = statistics.GetReservedBytes() > 0, statistics.GetUsedBytes()
 	v.SpareBytes = int64(statistics.GetAvailableBytes()) - int64(statistics.GetReservedBytes())

@@ -29,6 +29,7 @@ type leaderState struct {
 	lastEntryTime time.Time
 	changeIndex   uint64 // The last membership change that this leader proposed.
 
+	sampledAppliedIndex       uint64 // At the last ListServingGroups.
 	lastIndexAtTick           uint64
 	idleTicks, noQuorumTicks  int
 	transferTarget            *follower // Proposals wait while it is not nil.

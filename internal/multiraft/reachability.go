@@ -76,29 +76,48 @@ func (f *follower) losesEntries(sampleCount int) bool {
 	return f.watch.lostSampleCount >= sampleCount && f.match == f.watch.match
 }
 
-// ListServingGroups returns the groups that this node leads with a quorum that can commit now, and the reachable nodes
-// with a stuck voter. Each call takes one sample of the followers' progress, so calls must be about a second apart.
-func (h *Host) ListServingGroups() (groupIDs []uint64, stuckNodeIDs []kv.NodeID, err error) {
+// ServingSample is the result of ListServingGroups.
+type ServingSample struct {
+	GroupIDs       []uint64    // The groups that this node leads with a quorum that can commit now.
+	StuckNodeIDs   []kv.NodeID // The reachable nodes with a stuck voter.
+	LaggingNodeIDs []kv.NodeID // The nodes with a voter of GroupIDs that lacks an entry which was applied at the previous sample.
+}
+
+// ListServingGroups takes one sample of the followers' progress, so calls must be about a second apart.
+func (h *Host) ListServingGroups() (sample ServingSample, err error) {
 	if h.IsStalled() {
-		return nil, nil, nil
+		return sample, nil
 	}
 	err = h.visitGroups(func(g *Group) {
 		if !g.isLeader() {
 			return
 		}
 		for _, f := range g.leader.followers {
-			if f.sampleProgress(); f.isStuck() && f.peer.isReachable() && slices.Contains(g.membership.Voters, f.replicaID) &&
-				!slices.Contains(stuckNodeIDs, f.peer.nodeID) {
-				stuckNodeIDs = append(stuckNodeIDs, f.peer.nodeID)
+			if f.sampleProgress(); f.isStuck() && f.peer.isReachable() {
+				sample.StuckNodeIDs = f.addVoterNode(sample.StuckNodeIDs)
 			}
 		}
 		canAppend := func(f *follower) bool { return f.isProvenLive() && f.match >= g.appliedIndex && !f.isStuck() }
 		if g.isServing() && g.hasFollowerQuorum(g.voters, canAppend) {
-			groupIDs = append(groupIDs, g.id)
+			sample.GroupIDs = append(sample.GroupIDs, g.id)
+			for _, f := range g.leader.followers {
+				if f.match < g.leader.sampledAppliedIndex {
+					sample.LaggingNodeIDs = f.addVoterNode(sample.LaggingNodeIDs)
+				}
+			}
 		}
+		g.leader.sampledAppliedIndex = g.appliedIndex
 	})
 	if err != nil {
-		return nil, nil, err
+		return ServingSample{}, err
 	}
-	return groupIDs, stuckNodeIDs, nil
+	return sample, nil
+}
+
+// addVoterNode adds the node of f to the set nodeIDs, if f is a voter.
+func (f *follower) addVoterNode(nodeIDs []kv.NodeID) []kv.NodeID {
+	if slices.Contains(f.group.membership.Voters, f.replicaID) && !slices.Contains(nodeIDs, f.peer.nodeID) {
+		return append(nodeIDs, f.peer.nodeID)
+	}
+	return nodeIDs
 }

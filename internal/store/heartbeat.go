@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
@@ -43,9 +44,9 @@ type reporter struct {
 	// runningChanges maps each running ChangeReplicasRequest to its AddNodeId.
 	runningChanges sync.Map
 
-	servingRangeIDs   atomic.Pointer[[]kv.RangeID] // Nil once a heartbeat has taken them.
-	stuckPeerIDs      atomic.Pointer[[]kv.NodeID]  // Likewise.
-	reachabilityFault atomic.Pointer[string]       // From the last response, or nil before the first.
+	servingSample     atomic.Pointer[multiraft.ServingSample] // Nil once a heartbeat has taken it.
+	isLagging         atomic.Bool                             // From the last response.
+	reachabilityFault atomic.Pointer[string]                  // From the last response, or nil before the first.
 
 	// Owned by sendHeartbeats.
 	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
@@ -160,6 +161,7 @@ func (s *store) sendHeartbeat() error {
 		s.reporter.markMeasured(reported...)
 		return nil
 	}
+	s.reporter.isLagging.Store(response.IsLagging) // Before the silence ends, so that no health check passes in between.
 	s.reporter.unansweredSince.Store(nil)
 	s.reporter.reportedTerm = request.DirectoryTerm
 	return s.applyHeartbeatResponse(response)
@@ -176,11 +178,8 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil
 	statistics.UnreachablePeerIds, statistics.ReachablePeerCount = s.host.ListUnreachablePeers()
 	request.ServingIntervalMs = uint32(max(servingInterval, s.getScanInterval()).Milliseconds())
-	if rangeIDs := s.reporter.servingRangeIDs.Swap(nil); rangeIDs != nil {
-		request.ServingRangeIds = *rangeIDs
-	}
-	if nodeIDs := s.reporter.stuckPeerIDs.Swap(nil); nodeIDs != nil {
-		request.StuckPeerIds = *nodeIDs
+	if sample := s.reporter.servingSample.Swap(nil); sample != nil {
+		request.ServingRangeIds, request.StuckPeerIds, request.LaggingPeerIds = sample.GroupIDs, sample.StuckNodeIDs, sample.LaggingNodeIDs
 	}
 	if time.Since(s.reporter.scanTime) >= s.getScanInterval() {
 		request.LeaderlessRanges = s.scanReplicas()
@@ -213,9 +212,8 @@ func (r *reporter) checkConnections() error {
 
 // collectServingRanges runs apart from the heartbeats, which a blocked event loop must not stop.
 func (s *store) collectServingRanges() {
-	if rangeIDs, stuckPeerIDs, err := s.host.ListServingGroups(); err == nil {
-		s.reporter.stuckPeerIDs.Store(&stuckPeerIDs)
-		s.reporter.servingRangeIDs.Store(&rangeIDs)
+	if sample, err := s.host.ListServingGroups(); err == nil {
+		s.reporter.servingSample.Store(&sample)
 	}
 }
 

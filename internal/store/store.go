@@ -348,5 +348,8 @@ func (s *store) checkHealth() error {
 	case !s.host.HasCaughtUp():
 		return errors.New("store has restarted, and its replicas are catching up with their leaders")
 	}
-	return s.checkQuarantine()
+	if err := s.checkQuarantine(); err != nil || !s.reporter.isLagging.Load() {
+		return err
+	}
+	return errors.New("some replicas lack recent commits, and are catching up with their leaders")
 }

@@ -1285,8 +1285,9 @@ type StoreHeartbeatRequest struct {
 	VacatedSpans      []*KeySpan             `protobuf:"bytes,14,rep,name=vacated_spans,json=vacatedSpans,proto3" json:"vacated_spans,omitempty"`                    // Of ranges without a replica on its nodes, whose leadership was confirmed after it.
 	ServingRangeIds   []uint64               `protobuf:"varint,60,rep,packed,name=serving_range_ids,json=servingRangeIds,proto3" json:"serving_range_ids,omitempty"` // Led ranges that can commit. Sent once in each serving_interval_ms.
 	ServingIntervalMs uint32                 `protobuf:"varint,61,opt,name=serving_interval_ms,json=servingIntervalMs,proto3" json:"serving_interval_ms,omitempty"`
-	HeardPeerIds      []uint32               `protobuf:"varint,62,rep,packed,name=heard_peer_ids,json=heardPeerIds,proto3" json:"heard_peer_ids,omitempty"` // Stores that are exchanging frames with this one.
-	StuckPeerIds      []uint32               `protobuf:"varint,63,rep,packed,name=stuck_peer_ids,json=stuckPeerIds,proto3" json:"stuck_peer_ids,omitempty"` // Reachable stores with a voter that acknowledges no entries. Sent with serving_range_ids.
+	HeardPeerIds      []uint32               `protobuf:"varint,62,rep,packed,name=heard_peer_ids,json=heardPeerIds,proto3" json:"heard_peer_ids,omitempty"`       // Stores that are exchanging frames with this one.
+	StuckPeerIds      []uint32               `protobuf:"varint,63,rep,packed,name=stuck_peer_ids,json=stuckPeerIds,proto3" json:"stuck_peer_ids,omitempty"`       // Reachable stores with a voter that acknowledges no entries. Sent with serving_range_ids.
+	LaggingPeerIds    []uint32               `protobuf:"varint,64,rep,packed,name=lagging_peer_ids,json=laggingPeerIds,proto3" json:"lagging_peer_ids,omitempty"` // Stores with a voter that lacks a commit of the previous interval. Likewise.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1447,6 +1448,13 @@ func (x *StoreHeartbeatRequest) GetStuckPeerIds() []uint32 {
 	return nil
 }
 
+func (x *StoreHeartbeatRequest) GetLaggingPeerIds() []uint32 {
+	if x != nil {
+		return x.LaggingPeerIds
+	}
+	return nil
+}
+
 type StoreHeartbeatResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	DirectoryTerm     uint64                 `protobuf:"varint,1,opt,name=directory_term,json=directoryTerm,proto3" json:"directory_term,omitempty"`                // When it changes, the store reports every range that it leads.
@@ -1461,6 +1469,7 @@ type StoreHeartbeatResponse struct {
 	DownNodeIds       []uint32               `protobuf:"varint,20,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`          // Stores that send no heartbeats.
 	WatchedPeerIds    []uint32               `protobuf:"varint,60,rep,packed,name=watched_peer_ids,json=watchedPeerIds,proto3" json:"watched_peer_ids,omitempty"` // The running unreachable_peer_ids. They stay monitored without a shared range.
 	ReachabilityFault string                 `protobuf:"bytes,61,opt,name=reachability_fault,json=reachabilityFault,proto3" json:"reachability_fault,omitempty"`  // Why other nodes cannot use the store, or empty.
+	IsLagging         bool                   `protobuf:"varint,62,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`                         // The store is in recent lagging_peer_ids.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1577,6 +1586,13 @@ func (x *StoreHeartbeatResponse) GetReachabilityFault() string {
 		return x.ReachabilityFault
 	}
 	return ""
+}
+
+func (x *StoreHeartbeatResponse) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
 }
 
 // RemovalCheck asks the range leaders for proof that no range has a replica on the leaving stores node_ids.
@@ -2544,7 +2560,7 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
-	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\"\x83\a\n" +
+	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\"\xad\a\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -2567,7 +2583,8 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\x11serving_range_ids\x18< \x03(\x04R\x0fservingRangeIds\x12.\n" +
 	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\x12$\n" +
 	"\x0eheard_peer_ids\x18> \x03(\rR\fheardPeerIds\x12$\n" +
-	"\x0estuck_peer_ids\x18? \x03(\rR\fstuckPeerIds\"\xfa\x04\n" +
+	"\x0estuck_peer_ids\x18? \x03(\rR\fstuckPeerIds\x12(\n" +
+	"\x10lagging_peer_ids\x18@ \x03(\rR\x0elaggingPeerIds\"\x99\x05\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -2581,7 +2598,9 @@ const file_perkvpb_meta_proto_rawDesc = "" +
 	"\rremoval_check\x18\b \x01(\v2\x1b.perkv.cluster.RemovalCheckR\fremovalCheck\x12\"\n" +
 	"\rdown_node_ids\x18\x14 \x03(\rR\vdownNodeIds\x12(\n" +
 	"\x10watched_peer_ids\x18< \x03(\rR\x0ewatchedPeerIds\x12-\n" +
-	"\x12reachability_fault\x18= \x01(\tR\x11reachabilityFault\"9\n" +
+	"\x12reachability_fault\x18= \x01(\tR\x11reachabilityFault\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18> \x01(\bR\tisLagging\"9\n" +
 	"\fRemovalCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"/\n" +

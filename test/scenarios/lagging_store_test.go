@@ -48,6 +48,7 @@ func TestStatusReportsAStoreThatIsFarBehindWithoutARestart(t *testing.T) {
 				s.Require(s.WaitUntilHealthy(s.Context))
 				s.Require(others[0].Stop())
 				s.RequireDuration(2*time.Second, func() { s.SetValues("value", "a") })
+				s.Require(others[0].Start())
 			})
 		})
 	}

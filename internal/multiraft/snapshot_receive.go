@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +16,9 @@ import (
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// stalledWriteDelay far exceeds the time that a busy disk needs for one chunk, or to sync the tables of a snapshot.
+const stalledWriteDelay = 10 * time.Second
 
 var errSnapshotObsolete = errors.New("snapshot is obsolete")
 
@@ -30,6 +34,8 @@ type incomingSnapshot struct {
 	group      *Group
 
 	hasUncommittedEntries bool // Of group, when the transfer was admitted.
+
+	writeStartTime atomic.Pointer[time.Time] // Of the running write to the sink, or nil.
 }
 
 func (h *Host) serveSnapshot(_ context.Context, request *pb.RaftSnapshotRequest, reply *pb.RaftSnapshotResponse) error {
@@ -149,14 +155,34 @@ func (s *incomingSnapshot) receiveTransfer() error {
 		if request.IsLast {
 			break
 		}
-		if err := chunks.addStep(request, sink); err != nil {
+		if err := s.timeWrite(func() error { return chunks.addStep(request, sink) }); err != nil {
 			return err
 		}
 	}
-	if err := sink.Finish(); err != nil {
+	if err := s.timeWrite(sink.Finish); err != nil {
 		return err
 	}
 	return s.runAndSync(func() error { return s.installSnapshot(sink) })
+}
+
+// timeWrite runs write so that HasStalledSnapshot sees its duration.
+func (s *incomingSnapshot) timeWrite(write func() error) error {
+	s.writeStartTime.Store(new(time.Now()))
+	defer s.writeStartTime.Store(nil)
+	return write()
+}
+
+// HasStalledSnapshot reports whether a write of an incoming snapshot has been blocked for stalledWriteDelay. It has no effect
+// on elections: a node with other writes detects a hung disk sooner.
+func (h *Host) HasStalledSnapshot() bool {
+	h.snapshots.mutex.Lock()
+	defer h.snapshots.mutex.Unlock()
+	for _, s := range h.snapshots.incoming {
+		if startTime := s.writeStartTime.Load(); startTime != nil && time.Since(*startTime) >= stalledWriteDelay {
+			return true
+		}
+	}
+	return false
 }
 
 // chunkAssembler joins the steps of each chunk.

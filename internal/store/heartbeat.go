@@ -174,7 +174,7 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
 	statistics.ReservedBytes = s.budget.lowThreshold.Load()
-	statistics.IsStalled = s.host.IsStalled()
+	statistics.IsStalled = s.host.IsStalled() || s.host.HasStalledSnapshot()
 	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil
 	statistics.UnreachablePeerIds, statistics.ReachablePeerCount = s.host.ListUnreachablePeers()
 	request.ServingIntervalMs = uint32(max(servingInterval, s.getScanInterval()).Milliseconds())

@@ -345,6 +345,8 @@ func (s *store) checkHealth() error {
 		return errors.New("log syncs or table reads are slow: the store refuses leadership")
 	case s.host.IsStalled():
 		return errors.New("a log sync or an event loop has been blocked for seconds: check the disk")
+	case s.host.HasStalledSnapshot():
+		return errors.New("a write of an incoming snapshot has been blocked for seconds: check the disk")
 	case !s.host.HasCaughtUp():
 		return errors.New("store has restarted, and its replicas are catching up with their leaders")
 	}

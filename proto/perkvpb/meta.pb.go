@@ -1090,7 +1090,7 @@ type StoreStatistics struct {
 	IsCatchingUp         bool                   `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                          // The store has restarted, and one of its voters has not caught up with a leader since.
 	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Monitored stores that exchange no frames with this one.
 	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
-	IsStalled            bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync or an event loop has been blocked for seconds.
+	IsStalled            bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync, an event loop or a write of a snapshot has been blocked for seconds.
 	ReservedBytes        uint64                 `protobuf:"varint,40,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`                         // The part of available_bytes that new replicas must leave for writes.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

@@ -17,7 +17,7 @@ import (
 // It requires a client certificate with a role. Each handshake uses the current content of the files. A node.crt
 // that lacks one of advertisedHosts is refused, at the start and at a reload.
 func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config, error) {
-	loader, err := newCredentialLoader(directory, RoleNode.String(), advertisedHosts...)
+	loader, err := newCredentialLoader(directory, RoleNode.String, advertisedHosts...)
 	if err != nil {
 		return nil, err
 	}
@@ -25,13 +25,14 @@ func LoadServerConfig(directory string, advertisedHosts ...string) (*tls.Config,
 }
 
 // LoadServiceConfigs returns the configurations with which a gateway or TiKV front end serves its callers and reaches
-// the cluster. It uses node.key if directory has one, and gateway.key otherwise.
+// the cluster. Each handshake uses node.key if directory has one, and gateway.key otherwise.
 func LoadServiceConfigs(directory string) (server, client *tls.Config, err error) {
-	name := gatewayName
-	if hasKey(directory, RoleNode.String()) {
-		name = RoleNode.String()
-	}
-	loader, err := newCredentialLoader(directory, name)
+	loader, err := newCredentialLoader(directory, func() string {
+		if hasKey(directory, RoleNode.String()) {
+			return RoleNode.String()
+		}
+		return gatewayName
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,7 +78,7 @@ func LoadClientConfig(directory string, role Role) (*tls.Config, error) {
 		}
 		role = roles[index]
 	}
-	loader, err := newCredentialLoader(directory, role.String())
+	loader, err := newCredentialLoader(directory, role.String)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +91,7 @@ func newClientConfig(loader *credentialLoader) *tls.Config {
 		InsecureSkipVerify: true, // RootCAs cannot be reloaded, so VerifyConnection replaces the default verification.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			current := loader.getCredentials() // The server's alert would not name the expiry.
-			return &current.certificate, wrapVerificationError(tls.ConnectionState{}, current.checkExpiry(loader.name))
+			return &current.certificate, wrapVerificationError(tls.ConnectionState{}, current.checkExpiry())
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			// The role is checked first, because its error is clearer than that of the key usage.
@@ -105,19 +106,20 @@ func newClientConfig(loader *credentialLoader) *tls.Config {
 
 // credentials is an immutable, consistent version of the files of one role.
 type credentials struct {
+	name        string // Of the files, without their extension.
 	contents    [][]byte
 	authorities *x509.CertPool
 	certificate tls.Certificate
 	isTrusted   bool // One of authorities signed certificate. A process may start without that, if its peers trust another.
 }
 
-func (c *credentials) checkExpiry(name string) error {
+func (c *credentials) checkExpiry() error {
 	leaf := c.certificate.Leaf
 	if !time.Now().After(leaf.NotAfter) {
 		return nil
 	}
 	return x509.CertificateInvalidError{
-		Cert: leaf, Reason: x509.Expired, Detail: fmt.Sprintf("the local %s.crt expired at %s", name, leaf.NotAfter.Format(time.RFC3339)),
+		Cert: leaf, Reason: x509.Expired, Detail: fmt.Sprintf("the local %s.crt expired at %s", c.name, leaf.NotAfter.Format(time.RFC3339)),
 	}
 }
 
@@ -137,7 +139,7 @@ func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 
 type credentialLoader struct {
 	directory       string
-	name            string // Of the files, without their extension.
+	selectName      func() string // Returns the name of the files for a reload.
 	advertisedHosts []string
 
 	mutex       sync.Mutex
@@ -145,10 +147,10 @@ type credentialLoader struct {
 	lastFailure string // The error of the previous reload, which is logged once.
 }
 
-func newCredentialLoader(directory, name string, advertisedHosts ...string) (*credentialLoader, error) {
-	loader := &credentialLoader{directory: directory, name: name, advertisedHosts: advertisedHosts}
+func newCredentialLoader(directory string, selectName func() string, advertisedHosts ...string) (*credentialLoader, error) {
+	loader := &credentialLoader{directory: directory, selectName: selectName, advertisedHosts: advertisedHosts}
 	if err := loader.reloadFiles(); err != nil {
-		return nil, fmt.Errorf("load %s certificate from directory %q: %w", name, directory, err)
+		return nil, fmt.Errorf("load %s certificate from directory %q: %w", selectName(), directory, err)
 	}
 	return loader, nil
 }
@@ -169,14 +171,14 @@ func (l *credentialLoader) getCredentials() *credentials {
 
 // reloadFiles compares contents and not modification times, which copying tools may preserve.
 func (l *credentialLoader) reloadFiles() error {
-	name := l.name
+	name := l.selectName()
 	authority, authorityErr := os.ReadFile(getCertificatePath(l.directory, authorityName))
 	certificate, certificateErr := os.ReadFile(getCertificatePath(l.directory, name))
 	key, keyErr := os.ReadFile(getKeyPath(l.directory, name))
 	err := errors.Join(authorityErr, certificateErr, keyErr)
-	next := &credentials{contents: [][]byte{authority, certificate, key}, authorities: x509.NewCertPool()}
+	next := &credentials{name: name, contents: [][]byte{authority, certificate, key}, authorities: x509.NewCertPool()}
 	isUnchanged := l.current != nil && slices.EqualFunc(l.current.contents, next.contents, bytes.Equal)
-	if err != nil || isUnchanged && l.current.checkExpiry(name) == nil {
+	if err != nil || isUnchanged && l.current.checkExpiry() == nil {
 		return err
 	}
 	if !next.authorities.AppendCertsFromPEM(authority) {
@@ -188,7 +190,7 @@ func (l *credentialLoader) reloadFiles() error {
 	if role := getCertificateRole(next.certificate.Leaf); role != certificateRoles[name] {
 		return fmt.Errorf("%s.crt has the %s role: expected the %s role", name, role, certificateRoles[name])
 	}
-	if err := next.checkExpiry(name); err != nil {
+	if err := next.checkExpiry(); err != nil {
 		return fmt.Errorf("%w: renew it with perkv certs create", err)
 	}
 	for _, host := range l.advertisedHosts {

@@ -69,3 +69,27 @@ func TestStartRefusesACertificateWithoutTheAdvertisedHost(t *testing.T) {
 	_, err = LoadServerConfig(directory, "192.0.2.2")
 	requireError(t, err, `node.crt lacks the advertised host "192.0.2.2"`)
 }
+
+func TestServiceReloadsAfterNodeFilesAreReplacedByGatewayFiles(t *testing.T) {
+	oldDirectory, newDirectory, directory := createDirectory(t), createDirectory(t), t.TempDir()
+	copyFiles(t, oldDirectory, directory, "ca.crt", "node.crt", "node.key")
+	server, client, err := LoadServiceConfigs(directory)
+	requireSuccess(t, err)
+	requireSuccess(t, os.Remove(getKeyPath(directory, "node")))
+	requireSuccess(t, os.Remove(getCertificatePath(directory, "node")))
+	verifyCaller := func(source string) error {
+		pair, err := loadKeyPair(source, "client")
+		requireSuccess(t, err)
+		return server.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{pair.Leaf}})
+	}
+	requireSuccess(t, verifyCaller(oldDirectory)) // Without either key, the previous files stay in use.
+
+	copyFiles(t, newDirectory, directory, "ca.crt", "gateway.crt", "gateway.key")
+	requireSuccess(t, verifyCaller(newDirectory))
+	requireError(t, verifyCaller(oldDirectory), "unknown authority")
+	current, err := client.GetClientCertificate(&tls.CertificateRequestInfo{})
+	requireSuccess(t, err)
+	if role := getCertificateRole(current.Leaf); role != RoleClient {
+		t.Errorf("role=%s: expected %s", role, RoleClient)
+	}
+}

@@ -8,8 +8,7 @@
   and Snappy. The magic number decides before the label, and the undecoded bytes are searched too.
 - **Failed attempt:** decoding only gzip, and ending every open transaction after any other encoding or invalid gzip. One caller with
   deflate then aborted the transactions of all others.
-- **A regression,** found by a model-run test of the fix: the decoder refused the header of `zstd --long`, which declares a window of 128 MiB. The header is
-  now replaced by one with 16 MiB (`TestZstandardRequestWithALargeWindowRollsBackItsTransaction`).
+- **A regression:** [large Zstandard windows](bug-zstd-window-leaves-transaction-open.md).
 - **Rejected:** ending the transactions of the caller's connection or host. Connection pools and proxies spread one transaction over several,
   and put several callers on one.
 - **Other refusals without an id:** [a private encoding](bug-private-encoding-leaves-transaction-open.md), a compressed body without a label, headers above 64 KiB, an unknown path and an upload that

@@ -32,7 +32,7 @@ type ballast struct {
 	inodeCount       int // The files are named 0 to inodeCount-1.
 }
 
-// openFile adopts the blocks that an earlier process has left. A copy of the file has none, so it allocates them again.
+// openFile adopts the blocks that an earlier process has left, including its surplus. A copy of the file has none, so it allocates them again.
 func (b *ballast) openFile() error {
 	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -44,7 +44,7 @@ func (b *ballast) openFile() error {
 		return errors.Join(err, file.Close())
 	}
 	b.file = truncatable
-	for _, size := range []int64{b.targetSize, min(info.Size(), b.targetSize)} {
+	for _, size := range []int64{max(info.Size(), b.targetSize), b.targetSize, min(info.Size(), b.targetSize)} {
 		if size > 0 && b.allocateBlocks(size) {
 			break
 		}

@@ -26,6 +26,9 @@ const (
 	unspendablePercent = 12
 	// surplusRetention keeps the ballast from shrinking and growing again with every flush.
 	surplusRetention = time.Minute
+	// The surplus of an earlier process stays for replayCheckCount checks, in which the replay of the log restores the pending
+	// size. That is a minute for a running store, which makes no checks while it waits for its peers.
+	replayCheckCount = 600
 )
 
 // getKeptPercent returns the part of the ballast that the files of category leave to more important ones. The log and
@@ -52,6 +55,8 @@ type spaceState struct {
 	pendingSize    uint64 // See SetPendingSize.
 	isBelowReserve bool
 	surplusTime    time.Time // When pendingSize last needed the ballast's whole surplus.
+	checkCount     int       // The calls of updateSurplus, up to replayCheckCount.
+	hasOwnSurplus  bool      // This process has resized the surplus.
 	// The last failures for lack of space: of any write, and of one that is neither optional nor a compaction.
 	failureTime, essentialFailureTime time.Time
 }
@@ -120,9 +125,12 @@ func (s *spaceState) updateSurplus() {
 	if neededSize >= surplusSize {
 		s.surplusTime = time.Now()
 	}
+	s.checkCount = min(s.checkCount+1, replayCheckCount)
+	mayShrink := s.hasOwnSurplus || s.checkCount == replayCheckCount
 	if neededSize > surplusSize && int64(s.availableBytes) > neededSize-surplusSize+s.reserveSize.Load() ||
-		neededSize < surplusSize && (s.isBelowReserve || time.Since(s.surplusTime) > surplusRetention) {
+		neededSize < surplusSize && mayShrink && (s.isBelowReserve || time.Since(s.surplusTime) > surplusRetention) {
 		s.ballast.resizeSurplus(neededSize)
+		s.hasOwnSurplus = true
 	}
 }
 

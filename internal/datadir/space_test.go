@@ -209,3 +209,43 @@ func TestST5OpenOnFullDiskWithoutBallastWritesNothing(t *testing.T) {
 	fs.takeFreeSpace()
 	requireNoError(t, openStore(t, fs, testPath).SetNodeID(9, 4))
 }
+
+func TestBallastCoversPendingWritesAfterACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pendingSize = 4 * testBallastSize
+		fs := newLimitedFS()
+		d := openStore(t, fs, testPath)
+		requireNoError(t, d.SetNodeID(9, 4))
+		d.SetPendingSize(pendingSize)
+		d.CheckSpace()
+		requireNoError(t, d.Close()) // It leaves the ballast file as a crash does.
+		fs.takeFreeSpace()
+		d = openStore(t, fs, testPath)
+		requireNoError(t, d.WriteFile("manifest", make([]byte, allocationUnit)))
+		time.Sleep(2 * time.Minute)                                        // The store waits for meta.
+		for _, size := range []int64{0, 0, pendingSize / 2, pendingSize} { // It replays its log.
+			d.SetPendingSize(size)
+			d.CheckSpace()
+			fs.takeFreeSpace()
+		}
+		requireNoError(t, d.WriteFile("table", make([]byte, pendingSize)))
+	})
+}
+
+func TestBallastReturnsTheSurplusOfAnEarlierProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newLimitedFS()
+		d := openStore(t, fs, testPath)
+		d.SetPendingSize(4 * testBallastSize)
+		d.CheckSpace()
+		requireNoError(t, d.Close())
+		d = openStore(t, fs, testPath)
+		for range 1200 {
+			time.Sleep(100 * time.Millisecond)
+			d.CheckSpace()
+		}
+		if size := fs.sizes[d.getPath(ballastName)]; size != testBallastSize {
+			t.Errorf("ballast_size=%d without pending writes: expected %d", size, testBallastSize)
+		}
+	})
+}

@@ -36,6 +36,7 @@ type SnapshotSink struct {
 	locks     []*Lock
 	lockPages [][]byte
 	paths     []string
+	tableSize int64 // Of the completed tables.
 
 	columns                 string          // Those that have no table yet.
 	writer                  *sstable.Writer // Of the current table, or nil.
@@ -70,6 +71,14 @@ func (s *SnapshotSink) GetState() *pb.RangeState { return s.header.state }
 
 // GetSize returns the sender's result of Range.EstimateSize.
 func (s *SnapshotSink) GetSize() int64 { return s.header.statistics.versions.size }
+
+// GetStagedSize returns the disk space of the staged tables, including the buffered part of the current one.
+func (s *SnapshotSink) GetStagedSize() int64 {
+	if s.writer == nil {
+		return s.tableSize
+	}
+	return s.tableSize + int64(s.writer.Raw().EstimatedSize())
+}
 
 // AllowReserve lets the staged tables take the disk space that a compaction may, because the snapshot frees more.
 func (s *SnapshotSink) AllowReserve() { s.category = fsutil.CompactionCategory }
@@ -171,7 +180,14 @@ func (s *SnapshotSink) endTable(upper []byte) error {
 	if s.writer = nil; writer == nil {
 		return nil
 	}
-	return errors.Join(writer.DeleteRange(s.tableLower, upper), writer.Close())
+	if err := errors.Join(writer.DeleteRange(s.tableLower, upper), writer.Close()); err != nil {
+		return err
+	}
+	metadata, err := writer.Metadata()
+	if err == nil {
+		s.tableSize += int64(metadata.Size)
+	}
+	return err
 }
 
 // stageTable stages a table that replaces [lower, upper) with values, at the keys that getKey returns.

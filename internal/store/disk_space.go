@@ -38,6 +38,7 @@ type spaceBudget struct {
 	// spentSize counts the entries and snapshots since the last renewal, or the last check that found the disk not full.
 	spentSize     atomic.Int64
 	uncheckedSize atomic.Int64  // Recent entries, which may be unwritten or unapplied. Each check halves it.
+	stagedSize    atomic.Int64  // The sum of excessSize over the running snapshot transfers.
 	requestSize   atomic.Int64  // Of the running prewrites and loads.
 	isLow         atomic.Bool   // Less than twice the reserve is left, and a range may exceed half of the reserve.
 	lowThreshold  atomic.Uint64 // The available bytes below which the disk is low. Meta plans no copy into them.

@@ -14,6 +14,7 @@ type incomingSnapshot struct {
 	*mvcc.SnapshotSink
 	store      *store
 	descriptor *pb.RangeDescriptor
+	charge     *snapshotCharge // Nil unless the disk was full at the admission.
 }
 
 // ReceiveSnapshot implements multiraft.Application. It refuses a snapshot that overlaps another local range, which
@@ -40,12 +41,21 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 		return nil, fmt.Errorf("snapshot of range_id=%d overlaps range_id=%d on node_id=%d",
 			groupID, conflicting.RangeId, s.nodeID)
 	}
-	if err := s.admitSnapshot(sink); err != nil {
+	charge, err := s.admitSnapshot(sink)
+	if err != nil {
 		sink.Close()
 		s.replicas.releaseSpan(descriptor)
 		return nil, err
 	}
-	return &incomingSnapshot{SnapshotSink: sink, store: s, descriptor: descriptor}, nil
+	return &incomingSnapshot{SnapshotSink: sink, store: s, descriptor: descriptor, charge: charge}, nil
+}
+
+// WriteChunk implements multiraft.SnapshotSink.
+func (i *incomingSnapshot) WriteChunk(chunk []byte) error {
+	if err := i.SnapshotSink.WriteChunk(chunk); err != nil {
+		return err
+	}
+	return i.chargeStagedTables()
 }
 
 // Finish implements multiraft.SnapshotSink.
@@ -54,7 +64,10 @@ func (i *incomingSnapshot) Finish() error {
 	if view := i.store.replicas.findSameRange(i.descriptor); view != nil {
 		replaced = view.columns
 	}
-	return i.SnapshotSink.Finish(replaced)
+	if err := i.SnapshotSink.Finish(replaced); err != nil {
+		return err
+	}
+	return i.chargeStagedTables()
 }
 
 // Install implements multiraft.SnapshotSink.
@@ -68,6 +81,9 @@ func (i *incomingSnapshot) Install(group *multiraft.Group) (multiraft.StateMachi
 	if err != nil {
 		return nil, err
 	}
+	if i.charge != nil {
+		i.store.budget.spentSize.Add(i.charge.excessSize)
+	}
 	installed := i.store.newReplica(columns)
 	installed.group = group
 	return installed, i.store.replicas.update(func() error {
@@ -79,6 +95,10 @@ func (i *incomingSnapshot) Install(group *multiraft.Group) (multiraft.StateMachi
 // Close implements multiraft.SnapshotSink.
 func (i *incomingSnapshot) Close() {
 	i.SnapshotSink.Close()
+	if i.charge != nil {
+		i.store.budget.stagedSize.Add(-i.charge.excessSize)
+		i.charge = nil
+	}
 	i.store.replicas.releaseSpan(i.descriptor)
 }
 

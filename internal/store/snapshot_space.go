@@ -7,8 +7,12 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// A snapshot frees space if the replica exceeds it by a minShrinkDivisor-th.
-const minShrinkDivisor = 16
+const (
+	// A snapshot frees space if the replica exceeds it by a minShrinkDivisor-th.
+	minShrinkDivisor = 16
+	// snapshotOverheadSize exceeds the tables of an empty snapshot, which even an exhausted store must accept.
+	snapshotOverheadSize = 16 << 10
+)
 
 // freesSpace implements multiraft.Config.FreesSpace.
 func (s *store) freesSpace(header []byte) bool {
@@ -23,52 +27,81 @@ func (s *store) freesSpace(header []byte) bool {
 // replacement describes the effect of a snapshot on a store that holds data of its range.
 type replacement struct {
 	hasLocalData, freesSpace bool
-	diskSize                 int64 // Of the snapshot's tables. The writes of those check the disk again.
+	diskSize                 int64 // Of the snapshot's tables. chargeStagedTables corrects it.
+	localDiskSize            int64 // Of the replaced data, including its garbage.
 }
 
 // estimateReplacement assumes that the snapshot compresses like the local replica. A quarantined one has no uncompressed
 // size, so it counts as incompressible, and as at least as large as the snapshot.
 func (s *store) estimateReplacement(sink *mvcc.SnapshotSink) replacement {
 	descriptor, size := sink.GetState().GetRange(), sink.GetSize()
-	estimateDiskSize := func(descriptor *pb.RangeDescriptor, maxSize int64) int64 {
-		return int64(s.engine.EstimateDiskSize(&pb.KeySpan{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}, uint64(maxSize)))
+	estimateDiskSize := func(descriptor *pb.RangeDescriptor) int64 {
+		return int64(s.engine.EstimateDiskSize(&pb.KeySpan{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}, math.MaxInt64))
 	}
-	var localSize, diskSize int64
+	var localSize, diskSize, localDiskSize int64
 	switch view := s.replicas.findSameRange(descriptor); {
 	case view != nil:
 		versionSize, err := view.columns.EstimateSize()
 		if err != nil {
 			return replacement{}
 		}
+		localDiskSize = estimateDiskSize(view.descriptor)
 		if localSize, diskSize = int64(versionSize)+view.columns.GetLockedSize(), size; localSize > 0 {
-			diskSize = int64(float64(size) * float64(estimateDiskSize(view.descriptor, localSize)) / float64(localSize))
+			diskSize = int64(float64(size) * float64(min(localDiskSize, localSize)) / float64(localSize))
 		}
 	case s.engine.HasQuarantine():
-		localSize = estimateDiskSize(descriptor, math.MaxInt64)
-		diskSize = min(size, localSize)
+		localDiskSize = estimateDiskSize(descriptor)
+		localSize, diskSize = localDiskSize, min(size, localDiskSize)
 	default:
 		return replacement{}
 	}
-	return replacement{hasLocalData: true, freesSpace: localSize > size+size/minShrinkDivisor, diskSize: diskSize}
+	return replacement{
+		hasLocalData: true, freesSpace: localSize > size+size/minShrinkDivisor, diskSize: diskSize, localDiskSize: localDiskSize,
+	}
+}
+
+// snapshotCharge accounts for the staged tables of one snapshot on a full disk.
+type snapshotCharge struct {
+	spendableSize int64 // At the admission.
+	coveredSize   int64 // What the admission has spent, or what the installation frees.
+	excessSize    int64 // The staged bytes above coveredSize. The installation spends them.
 }
 
 // admitSnapshot lets a store with a full disk receive only a range that it already has, even in quarantine. Beyond its budget,
 // the snapshot must free space: a replica that lags learns of deletes in no other way.
-func (s *store) admitSnapshot(sink *mvcc.SnapshotSink) error {
+func (s *store) admitSnapshot(sink *mvcc.SnapshotSink) (*snapshotCharge, error) {
 	if !s.isDiskFull.Load() {
-		return nil
+		return nil, nil
 	}
-	estimate := s.estimateReplacement(sink)
-	if !estimate.hasLocalData || spendingFactor*estimate.diskSize > s.budget.spendableSize.Load() {
-		return s.newDiskFullError()
+	estimate, spendableSize := s.estimateReplacement(sink), s.budget.spendableSize.Load()
+	if !estimate.hasLocalData || spendingFactor*estimate.diskSize > spendableSize {
+		return nil, s.newDiskFullError()
 	}
 	if estimate.freesSpace {
 		sink.AllowReserve()
-		return nil
+		return &snapshotCharge{spendableSize: spendableSize, coveredSize: estimate.localDiskSize}, nil
 	}
-	if spendingFactor*(s.budget.spentSize.Load()+estimate.diskSize) >= s.budget.spendableSize.Load() {
-		return s.newDiskFullError()
+	if spendingFactor*(s.budget.spentSize.Load()+estimate.diskSize) >= spendableSize {
+		return nil, s.newDiskFullError()
 	}
 	s.spendSpace(estimate.diskSize)
+	return &snapshotCharge{spendableSize: spendableSize, coveredSize: estimate.diskSize}, nil
+}
+
+// chargeStagedTables applies the limits of admitSnapshot to the bytes that the transfer has written, because the snapshot may
+// compress worse than the local replica.
+func (i *incomingSnapshot) chargeStagedTables() error {
+	b, charge := &i.store.budget, i.charge
+	if charge == nil {
+		return nil
+	}
+	size := i.GetStagedSize()
+	excessSize := max(size-charge.coveredSize, 0)
+	totalExcessSize := b.stagedSize.Add(excessSize - charge.excessSize)
+	charge.excessSize = excessSize
+	exceedsBudget := excessSize > snapshotOverheadSize && spendingFactor*(b.spentSize.Load()+totalExcessSize) >= charge.spendableSize
+	if (exceedsBudget || spendingFactor*(size-snapshotOverheadSize) > charge.spendableSize) && i.store.isDiskFull.Load() {
+		return i.store.newDiskFullError()
+	}
 	return nil
 }

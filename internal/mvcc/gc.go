@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -119,19 +120,54 @@ func (r *Range) IsCompactionDue() bool {
 // CompactGarbage compacts the range. On a full disk it may block until other ranges have had their passes, because Pebble
 // first repeats any automatic compaction that does not fit.
 func (r *Range) CompactGarbage(ctx context.Context) error {
-	r.mutex.Lock()
-	span, deletedSize := r.span, r.garbage.deletedSize
-	r.garbage.isCompactionDue = false
-	r.mutex.Unlock()
+	return r.engine.CompactRanges(ctx, []*Range{r})
+}
+
+// SelectJointCompaction returns the first run of ranges, which are in key order, whose deletions together justify a compaction
+// on a full disk, or nil. Small ranges share tables, and none of them may ever reach minCompactionSize.
+func SelectJointCompaction(ranges []*Range) (selected []*Range) {
+	var firstIndex int
+	var totalDeletedSize, totalSize int64
+	for index, r := range ranges {
+		r.mutex.Lock()
+		deletedSize, size := r.garbage.deletedSize, r.statistics.versions.size
+		r.mutex.Unlock()
+		totalDeletedSize, totalSize = totalDeletedSize+deletedSize, totalSize+size
+		switch isSparse := totalDeletedSize == 0 || totalDeletedSize < totalSize/fullDiskCompactionRatio; {
+		case isSparse && selected != nil:
+			return selected
+		case isSparse:
+			firstIndex, totalDeletedSize, totalSize = index+1, 0, 0
+		case deletedSize > 0 && totalDeletedSize >= minCompactionSize:
+			selected = ranges[firstIndex : index+1]
+		}
+	}
+	return selected
+}
+
+// CompactRanges is CompactGarbage for the span from the first to the last of ranges, which are in key order.
+func (e *Engine) CompactRanges(ctx context.Context, ranges []*Range) error {
+	var span *pb.KeySpan
+	deletedSizes := make([]int64, len(ranges))
+	for index, r := range ranges {
+		r.mutex.Lock()
+		deletedSizes[index], r.garbage.isCompactionDue = r.garbage.deletedSize, false
+		if r.span != nil {
+			span = &pb.KeySpan{StartKey: cmp.Or(span, r.span).StartKey, EndKey: r.span.EndKey}
+		}
+		r.mutex.Unlock()
+	}
 	if span == nil {
 		return nil
 	}
-	if err := r.engine.compactSpan(ctx, span); err != nil {
+	if err := e.compactSpan(ctx, span); err != nil {
 		return err
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.garbage.deletedSize = max(r.garbage.deletedSize-deletedSize, 0)
+	for index, r := range ranges {
+		r.mutex.Lock()
+		r.garbage.deletedSize = max(r.garbage.deletedSize-deletedSizes[index], 0)
+		r.mutex.Unlock()
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -107,10 +108,16 @@ func (s *store) collectGarbage() {
 		if needsFlush = needsFlush || hasDeleted; !s.checkGarbageError(err) {
 			return
 		}
-		if s.compactGarbage(r); err == nil && r.collectedSafePoint < safePoint {
+		if r.columns.IsCompactionDue() {
+			s.compactGarbage(r.columns.CompactGarbage)
+		}
+		if err == nil && r.collectedSafePoint < safePoint {
 			r.collectedSafePoint = safePoint
 			r.requestSizeEstimate()
 		}
+	}
+	if s.isDiskFull.Load() {
+		s.compactSmallRanges()
 	}
 	if s.compactionDone == nil {
 		s.budget.collectedTS.Store(safePoint)
@@ -119,16 +126,29 @@ func (s *store) collectGarbage() {
 	}
 }
 
-// compactGarbage returns the space of r's collected records, before the tombstones of the next range take more. After
-// compactionWaitTimeout it leaves the compaction running, and starts no other until that has ended.
-func (s *store) compactGarbage(r *replica) {
-	if s.compactionDone != nil || !r.columns.IsCompactionDue() {
+// compactSmallRanges compacts the ranges that have too little garbage for a compaction of their own.
+func (s *store) compactSmallRanges() {
+	var ranges []*mvcc.Range
+	for _, r := range s.replicas.listReplicas() {
+		if !r.columns.IsCompactionDue() {
+			ranges = append(ranges, r.columns)
+		}
+	}
+	if selected := mvcc.SelectJointCompaction(ranges); selected != nil {
+		s.compactGarbage(func(ctx context.Context) error { return s.engine.CompactRanges(ctx, selected) })
+	}
+}
+
+// compactGarbage calls compact to free collected records, before the tombstones of the next range take more.
+// After compactionWaitTimeout it leaves the compaction running, and starts no other until that has ended.
+func (s *store) compactGarbage(compact func(context.Context) error) {
+	if s.compactionDone != nil {
 		return
 	}
 	done := make(chan struct{})
 	s.tasks.Go(func() {
 		defer close(done)
-		s.checkGarbageError(r.columns.CompactGarbage(s.ctx))
+		s.checkGarbageError(compact(s.ctx))
 	})
 	select {
 	case <-done:

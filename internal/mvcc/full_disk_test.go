@@ -1,10 +1,13 @@
 package mvcc
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,11 +15,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perkv/perkv/internal/fsutil"
-	"github.com/perkv/perkv/internal/knownbug"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -181,7 +185,7 @@ func TestOutputOfARunningFlushDoesNotCountAsUnwritten(t *testing.T) {
 func TestRepairOfManyTablesFitsIntoTheReserve(t *testing.T) {
 	disk := &limitedFS{FS: vfs.NewMem()}
 	config := newConfig(disk)
-	config.ReserveSize = testReserveSize
+	config.ReserveSize, config.IsDiskFull = testReserveSize, func() bool { return disk.capacity.Load() > 0 }
 	engine, _, err := OpenEngine(config)
 	requireNoError(t, err)
 	value, random := make([]byte, testRowSize), rand.NewChaCha8([32]byte{})
@@ -201,9 +205,34 @@ func TestRepairOfManyTablesFitsIntoTheReserve(t *testing.T) {
 		requireNoError(t, config.replaceFile(path, content))
 	}
 	disk.capacity.Store(disk.getUsedSize() + testReserveSize)
-	violation := RepairTables(config, ErrCorrupt, 0)
-	if !fsutil.IsOutOfSpace(violation) {
-		requireNoError(t, violation)
+	requireNoError(t, RepairTables(config, ErrCorrupt, 0))
+}
+
+func TestRepairOnAFullDiskKeepsEveryDamagedBlock(t *testing.T) {
+	r := newRepairFixture(t)
+	intactImage, image := r.disk, r.copyWithDamagedRange2()
+	config := newConfig(image)
+	config.IsDiskFull = func() bool { return true }
+	name := getTableName(new(slices.MaxFunc(r.tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })))
+	intact, intactError := readOptionalFile(intactImage, "engine/"+name)
+	damaged, damagedError := readOptionalFile(image, "engine/"+name)
+	requireNoError(t, errors.Join(intactError, damagedError, RepairTables(config, ErrCorrupt, repairSafePoint)))
+	image = image.CrashClone(vfs.CrashCloneCfg{})
+	blocks, err := readOptionalFile(image, config.getRepairPath(name+blocksSuffix))
+	requireNoError(t, err)
+	if !bytes.Contains(damaged, blocks) || bytes.Contains(intact, blocks) || len(blocks) > 2*dataBlockSize {
+		t.Fatalf("kept_size=%d of table_size=%d: expected exactly the damaged block", len(blocks), len(damaged))
 	}
-	knownbug.ExpectFailure(t, "the repair of many damaged tables does not fit on a full disk", violation)
+	payloadOffset := bytes.Index(damaged, blocks)
+	trailer := block.MakeTrailer(blocks[len(blocks)-block.TrailerLen], (&block.Checksummer{Type: block.ChecksumTypeCRC32c}).Checksum(
+		intact[payloadOffset:payloadOffset+len(blocks)-block.TrailerLen], blocks[len(blocks)-block.TrailerLen]))
+	if !bytes.HasSuffix(blocks, trailer[:]) {
+		t.Fatalf("the kept bytes at offset=%d do not end with the checksum of their intact content", payloadOffset)
+	}
+	r.expectRanges(image, 1, 3)
+	engine := openFixture(t, image).engine
+	requireNoError(t, engine.ReleaseQuarantine(nil))
+	if names, err := engine.config.listRepairedTables(blocksSuffix); len(names) > 0 || err != nil {
+		t.Fatalf("names=%q error=%v after the release: expected no file", names, err)
+	}
 }

@@ -132,7 +132,7 @@ func (e *Engine) ReleaseQuarantine(unusedSpans []*pb.RangeDescriptor) error {
 	c := &e.config
 	tableNames, err := c.listRepairedTables(quarantinedSuffix)
 	for _, name := range tableNames {
-		err = errors.Join(err, c.FS.RemoveAll(c.getRepairPath(name+originalSuffix)),
+		err = errors.Join(err, c.FS.RemoveAll(c.getRepairPath(name+originalSuffix)), c.FS.RemoveAll(c.getRepairPath(name+blocksSuffix)),
 			c.renameFile(c.getRepairPath(name+quarantinedSuffix), c.getRepairPath(name+repairedSuffix)))
 	}
 	e.hasQuarantine.Store(err != nil)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ const (
 	repairedSuffix    = ".repaired"    // It only explains why the table's size differs from the manifest.
 
 	originalSuffix = ".original" // Of the damaged file, which is kept until ReleaseQuarantine.
+	blocksSuffix   = ".blocks"   // Of its damaged data blocks, which a full disk keeps instead.
 )
 
 // tableError is corruption that a read has found in the table at path.
@@ -202,7 +204,7 @@ func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
 		salvaged, lostSpans, err := salvager.salvageTable()
 		if err == nil && salvaged != nil {
 			repairedCount++
-			err = config.replaceTable(name, salvaged, lossRecord{safePoint, lostSpans})
+			err = config.replaceTable(name, salvaged, salvager.unsalvaged, lossRecord{safePoint, lostSpans})
 		}
 		if err != nil {
 			return fmt.Errorf("repair table %s in %s: %w", name, config.Directory, err)
@@ -238,8 +240,8 @@ func listLiveTables(config Config) (*tableSalvager, []pebble.SSTableInfo, error)
 	return salvager, slices.Concat(levels...), errors.Join(err, db.Close())
 }
 
-// replaceTable replaces the damaged table name by salvaged. It deletes no data: the damaged file gets another name.
-func (c *Config) replaceTable(name string, salvaged []byte, loss lossRecord) error {
+// replaceTable replaces the damaged table name by salvaged. It deletes no data: unsalvaged holds the rest of its records.
+func (c *Config) replaceTable(name string, salvaged, unsalvaged []byte, loss lossRecord) error {
 	if err := fsutil.CreateDirectory(c.FS, c.getRepairPath("")); err != nil {
 		return err
 	}
@@ -249,9 +251,8 @@ func (c *Config) replaceTable(name string, salvaged []byte, loss lossRecord) err
 		return err
 	}
 	loss.spans = append(loss.spans, earlier.spans...)
-	originalPath := c.getRepairPath(name + originalSuffix)
-	err = vfs.LinkOrCopy(c.FS, path, originalPath)
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrExist) {
+	originalPath, err := c.keepDamagedData(name, unsalvaged)
+	if err != nil {
 		return err
 	}
 	if err := c.replaceFile(recordPath, loss.encode()); err != nil {
@@ -260,4 +261,24 @@ func (c *Config) replaceTable(name string, salvaged []byte, loss lossRecord) err
 	c.Logger.Error("replacing a corrupt table by its readable blocks", "path", path, "original_path", originalPath,
 		"lost_span_count", len(loss.spans))
 	return c.replaceFile(path, salvaged)
+}
+
+// keepDamagedData gives the table name a second name, and returns that path. A full disk keeps only unsalvaged, so that the
+// repair takes no lasting space: the other blocks have passed their checksums, and their copy is durable before it replaces them.
+func (c *Config) keepDamagedData(name string, unsalvaged []byte) (string, error) {
+	path := c.FS.PathJoin(c.Directory, name)
+	info, err := c.FS.Stat(path)
+	if err == nil && int64(len(unsalvaged)) < info.Size() && c.IsDiskFull() {
+		blocksPath := c.getRepairPath(name + blocksSuffix)
+		earlier, err := readOptionalFile(c.FS, blocksPath)
+		if err != nil || bytes.Contains(earlier, unsalvaged) { // A repair that found no space is repeated.
+			return blocksPath, err
+		}
+		return blocksPath, c.replaceFile(blocksPath, append(earlier, unsalvaged...))
+	}
+	originalPath := c.getRepairPath(name + originalSuffix)
+	if err = vfs.LinkOrCopy(c.FS, path, originalPath); errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrExist) {
+		err = nil
+	}
+	return originalPath, err
 }

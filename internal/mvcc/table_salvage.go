@@ -28,10 +28,13 @@ type tableSalvager struct {
 	format  sstable.TableFormat
 	content []byte
 	bounds  lostSpan // From the manifest.
+	// unsalvaged is set by salvageTable: the parts of content whose records the new table lacks.
+	unsalvaged []byte
 }
 
 // salvageTable returns a table with the readable records, or nil if the table is intact.
 func (s *tableSalvager) salvageTable() (salvaged []byte, lostSpans []lostSpan, err error) {
+	s.unsalvaged = nil
 	reader, err := sstable.NewReader(context.Background(), &tableReader{s.content}, s.options.MakeReaderOptions())
 	if err == nil {
 		defer reader.Close()
@@ -44,6 +47,7 @@ func (s *tableSalvager) salvageTable() (salvaged []byte, lostSpans []lostSpan, e
 			return table.data, lostSpans, nil
 		}
 	}
+	s.unsalvaged = s.content
 	empty := s.newTable()
 	err = empty.closeWriter()
 	return empty.data, []lostSpan{s.bounds}, err
@@ -58,18 +62,20 @@ func (s *tableSalvager) newTable() *memoryTable {
 
 // copyRecords copies the range deletions and the readable data blocks, with their sequence numbers.
 func (s *tableSalvager) copyRecords(reader *sstable.Reader, writer sstable.RawWriter) (lostSpans []lostSpan, err error) {
-	separators, err := listSeparators(reader)
+	blocks, err := listSeparators(reader)
 	if err != nil {
 		return nil, err
 	}
 	blockSpan := lostSpan{upper: s.bounds.lower}
-	for _, separator := range separators {
+	for _, dataBlock := range blocks {
 		// The engine opens no Pebble snapshot, so a table has one record for each key, and blocks share no key.
-		blockSpan = lostSpan{blockSpan.upper, getNextEngineKey(separator)}
+		blockSpan = lostSpan{blockSpan.upper, getNextEngineKey(dataBlock.separator)}
 		if isCopied, err := copyBlock(reader, writer, blockSpan); err != nil {
 			return nil, err
 		} else if !isCopied {
 			lostSpans = append(lostSpans, blockSpan)
+			handle, size := dataBlock.handle, uint64(len(s.content))
+			s.unsalvaged = append(s.unsalvaged, s.content[min(handle.Offset, size):min(handle.Offset+handle.Length+block.TrailerLen, size)]...)
 		}
 	}
 	deletions, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
@@ -115,8 +121,14 @@ func getNextEngineKey(engineKey []byte) []byte {
 	return append(slices.Clone(engineKey), 0)
 }
 
-// listSeparators returns, for each data block, a key that is at or above its keys and below those of the next block.
-func listSeparators(reader *sstable.Reader) (separators [][]byte, err error) {
+// indexEntry locates a data block.
+type indexEntry struct {
+	separator []byte // At or above the block's keys, and below those of the next block.
+	handle    block.Handle
+}
+
+// listSeparators returns the index entry of each data block.
+func listSeparators(reader *sstable.Reader) (entries []indexEntry, err error) {
 	layout, err := reader.Layout()
 	if err != nil {
 		return nil, err
@@ -133,11 +145,15 @@ func listSeparators(reader *sstable.Reader) (separators [][]byte, err error) {
 		}
 		err = index.Init(reader.Comparer, buffer.BlockData(), sstable.NoTransforms)
 		for isValid := err == nil && index.First(); isValid; isValid = index.Next() {
-			separators = append(separators, slices.Clone(index.Separator()))
+			var dataHandle block.HandleWithProperties
+			if dataHandle, err = index.BlockHandleWithProperties(); err != nil {
+				break
+			}
+			entries = append(entries, indexEntry{slices.Clone(index.Separator()), dataHandle.Handle})
 		}
 		if buffer.Release(); err != nil {
 			return nil, err
 		}
 	}
-	return separators, nil
+	return entries, nil
 }

@@ -26,6 +26,10 @@ const recoveryInterval = time.Second
 // unusable, it changes none of its files and returns multiraft.ErrStaleDisk, but only once no range needs this node id.
 func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Timestamp) error {
 	config := mvcc.Config{FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
+	config.IsDiskFull = func() bool {
+		_, isFull := s.directory.CheckSpace() // Each repaired table changes the space, and no periodic check runs yet.
+		return isFull
+	}
 	damage := mvcc.RepairTables(config, cause, safePoint)
 	if !errors.Is(damage, mvcc.ErrCorrupt) {
 		return damage

@@ -258,7 +258,8 @@ func (e *Engine) compareIdentity(version, clusterID uint64) error {
 }
 
 // BeginClose makes the engine fail at the next flush or compaction that finds no space. That ends the writes and
-// ingestions that wait for one, which would otherwise keep the caller from calling Close.
+// ingestions that wait for one, which would otherwise keep the caller from calling Close. It also shortens the
+// delay of each read of a failed engine.
 func (e *Engine) BeginClose() { e.health.isClosing.Store(true) }
 
 // Close closes the engine without flushing. No other call may be running. It does not repeat a reported failure.

@@ -521,3 +521,25 @@ func TestFailedEngineDoesNotRereadADamagedTable(t *testing.T) {
 		})
 	}
 }
+
+// Pebble lets one reader at a time load a block, so the delays of their failed reads add up.
+func TestReadersOfAFailedEngineDoNotDelayItsClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readerCount = 32
+		f := newFixture(t)
+		f.write(10, newPut("a", "1"))
+		f.flushCheckpoint()
+		f = f.crashAndReplay()
+		f.engine.health.reportFailure(ErrCorrupt)
+		f.engine.BeginClose()
+		startTime := time.Now()
+		for range readerCount {
+			if _, err := f.OpenChecksum(0)(t.Context()); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("read returned %v: expected ErrCorrupt", err)
+			}
+		}
+		if duration := time.Since(startTime); duration > retryDelay {
+			t.Errorf("reader_count=%d took duration=%v: expected at most %v", readerCount, duration, retryDelay)
+		}
+	})
+}

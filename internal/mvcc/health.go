@@ -24,6 +24,9 @@ import (
 const (
 	// retryDelay spaces Pebble's retries of a failed flush, compaction or read of table statistics, which have no backoff.
 	retryDelay = 500 * time.Millisecond
+	// closingRetryDelay replaces retryDelay once a failed engine is closing. Pebble serializes the readers of a block, and
+	// the caller waits for all of them.
+	closingRetryDelay = time.Millisecond
 	// diskFullDuration is how long after a write that found no space another is not logged.
 	diskFullDuration = 3 * retryDelay
 	// iteratorLifetime is the usual duration of a garbage collection pass, whose iterator keeps a flushed memtable in use.
@@ -227,7 +230,10 @@ func (h *healthMonitor) runSampler(db *pebble.DB, onSample func(*pebble.Metrics)
 
 // delayRetry sleeps if isRetry is set or the engine has failed, and returns the engine's failure.
 func (h *healthMonitor) delayRetry(isRetry bool) error {
-	if isRetry || h.getFailure() != nil {
+	switch hasFailed := h.getFailure() != nil; {
+	case hasFailed && h.isClosing.Load():
+		_ = retry.Sleep(h.lifetime, closingRetryDelay)
+	case hasFailed || isRetry:
 		_ = retry.Sleep(h.lifetime, retryDelay)
 	}
 	return h.getFailure()

@@ -6,36 +6,56 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/scenario"
 )
+
+// runWithRequiredBacklog leaves one store 430 KiB, and writes valueCount values of valueSize bytes, which that store misses.
+// It then locks the key "c", kills another store, and calls script.
+func runWithRequiredBacklog(t *testing.T, isLeaderKilled bool, valueCount, valueSize int,
+	script func(*scenario.Scenario, *scenario.Transaction),
+) {
+	runWithRangeSize(t, 8<<20, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
+		fullStore, value := s.ListStores()[0], make([]byte, valueSize)
+		s.SetValues("old", "a")
+		sleepOneSecond() // The store reports its space.
+		fillSmallDisk(s, fullStore, 35)
+		defer fullStore.SetForeignSize(0)
+		random := rand.NewChaCha8([32]byte{})
+		for index := range valueCount {
+			_, _ = random.Read(value)
+			s.SetValues(string(value), "b"+strconv.Itoa(index))
+		}
+		transaction := s.BeginTransaction("c", "new", time.Minute).LockKeys("c")
+		killedStore := s.FindLeader("a")
+		if !isLeaderKilled {
+			killedStore = scenario.ExcludeNodes(s.ListStores(), fullStore, killedStore)[0]
+		}
+		killedStore.Kill()
+		script(s, transaction)
+		s.Require(killedStore.Start())
+	})
+}
 
 // The backlog fits on the full follower only if it may use the space reserved for GC.
 func TestFullFollowerAcceptsTheBacklogThatItsQuorumNeeds(t *testing.T) {
 	for name, isLeaderKilled := range map[string]bool{"leader crash": true, "follower crash": false} {
 		t.Run(name, func(t *testing.T) {
-			runWithRangeSize(t, 8<<20, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
-				fullStore, value := s.ListStores()[0], make([]byte, 16<<10)
-				s.SetValues("old", "a")
-				sleepOneSecond() // The store reports its space.
-				fillSmallDisk(s, fullStore, 35)
-				defer fullStore.SetForeignSize(0)
-				random := rand.NewChaCha8([32]byte{})
-				for index := range 16 {
-					_, _ = random.Read(value)
-					s.SetValues(string(value), "b"+strconv.Itoa(index))
-				}
-				transaction := s.BeginTransaction("c", "new", time.Minute).LockKeys("c")
-				killedStore := s.FindLeader("a")
-				if !isLeaderKilled {
-					killedStore = scenario.ExcludeNodes(s.ListStores(), fullStore, killedStore)[0]
-				}
-				killedStore.Kill()
+			runWithRequiredBacklog(t, isLeaderKilled, 16, 16<<10, func(s *scenario.Scenario, transaction *scenario.Transaction) {
 				s.RequireDuration(20*time.Second, func() {
 					s.RequireValueAt("a", s.GetTimestamp(), "old")
 					transaction.RequireCommit("c")
 				})
-				s.Require(killedStore.Start())
 			})
 		})
 	}
+}
+
+// The entry fits into the log, but not into a table beside it.
+func TestFullFollowerAcceptsARequiredEntryThatFitsOnce(t *testing.T) {
+	var violation error
+	runWithRequiredBacklog(t, true, 1, 280<<10, func(s *scenario.Scenario, _ *scenario.Transaction) {
+		_, _, violation = s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))
+	})
+	knownbug.ExpectFailure(t, "a range stays unavailable if an entry does not fit twice on the full follower that it needs", violation)
 }

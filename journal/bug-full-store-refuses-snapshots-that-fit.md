@@ -8,5 +8,5 @@
 - **Fix:** a quarantined span counts with its size in the tables, and is compacted after the installation. A snapshot is assumed to compress like the
   local replica. The estimate only avoids useless transfers: each write of a staged table checks the disk.
 - **Cost:** reads of index blocks for each snapshot that a full store is offered; not measured. A snapshot that compresses worse than estimated
-  takes space as a compaction may, until its transfer fails and its tables are deleted.
+  [took the reserve](bug-incompressible-snapshot-takes-the-reserve.md), which is fixed.
 - **Tests:** `TestDeletesFreeAFullStoreWithAQuarantinedReplica`, `TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed`.

@@ -15,6 +15,6 @@
 - **Rejected:** a fixed ballast for six memtables, which would take 2 GiB from every idle store.
 - **Cost:** under load the ballast is larger by the unflushed bytes, until a minute later. On a disk below 20 GiB a memtable is at most
   1/320 of the disk, so flushes are more frequent; not measured. A delete that must fail gets `ErrDiskFull` up to 5 s later.
-- **Not covered:** a store that crashes and restarts while the other program holds the space gives up the growth before it replays its log.
+- **Related:** [a crash lost the growth](bug-crash-loses-ballast-surplus.md).
 - **Tests:** `TestBallastCoversLargePendingWrites`, `TestUnflushedWritesFitIntoTheBallast`, `TestOutputOfARunningFlushDoesNotCountAsUnwritten`,
   `TestDeleteOutlastsATransientExhaustion`.

@@ -26,6 +26,7 @@ type leaderState struct {
 	followers []*follower
 
 	inflight      []inflightEntry
+	inflightSize  int
 	lastEntryTime time.Time
 	changeIndex   uint64 // The last membership change that this leader proposed.
 

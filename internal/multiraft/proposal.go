@@ -26,6 +26,8 @@ const (
 	pacedEntryCount  = 2
 	entryInterval    = 500 * time.Microsecond
 	maxInflightCount = 32
+	// A group with maxInflightSize unapplied bytes adds no entry, so that rewriteLog can move them all if it loses its quorum.
+	maxInflightSize = maxRewriteSize - MaxCommandSize - maxEntrySize
 )
 
 type proposal struct {
@@ -44,6 +46,7 @@ type proposalQueue struct {
 // inflightEntry is an unapplied entry of the leader's term.
 type inflightEntry struct {
 	index     uint64
+	size      int
 	proposals []proposal
 }
 
@@ -115,7 +118,8 @@ func (g *Group) proposeQueued() {
 	}
 	minSize := 1
 	switch inflightCount := len(state.inflight); {
-	case state.transferTarget != nil, inflightCount >= maxInflightCount, l.unsyncedSize > maxLeaderUnsyncedSize:
+	case state.transferTarget != nil, inflightCount >= maxInflightCount, state.inflightSize >= maxInflightSize,
+		l.unsyncedSize > maxLeaderUnsyncedSize:
 		minSize = math.MaxInt
 	case inflightCount >= pacedEntryCount && l.now.Sub(state.lastEntryTime) < entryInterval:
 		minSize = maxEntrySize
@@ -140,7 +144,8 @@ func (g *Group) proposeQueued() {
 		index = g.lastIndex
 		g.host.metrics.commandCount.Add(float64(len(batch)))
 	}
-	state.inflight, state.lastEntryTime = append(state.inflight, inflightEntry{index, batch}), l.now
+	state.inflight, state.lastEntryTime = append(state.inflight, inflightEntry{index, len(data), batch}), l.now
+	state.inflightSize += len(data)
 	if hasMore {
 		g.markDirty()
 	}
@@ -165,6 +170,7 @@ func (g *Group) completeProposals(index, term uint64, commands []Command) {
 		return
 	}
 	proposals := state.inflight[0].proposals
+	state.inflightSize -= state.inflight[0].size
 	state.inflight = slices.Delete(state.inflight, 0, 1)
 	for i, p := range proposals {
 		p.done(commands[i].Result)

@@ -8,7 +8,7 @@
 - **Fix:** a full disk keeps only the damaged data blocks of the original, in `engine/repair/TABLE.blocks`. That needs no proof from the ranges: every
   other record has passed its checksum, and is in the synced table that replaces the original. A table of which nothing is salvaged is kept whole,
   which takes no further space.
-- **Result:** on real processes, 85 repairs took the store from 18 to 15 MiB at the least, ballast included, and it recovered. Without the fix,
+- **Result:** on real processes, 82 to 90 repairs left at least 12 of 18 MiB, ballast included, and the store recovered in 3 of 3 runs. Without the fix,
   82 repairs left 2.8 MiB, and it then stopped serving.
 - **Rejected:** deleting the originals early. A store without an engine has no proof that no range needs their damaged blocks.
 - **Cost:** on a full disk, a bad sector is kept as zeros, so a recovery tool cannot read it again. Each repair still takes two small files.

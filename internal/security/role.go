@@ -7,6 +7,7 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -46,11 +47,14 @@ func getCertificateRole(certificate *x509.Certificate) Role {
 	return RoleNone
 }
 
+// ErrNotNode reports a server certificate without the node role.
+var ErrNotNode = errors.New("expected the node role")
+
 // VerifyNode checks that the server's certificate has the node role and, unless host is empty, that it lists host.
 func VerifyNode(state tls.ConnectionState, host string) error {
 	var err error
 	if role := GetRole(state); role != RoleNode {
-		err = fmt.Errorf("server certificate has the %s role: expected the %s role", role, RoleNode)
+		err = fmt.Errorf("server certificate has the %s role: %w", role, ErrNotNode)
 	} else if host != "" {
 		err = state.PeerCertificates[0].VerifyHostname(host)
 	}

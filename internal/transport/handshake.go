@@ -94,8 +94,13 @@ func explainTLSError(err error) error {
 	}
 	_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
 	if operation, ok := errors.AsType[*net.OpError](err); isRejected || ok && operation.Op == "remote error" {
-		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
-			"TLS handshake failed: %v: both sides need certificates from the same authority", err)
+		remedy := "both sides need certificates from the same authority"
+		if _, isHostMissing := errors.AsType[x509.HostnameError](err); isHostMissing {
+			remedy = "add the host with `perkv certs create --hosts`, or dial a listed one"
+		} else if errors.Is(err, security.ErrNotNode) {
+			remedy = "give the server node.crt and node.key, or dial a store or meta member"
+		}
+		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED, "TLS handshake failed: %v: %s", err, remedy)
 	}
 	return err
 }

@@ -179,9 +179,9 @@ func TestTLSMismatchesAreDenied(t *testing.T) {
 			{"server", server, anonymousClient, "certificate required"},
 			{"server", server, foreignClient, "bad certificate"},
 			{"server", foreignServer, client, "unknown authority"},
-			{"server", adminServer, client, "expected the node role"},
-			{"unlisted", server, client, "not unlisted"},
-			{"192.0.2.1", server, client, "not 192.0.2.1"},
+			{"server", adminServer, client, "expected the node role: give the server node.crt"},
+			{"unlisted", server, client, "not unlisted: add the host"},
+			{"192.0.2.1", server, client, "not 192.0.2.1: add the host"},
 		} {
 			_, peer := connectWithTLS(t, test.host, test.server, test.client)
 			requireCode(t, callEcho(t, peer, "a", time.Minute), pb.Code_CODE_PERMISSION_DENIED, test.expected)

@@ -102,6 +102,9 @@ func (c *putCommand) Run(ctx context.Context) (err error) {
 		stop := context.AfterFunc(ctx, func() { os.Exit(exitCodeFailure) }) // A read from a terminal ignores ctx.
 		c.Value.data, err = io.ReadAll(io.LimitReader(c.ValueFile, 2*kv.MaxValueSize))
 		stop()
+		if len(c.Value.data) == 2*kv.MaxValueSize { // The rest is unread.
+			return fmt.Errorf("--value-file has at least %d bytes: the limit is %d bytes (4 MiB)", len(c.Value.data), kv.MaxValueSize)
+		}
 	}
 	if err := cmp.Or(err, kv.ValidateKey(c.Key.data), kv.ValidateValue(c.Value.data)); err != nil {
 		return err

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"time"
+	"unicode/utf8"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/perkv/perkv/internal/admin"
 )
@@ -13,8 +16,20 @@ type snapshotCommand struct {
 	Release snapshotReleaseCommand `cmd:"" help:"Delete a hold."`
 }
 
+// holdName refuses bytes that are not UTF-8. Their replacement would make two names select one hold.
+type holdName string
+
+func (n *holdName) Decode(ctx *kong.DecodeContext) error {
+	text, err := popText(ctx, "name")
+	if err == nil && !utf8.ValidString(text) {
+		return fmt.Errorf("the name is %.64q: expected UTF-8", text)
+	}
+	*n = holdName(text)
+	return err
+}
+
 type snapshotHoldCommand struct {
-	Name string        `arg:"" help:"Name of the hold. An existing hold of that name is replaced."`
+	Name holdName      `arg:"" help:"Name of the hold. An existing hold of that name is replaced."`
 	At   timestampFlag `placeholder:"TS" help:"Timestamp or RFC 3339 time to hold. Default: now."`
 	TTL  time.Duration `default:"24h" help:"Time after which the hold expires."`
 	connectionFlags
@@ -32,21 +47,21 @@ func (c *snapshotHoldCommand) Run(ctx context.Context) error {
 		}
 		defer snapshot.Close()
 		ts := snapshot.GetTimestamp()
-		if err := session.Client.CreateHold(ctx, c.Name, ts, c.TTL); err != nil {
+		if err := session.Client.CreateHold(ctx, string(c.Name), ts, c.TTL); err != nil {
 			return err
 		}
-		hold := admin.Hold{Name: c.Name, Timestamp: uint64(ts), RemainingTTLMS: uint64(c.TTL.Milliseconds())}
+		hold := admin.Hold{Name: string(c.Name), Timestamp: uint64(ts), RemainingTTLMS: uint64(c.TTL.Milliseconds())}
 		return c.printLine(hold, "%d", ts)
 	})
 }
 
 type snapshotReleaseCommand struct {
-	Name string `arg:"" help:"Name of the hold."`
+	Name holdName `arg:"" help:"Name of the hold."`
 	connectionFlags
 }
 
 func (c *snapshotReleaseCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		return session.Client.DeleteHold(ctx, c.Name)
+		return session.Client.DeleteHold(ctx, string(c.Name))
 	})
 }

@@ -18,6 +18,7 @@ func writeFile(t *testing.T, path string, content []byte) string {
 func TestBadInputNamesItsCause(t *testing.T) {
 	s, directory := newShell(t), t.TempDir()
 	largeFile := writeFile(t, filepath.Join(directory, "large"), make([]byte, 4<<20+1))
+	oversizedFile := writeFile(t, filepath.Join(directory, "oversized"), make([]byte, 9<<20))
 	freeAddress, usedAddress := findFreeAddress(t), listenOnAddress(t, "127.0.0.1:0").Addr().String()
 	wildcardAddress := strings.Replace(freeAddress, "127.0.0.1", "0.0.0.0", 1)
 	_, usedPort, _ := strings.Cut(usedAddress, ":")
@@ -38,6 +39,9 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		{"put k", "expected either <value> or --value-file"},
 		{"put " + strings.Repeat("k", 4097) + " v", "4 KiB"},
 		{"put k --value-file " + largeFile, "4 MiB"},
+		{"put k --value-file " + oversizedFile, "--value-file has at least 8388608 bytes"},
+		{"snapshot hold h\xff --endpoints " + freeAddress, "expected UTF-8"},
+		{"snapshot release h\xfe --endpoints " + freeAddress, "expected UTF-8"},
 		{"snapshot hold h --ttl 0s", "--ttl is 0s"},
 		{"bench wallet --wallet-count 1", "--wallet-count is 1"},
 		{"bench wallet --rate -5", "--rate is -5"},

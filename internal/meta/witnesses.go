@@ -23,6 +23,8 @@ const (
 	witnessTimeout     = 10 * time.Second // It ends a round, and so reports the stores with hung disks.
 	minWitnessInterval = 200 * time.Microsecond
 	maxWitnessInterval = 10 * time.Millisecond
+	// overdueWaitDuration is about what remains of the oracle's bound when it requests the next.
+	overdueWaitDuration = 400 * time.Millisecond
 )
 
 // witnessState lets all waiting requests share one round of calls to the stores.
@@ -30,8 +32,18 @@ type witnessState struct {
 	isRoundActive  atomic.Bool
 	witnessedIndex atomic.Uint64
 	missingIDs     atomic.Pointer[[]kv.NodeID] // Of the last round, unless an entry has been witnessed since.
+	overdueCount   atomic.Int32                // The requests that have been waiting for overdueWaitDuration.
 
 	lastIntactUptimeMs uint64 // When no member lagged last, or the term began. Only runWitnessChanges uses it.
+}
+
+// listBlockingWitnesses returns the witnesses for which an overdue request waits. A round outlasts the requests that the last
+// voter has released.
+func (w *witnessState) listBlockingWitnesses() []kv.NodeID {
+	if missingIDs := w.missingIDs.Load(); missingIDs != nil && w.overdueCount.Load() > 0 {
+		return *missingIDs
+	}
+	return nil
 }
 
 type witnessResult struct {
@@ -57,7 +69,12 @@ func (l *leader) waitForWitnesses(ctx context.Context) error {
 }
 
 func (l *leader) waitForWitnessedIndex(ctx context.Context, index uint64) error {
-	startTime := time.Now()
+	startTime, isOverdue := time.Now(), false
+	defer func() {
+		if isOverdue {
+			l.witnesses.overdueCount.Add(-1)
+		}
+	}()
 	backoff := retry.Backoff{Initial: minWitnessInterval, Maximum: maxWitnessInterval}
 	for l.witnesses.witnessedIndex.Load() < index {
 		replicatedIndex, err := l.group.GetFullyReplicatedIndex(ctx, l.term)
@@ -69,6 +86,10 @@ func (l *leader) waitForWitnessedIndex(ctx context.Context, index uint64) error 
 		}
 		if time.Since(startTime) >= voterWaitDuration && !l.witnesses.isRoundActive.Swap(true) {
 			l.host.StartGoroutine(l.runWitnessRound)
+		}
+		if !isOverdue && time.Since(startTime) >= overdueWaitDuration {
+			isOverdue = true
+			l.witnesses.overdueCount.Add(1)
 		}
 		if err := backoff.Wait(ctx); err != nil {
 			return err
@@ -164,9 +185,9 @@ func (l *leader) commitBarrier(ctx context.Context) error {
 
 // addMissingWitnesses reports the witnesses for which the leader's requests wait.
 func (b statusBuilder) addMissingWitnesses(witnesses *witnessState) {
-	missingIDs := witnesses.missingIDs.Load()
+	missingIDs := witnesses.listBlockingWitnesses()
 	for _, nodeID := range b.current.ListWitnesses() {
-		if missingIDs != nil && slices.Contains(*missingIDs, nodeID) {
+		if slices.Contains(missingIDs, nodeID) {
 			b.addProblem("no transaction can start, because a meta member lags and store %d at %s does not save meta's log "+
 				"positions: restore either node; if the store's disk is lost for good, run `perkv node declare-lost %[1]d`",
 				nodeID, b.current.GetNode(nodeID).GetAddress())

@@ -90,3 +90,29 @@ func TestFollowersThatReceiveNoEntriesAreReported(t *testing.T) {
 		})
 	}
 }
+
+func TestBrieflyLateMemberBesideDownStoresIsNoMetaOutage(t *testing.T) {
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		follower, downStores := scenario.ExcludeNodes(s.ListMetaMembers(), leader)[0], s.ListStores()[1:]
+		for _, store := range downStores {
+			store.Kill()
+		}
+		follower.HangSyncs()
+		time.Sleep(300 * time.Millisecond)
+		follower.ResumeSyncs()
+		for range 12 { // The round of calls to the witnesses outlasts the delay by 10 s.
+			time.Sleep(time.Second)
+			s.GetTimestamp()
+			status, err := s.GetStatus(s.Context)
+			s.Require(err)
+			gauge := s.SumMetric("perkv_meta_is_leader", leader)
+			if gauge != 1 || strings.Contains(strings.Join(status.Problems, "\n"), "no transaction can start") {
+				t.Fatalf("perkv_meta_is_leader=%v, problems=%q: expected no outage of meta", gauge, status.Problems)
+			}
+		}
+		s.RestartNodes(downStores...)
+	})
+}

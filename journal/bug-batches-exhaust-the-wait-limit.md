@@ -7,6 +7,9 @@
   for every busy key. A store admits 4,096 waits, so that the holders' prewrites still find a handler. The pauses probably arise because it refuses
   the oldest batch as often as any other, while the younger ones wait for it. Every wait also ends after 500 ms and is repeated.
 - **Failed attempt:** admitting the first waiters of each key beyond the limit gained nothing.
+- **Failed attempt:** a limit of 32,768 waits. With 3,000 callers of 8 of 1,000 keys, on 5 real stores of a busy machine, two runs of 15 s had no
+  `ErrOverloaded` and 2,773 and 3,732 commits, instead of 1,022 and 1,330. But 3,806 and 3,084 calls still failed, and every change of a
+  key's queue takes time in proportion to its length. Counting a batch once would likewise admit more waits, each of which takes a handler.
 - **Reverted attempt:** a store redirected a batch with three contended keys to an *overlap home*, a shared home at which such batches have one
   reservation for each key and commit in groups. On 3 real stores, with the hot keys in 6 ranges, one run of 15 s each:
 

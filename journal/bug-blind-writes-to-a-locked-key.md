@@ -7,6 +7,6 @@
 - **Fix:** after a group has failed slowly, or a reservation has failed, the batches of that shard of homes reserve their blind writes for 3 s.
   A blocked batch renews that time.
 - **Failed attempt:** keeping the time in the home, which is removed when all of its batches retry at once.
-- **Limit:** the first such group still delays the hot key by up to 2 s.
+- **Limit:** the first such group still delays the hot key by about 2 s at most: 0.3 to 2.2 s in three runs on real processes.
 - **Cost:** in those 3 s, blind writes at one in 256 of the store's homes take one more round trip. Not measured.
 - **Test:** `TestBlindWritesToALockedKeyDoNotStopAHotKey`.

@@ -222,3 +222,28 @@ func TestValidateTimestampAsksTheOracle(t *testing.T) {
 		}
 	})
 }
+
+// The delay stands for a pause of the client, during which the reply waits in its socket.
+func TestPrefetchedIDAgesFromItsRequest(t *testing.T) {
+	const replyDelay = 600 * time.Millisecond
+	runWithClient(t, func(t *testing.T, cluster *fakecluster.Cluster, client *metaclient.Client) {
+		time.Sleep(time.Second) // An idle client prefetches at once.
+		cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if frame.Method == transport.MethodGetTimestamps && frame.IsReply() {
+				return simnet.Action{Delay: replyDelay}
+			}
+			return simnet.Action{}
+		})
+		client.StartPrefetch()
+		time.Sleep(replyDelay + 20*time.Millisecond)
+		cluster.Network.SetFilter(nil)
+		lastPrefetchedTS := client.GetHighestTimestamp()
+		if ts, err := client.GetPrefetchedTimestamp(t.Context(), 0); err != nil || ts > lastPrefetchedTS {
+			t.Fatalf("ts=%d err=%v after a slow reply: expected at most %d", ts, err, lastPrefetchedTS)
+		}
+		time.Sleep(replyDelay)
+		if id, err := client.GetPrefetchedID(t.Context()); err != nil || id <= lastPrefetchedTS {
+			t.Fatalf("id=%d err=%v over 1 s after the request: expected more than %d", id, err, lastPrefetchedTS)
+		}
+	})
+}

@@ -23,6 +23,9 @@ const (
 type prefetchedBlock struct {
 	nextTS, endTS      kv.Timestamp
 	fetchTime, useTime time.Time
+	// requestTime bounds the age of the timestamps, since a reply can wait for a paused process. maxPrefetchAge counts
+	// from fetchTime instead, because a round trip may exceed it.
+	requestTime time.Time
 }
 
 // GetPrefetchedTimestamp returns a unique, recent timestamp above afterTS, which the oracle has issued. It usually
@@ -68,7 +71,7 @@ func (c *Client) takePrefetched(afterTS kv.Timestamp, maxAge time.Duration) (kv.
 	block := &b.prefetched
 	block.useTime = now
 	ts, age := max(block.nextTS, afterTS+1), now.Sub(block.fetchTime)
-	if ts >= block.endTS || age > maxAge || b.isClosed {
+	if ts >= block.endTS || age > maxAge || now.Sub(block.requestTime) > maxIDAge || b.isClosed {
 		defer b.mutex.Unlock()
 		if len(b.inFlight) == 1 && b.inFlight[0].isRefill {
 			return 0, b.inFlight[0]
@@ -97,6 +100,7 @@ func (p *prefetchedBlock) extendBatch(batch *timestampBatch, now time.Time) {
 	if now.Sub(p.useTime) < prefetchDuration {
 		batch.extraCount = min(prefetchCount, MaxTimestampCount-batch.count)
 		batch.count += batch.extraCount
+		batch.requestTime = now
 	}
 }
 
@@ -104,5 +108,6 @@ func (p *prefetchedBlock) extendBatch(batch *timestampBatch, now time.Time) {
 func (p *prefetchedBlock) storeExtras(batch *timestampBatch, lastTS kv.Timestamp) {
 	if batch.extraCount > 0 && lastTS >= p.endTS {
 		p.nextTS, p.endTS, p.fetchTime = lastTS+1-kv.Timestamp(batch.extraCount), lastTS+1, time.Now()
+		p.requestTime = batch.requestTime
 	}
 }

@@ -28,8 +28,9 @@ const (
 
 // timestampBatch is one oracle request and the callers that wait for it.
 type timestampBatch struct {
-	count       uint32 // Constant once the batch has left the queue.
-	extraCount  uint32 // The last timestamps, which go to prefetchedBlock.
+	count       uint32    // Constant once the batch has left the queue.
+	extraCount  uint32    // The last timestamps, which go to prefetchedBlock.
+	requestTime time.Time // When the batch left the queue. Set only with extraCount.
 	waiterCount int
 	done        chan struct{} // Closed after firstTS or err is set.
 	firstTS     kv.Timestamp

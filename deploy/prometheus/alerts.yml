@@ -35,6 +35,13 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           description: "Restart or replace the node."
 
+      - alert: PerkvNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"perkv.*"}[10m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} or more times in 10 minutes."
+          description: "Read its log. Restart no other node until it stays up."
+
       - alert: PerkvMetaMembersLagging
         expr: max by (job) (perkv_meta_lagging_members) > 0
         for: 2m

@@ -46,7 +46,11 @@ func (m *member) describeWait() string {
 	if !m.isStarted.Load() && len(m.getNewestState().Membership.GetVoters()) == 1 && !m.hasStoreAnswer() {
 		return fmt.Sprintf("the restarted meta member %d has no peer, and checks its disk with the stores: start one store", m.nodeID)
 	}
-	nodeIDs := m.listAwaitedMembers()
+	// A running member needs no remedy. If it waits too, explainMissingLeader passes on its wait.
+	nodeIDs := slices.DeleteFunc(slices.Clone(m.listAwaitedMembers()), func(nodeID kv.NodeID) bool {
+		running := m.diskCheck.runningPeers.Load()
+		return running != nil && hasAnswerFrom(*running, nodeID)
+	})
 	if len(nodeIDs) == 0 || m.leaderNodeID.Load() != 0 {
 		return ""
 	}

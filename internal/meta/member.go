@@ -253,6 +253,7 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 		}
 	}
 	m.diskCheck.peerWait.Store(&peerWait)
+	m.diskCheck.runningPeers.Store(new(opened))
 	return opened, err
 }
 

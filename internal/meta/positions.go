@@ -37,6 +37,7 @@ type diskCheck struct {
 
 	awaitedNodeIDs atomic.Pointer[[]kv.NodeID] // The voters that have not answered, until the member starts.
 	lostNodeIDs    sync.Map                    // Its keys are the members that are declared lost, retired or on stale disks.
+	runningPeers   atomic.Pointer[[]probe]     // The last result of consultPeers.
 	peerWait       atomic.Pointer[string]      // The wait that a peer reported at the last probe, or "".
 }
 

@@ -167,8 +167,9 @@ func (l *leader) runTicks(ctx context.Context) {
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint
 		}
+		tick.PausesHolds = len(l.listUnconfirmingStores()) > 0 || len(l.witnesses.listBlockingWitnesses()) > 0
 		// An unavailable range resolves no commit token, so tokens must not age meanwhile.
-		tick.PausesRetention = current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
+		tick.PausesRetention = tick.PausesHolds || current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
 		// The next tick repeats whatever a failed one held.
 		if l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Tick{Tick: tick}}) == nil {
 			l.lastTickOffset.Store(int64(time.Since(l.startTime)))

@@ -906,6 +906,7 @@ type MetaTick struct {
 	SettledTs            uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
 	IsFirstRangeReported bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
 	PausesRetention      bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // A range is unavailable: the time since the last tick does not count towards the GC retention.
+	PausesHolds          bool                   `protobuf:"varint,71,opt,name=pauses_holds,json=pausesHolds,proto3" json:"pauses_holds,omitempty"`             // No hold can be renewed: the time since the last tick does not count towards any TTL.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -978,6 +979,13 @@ func (x *MetaTick) GetIsFirstRangeReported() bool {
 func (x *MetaTick) GetPausesRetention() bool {
 	if x != nil {
 		return x.PausesRetention
+	}
+	return false
+}
+
+func (x *MetaTick) GetPausesHolds() bool {
+	if x != nil {
+		return x.PausesHolds
 	}
 	return false
 }
@@ -1800,7 +1808,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\apadding\x18F \x01(\fR\apaddingJ\x04\b \x10!J\x04\b!\x10\"\"L\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
-	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xbe\x02\n" +
+	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xe1\x02\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1809,7 +1817,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12)\n" +
-	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetentionJ\x04\b\x1e\x10\x1f\"k\n" +
+	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\x12!\n" +
+	"\fpauses_holds\x18G \x01(\bR\vpausesHoldsJ\x04\b\x1e\x10\x1f\"k\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xf3\b\n" +

@@ -338,6 +338,7 @@ func (m *MetaTick) CloneVT() *MetaTick {
 	r.SettledTs = m.SettledTs
 	r.IsFirstRangeReported = m.IsFirstRangeReported
 	r.PausesRetention = m.PausesRetention
+	r.PausesHolds = m.PausesHolds
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -1217,6 +1218,9 @@ func (this *MetaTick) EqualVT(that *MetaTick) bool {
 		return false
 	}
 	if this.PausesRetention != that.PausesRetention {
+		return false
+	}
+	if this.PausesHolds != that.PausesHolds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2720,6 +2724,18 @@ func (m *MetaTick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PausesHolds {
+		i--
+		if m.PausesHolds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.PausesRetention {
 		i--
 		if m.PausesRetention {
@@ -3910,6 +3926,9 @@ func (m *MetaTick) SizeVT() (n int) {
 		n += 2
 	}
 	if m.PausesRetention {
+		n += 3
+	}
+	if m.PausesHolds {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6585,6 +6604,26 @@ func (m *MetaTick) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PausesRetention = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10533,6 +10572,26 @@ func (m *MetaTick) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PausesRetention = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,7 +77,7 @@ func runMembersBesideLaggingStores(s *scenario.Scenario, laggingCount int, write
 	}
 }
 
-// The lagging store keeps running, so it must have taken neither a safe point nor a log position from the old disks.
+// The lagging store keeps running, so the old disks must have given it neither a log position nor a safe point beyond the hold.
 func TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore(t *testing.T) {
 	config := testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 5000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
@@ -141,4 +141,35 @@ func TestRestartedMetaServesBesideTheQuorumOfOneRange(t *testing.T) {
 		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
 		s.RestartNodes(scenario.ExcludeNodes(s.ListStores(), quorum...)...)
 	})
+}
+
+func TestOpenSnapshotOutlivesAWaitOfMetaForTheStores(t *testing.T) {
+	for name, disturbMembers := range map[string]func(*scenario.Scenario){
+		"unconfirmed start": func(s *scenario.Scenario) { s.RestartNodes(s.ListMetaMembers()...) },
+		"missing witnesses": func(s *scenario.Scenario) { s.ListMetaMembers()[0].Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 4000}}, func(s *scenario.Scenario) {
+				s.SetValues("value", "a")
+				snapshot, err := s.Client.OpenSnapshot(s.Context)
+				s.Require(err)
+				defer snapshot.Close()
+				time.Sleep(6 * time.Second) // Only the client's hold keeps the snapshot.
+				for _, store := range s.ListStores()[1:] {
+					store.Kill()
+				}
+				disturbMembers(s)
+				time.Sleep(15 * time.Second) // It exceeds the TTL of the hold.
+				for _, n := range s.ListNodes() {
+					if !n.IsRunning() {
+						s.Require(n.Start())
+					}
+				}
+				s.Require(s.WaitUntilHealthy(s.Context))
+				time.Sleep(3 * time.Second) // A GC round passes.
+				_, _, err = snapshot.GetValue(s.Context, []byte("a"))
+				s.Require(err)
+			})
+		})
+	}
 }

@@ -31,6 +31,15 @@ func (d Draft) pauseRetention(durationMs uint64) {
 	}
 }
 
+// pauseHolds delays the expiry of every hold by durationMs of uptime.
+func (d Draft) pauseHolds(durationMs uint64) {
+	d.Holds = slices.Clone(d.Holds)
+	for index, hold := range d.Holds {
+		d.Holds[index] = hold.CloneVT()
+		d.Holds[index].ExpiryUptimeMs += durationMs
+	}
+}
+
 // advanceSafePoints expires holds, ends the current GC round if its locks are settled, and starts the next if it is
 // due. A round raises ReadSafePoint to the newest timestamp that was issued at least the retention time ago.
 func (d Draft) advanceSafePoints(tick *pb.MetaTick) {

@@ -122,6 +122,9 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 	if tick.PausesRetention {
 		d.pauseRetention(uptimeMs - d.UptimeMs)
 	}
+	if tick.PausesHolds {
+		d.pauseHolds(uptimeMs - d.UptimeMs)
+	}
 	d.UptimeMs = uptimeMs
 	d.DownStores = tick.DownStores
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported

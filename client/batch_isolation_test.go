@@ -320,3 +320,36 @@ func TestWaitingBatchesLeaveHandlersForTransactions(t *testing.T) {
 		f.requireSuccess(err)
 	})
 }
+
+// The blocked batches exceed the 32 MiB of requests that their store keeps for batches.
+func TestBlockedBatchesDoNotThrottleTheirClient(t *testing.T) {
+	value := make([]byte, 48<<10)
+	for _, faultName := range []string{"kill", "overload"} {
+		t.Run(faultName, func(t *testing.T) {
+			runWithCluster(t, newUnreplicatedConfig(16<<20), func(f *fixture) {
+				blockedKey := f.findForeignKey("hot", "blocked")
+				rangeFaults[faultName](f, blockedKey)
+				stopStream := f.startBatchStream(2*time.Millisecond, func(index int) []client.Operation {
+					operations := []client.Operation{
+						client.AddInt64(fmt.Append(nil, "hot/", index), 1), client.SetValue(fmt.Append(nil, string(blockedKey), index), nil),
+					}
+					if faultName == "kill" {
+						operations = append(operations, client.SetValue(fmt.Append(nil, "hot/value", index), value))
+					}
+					return operations
+				}, f.requireBlockedBatch)
+				defer stopStream()
+				load := f.runLoad(1, 2500*time.Millisecond, func(int) error {
+					defer time.Sleep(10 * time.Millisecond)
+					_, err := f.observer.RunTransaction(f.newDeadline(time.Second), func(transaction *client.Transaction) error {
+						return transaction.SetValue([]byte("hot"), nil)
+					})
+					return err
+				})
+				if load.maxLatency > 50*time.Millisecond {
+					f.Errorf("max_latency=%v: expected at most 50ms", load.maxLatency)
+				}
+			})
+		})
+	}
+}

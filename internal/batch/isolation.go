@@ -34,7 +34,7 @@ func (e *Executor) checkFailingRanges(m *member) (mayJoinHome bool) {
 		m.spaceError = err
 		return true
 	case kv.HasCode(expired.Cause, pb.Code_CODE_OVERLOADED):
-		m.setFailure(expired.Cause)
+		m.setFailure(kv.NewQueueFullError("%v", expired.Cause))
 	default:
 		m.setFailure(err)
 	}

@@ -49,6 +49,9 @@ type Config struct {
 	HasSpace func(size int64, isBacklog, isOptional bool) bool
 	// FreesSpace reports whether the snapshot that has header is smaller than the local replica.
 	FreesSpace func(header []byte) bool
+	// AdmitSnapshot, if not nil, returns an error unless the disk has space for sink, a result of ReceiveSnapshot. isRequired
+	// means that the group has no quorum without this node.
+	AdmitSnapshot func(sink SnapshotSink, isRequired bool) error
 	// DecodeSplit returns nil unless command creates groups. It is nil if no command does, and must not block.
 	DecodeSplit func(command []byte) Split
 	// UpdateFences, if not nil, reads or replaces this node's FenceRecord, which must be stored on other nodes. Without

@@ -136,6 +136,11 @@ func (s *incomingSnapshot) receiveTransfer() error {
 		return err
 	}
 	defer sink.Close()
+	if admitSnapshot := s.host.config.AdmitSnapshot; admitSnapshot != nil {
+		if err := admitSnapshot(sink, s.start.IsRequired); err != nil {
+			return err
+		}
+	}
 	// installSnapshot repeats the check. This one avoids a transfer that it would refuse.
 	if s.hasUncommittedEntries {
 		if err := s.runAndSync(func() (err error) { isNeeded, err = s.checkInstall(sink); return err }); !isNeeded {

@@ -113,7 +113,7 @@ func (g *Group) startSnapshot(f *follower) {
 	start := &pb.RaftSnapshotStart{
 		GroupId: g.id, FromReplicaId: g.replicaID, ToReplicaId: f.replicaID, LeaderTerm: g.term,
 		AppliedIndex: g.appliedIndex, AppliedTerm: g.appliedTerm, Membership: g.membership, IsOffer: !g.isLeader(),
-		IsOptional: g.isLeader() && f.isSpared(),
+		IsOptional: g.isLeader() && f.isSpared(), IsRequired: !g.isLeader() || !f.isOptional(),
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
 	f.snapshotIndex, f.stopSnapshot = g.appliedIndex, cancel

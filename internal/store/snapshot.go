@@ -41,13 +41,7 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 		return nil, fmt.Errorf("snapshot of range_id=%d overlaps range_id=%d on node_id=%d",
 			groupID, conflicting.RangeId, s.nodeID)
 	}
-	charge, err := s.admitSnapshot(sink)
-	if err != nil {
-		sink.Close()
-		s.replicas.releaseSpan(descriptor)
-		return nil, err
-	}
-	return &incomingSnapshot{SnapshotSink: sink, store: s, descriptor: descriptor, charge: charge}, nil
+	return &incomingSnapshot{SnapshotSink: sink, store: s, descriptor: descriptor}, nil
 }
 
 // WriteChunk implements multiraft.SnapshotSink.

@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -65,27 +66,35 @@ type snapshotCharge struct {
 	spendableSize int64 // At the admission.
 	coveredSize   int64 // What the admission has spent, or what the installation frees.
 	excessSize    int64 // The staged bytes above coveredSize. The installation spends them.
+	isRequired    bool  // Its range has no quorum without this store, so the earlier spending does not count.
 }
 
-// admitSnapshot lets a store with a full disk receive only a range that it already has, even in quarantine. Beyond its budget,
-// the snapshot must free space: a replica that lags learns of deletes in no other way.
-func (s *store) admitSnapshot(sink *mvcc.SnapshotSink) (*snapshotCharge, error) {
+// admitSnapshot implements multiraft.Config.AdmitSnapshot. A store with a full disk receives only a range that it already has,
+// even in quarantine. Beyond its budget, the snapshot must free space: a replica that lags learns of deletes in no other way.
+// A required snapshot only has to fit twice: no GC could renew the budget while its range is unavailable.
+func (s *store) admitSnapshot(sink multiraft.SnapshotSink, isRequired bool) error {
 	if !s.isDiskFull.Load() {
-		return nil, nil
+		return nil
 	}
-	estimate, spendableSize := s.estimateReplacement(sink), s.budget.spendableSize.Load()
-	if !estimate.hasLocalData || spendingFactor*estimate.diskSize > spendableSize {
-		return nil, s.newDiskFullError()
+	incoming := sink.(*incomingSnapshot)
+	estimate, spendableSize := s.estimateReplacement(incoming.SnapshotSink), s.budget.spendableSize.Load()
+	if !estimate.hasLocalData {
+		estimate.diskSize = incoming.GetSize()
 	}
-	if estimate.freesSpace {
-		sink.AllowReserve()
-		return &snapshotCharge{spendableSize: spendableSize, coveredSize: estimate.localDiskSize}, nil
+	if !estimate.hasLocalData && !isRequired || spendingFactor*estimate.diskSize > spendableSize {
+		return s.newDiskFullError()
+	}
+	if estimate.freesSpace || isRequired {
+		incoming.AllowReserve()
+		incoming.charge = &snapshotCharge{spendableSize: spendableSize, coveredSize: estimate.localDiskSize, isRequired: isRequired}
+		return nil
 	}
 	if spendingFactor*(s.budget.spentSize.Load()+estimate.diskSize) >= spendableSize {
-		return nil, s.newDiskFullError()
+		return s.newDiskFullError()
 	}
 	s.spendSpace(estimate.diskSize)
-	return &snapshotCharge{spendableSize: spendableSize, coveredSize: estimate.diskSize}, nil
+	incoming.charge = &snapshotCharge{spendableSize: spendableSize, coveredSize: estimate.diskSize}
+	return nil
 }
 
 // chargeStagedTables applies the limits of admitSnapshot to the bytes that the transfer has written, because the snapshot may
@@ -97,9 +106,12 @@ func (i *incomingSnapshot) chargeStagedTables() error {
 	}
 	size := i.GetStagedSize()
 	excessSize := max(size-charge.coveredSize, 0)
-	totalExcessSize := b.stagedSize.Add(excessSize - charge.excessSize)
+	chargedSize := b.stagedSize.Add(excessSize - charge.excessSize)
 	charge.excessSize = excessSize
-	exceedsBudget := excessSize > snapshotOverheadSize && spendingFactor*(b.spentSize.Load()+totalExcessSize) >= charge.spendableSize
+	if !charge.isRequired {
+		chargedSize += b.spentSize.Load()
+	}
+	exceedsBudget := excessSize > snapshotOverheadSize && spendingFactor*chargedSize >= charge.spendableSize
 	if (exceedsBudget || spendingFactor*(size-snapshotOverheadSize) > charge.spendableSize) && i.store.isDiskFull.Load() {
 		return i.store.newDiskFullError()
 	}

@@ -183,6 +183,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
 		LogSegmentSize: segmentSize, MaxLogSize: maxLogSize,
 		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace, FreesSpace: s.freesSpace,
+		AdmitSnapshot: s.admitSnapshot,
 		MinVoterCount: int(s.settings.ReplicaCount),
 		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,

@@ -498,6 +498,7 @@ type RaftSnapshotStart struct {
 	Membership    *Membership            `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsOffer       bool                   `protobuf:"varint,8,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`           // The sender does not lead, and leader_term is its own term.
 	IsOptional    bool                   `protobuf:"varint,12,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"` // The group does not need the receiver, which takes the snapshot only if that frees disk space.
+	IsRequired    bool                   `protobuf:"varint,13,opt,name=is_required,json=isRequired,proto3" json:"is_required,omitempty"` // The group has no quorum without the receiver, which may spend its disk reserve.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +592,13 @@ func (x *RaftSnapshotStart) GetIsOffer() bool {
 func (x *RaftSnapshotStart) GetIsOptional() bool {
 	if x != nil {
 		return x.IsOptional
+	}
+	return false
+}
+
+func (x *RaftSnapshotStart) GetIsRequired() bool {
+	if x != nil {
+		return x.IsRequired
 	}
 	return false
 }
@@ -704,7 +712,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x17\n" +
 	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\xda\x02\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\xfb\x02\n" +
 	"\x11RaftSnapshotStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -718,7 +726,9 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_offer\x18\b \x01(\bR\aisOffer\x12\x1f\n" +
 	"\vis_optional\x18\f \x01(\bR\n" +
-	"isOptional\"P\n" +
+	"isOptional\x12\x1f\n" +
+	"\vis_required\x18\r \x01(\bR\n" +
+	"isRequired\"P\n" +
 	"\x14RaftSnapshotResponse\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12\x17\n" +

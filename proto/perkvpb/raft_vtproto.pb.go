@@ -164,6 +164,7 @@ func (m *RaftSnapshotStart) CloneVT() *RaftSnapshotStart {
 	r.Membership = m.Membership.CloneVT()
 	r.IsOffer = m.IsOffer
 	r.IsOptional = m.IsOptional
+	r.IsRequired = m.IsRequired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -429,6 +430,9 @@ func (this *RaftSnapshotStart) EqualVT(that *RaftSnapshotStart) bool {
 		return false
 	}
 	if this.IsOptional != that.IsOptional {
+		return false
+	}
+	if this.IsRequired != that.IsRequired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -964,6 +968,16 @@ func (m *RaftSnapshotStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRequired {
+		i--
+		if m.IsRequired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsOptional {
 		i--
 		if m.IsOptional {
@@ -1281,6 +1295,9 @@ func (m *RaftSnapshotStart) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsOptional {
+		n += 2
+	}
+	if m.IsRequired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2623,6 +2640,26 @@ func (m *RaftSnapshotStart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOptional = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRequired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRequired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4057,6 +4094,26 @@ func (m *RaftSnapshotStart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOptional = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRequired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRequired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +59,29 @@ func TestFullFollowerAcceptsARequiredEntryThatFitsOnce(t *testing.T) {
 		_, _, violation = s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))
 	})
 	knownbug.ExpectFailure(t, "a range stays unavailable if an entry does not fit twice on the full follower that it needs", violation)
+}
+
+// The full store misses a write to each range and a split, and the other stores truncate their logs.
+func TestFullFollowerAcceptsTheSnapshotsThatItsQuorumNeeds(t *testing.T) {
+	runWithRangeSize(t, 8<<20, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
+		fullStore, keys := s.ListStores()[0], []string{"a", "b", "c"}
+		s.SplitRanges("b", "z")
+		s.SetValues("old", keys...)
+		sleepOneSecond() // The store reports its space.
+		fillSmallDisk(s, fullStore, 25)
+		defer fullStore.SetForeignSize(0)
+		s.Require(s.Client.SplitRanges(s.Context, [][]byte{[]byte("c")}))
+		s.SetValues("a longer value", keys...)
+		for range 40 {
+			s.SetValues(strings.Repeat("z", 256<<10), "z")
+			time.Sleep(250 * time.Millisecond)
+		}
+		for _, key := range keys {
+			leader := s.FindLeader(key)
+			leader.Kill()
+			s.Require(checkKeyIsReadable(s, key, "a longer value"))
+			s.Require(leader.Start())
+			time.Sleep(5 * time.Second)
+		}
+	})
 }

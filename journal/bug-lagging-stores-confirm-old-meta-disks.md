@@ -23,7 +23,10 @@ Waiting for a store of every quorum would tell them apart. It was rejected: 59 o
 `TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores` is the expected failure. By reading, one such store suffices if the images list only
 two witnesses, and it kept running while it was cut off from meta: the start then counts as verified.
 
+A store whose saved positions are absent or damaged counts as a lagging one. Ignoring it was rejected: it gets new positions only after the confirmation, and
+cannot be declared lost while it runs, so intact members could wait for good.
+
 **Changed test.** `TestSoleMetaMemberRestartsBesideOneStore` required a timestamp beside one of three stores, which is this bug. It now requires a leader's
-`status` within the same 3 s, and a timestamp within 3 s of the second store's start.
+`status` within the same 3 s, no timestamp then, and one within 3 s of the second store's start.
 
 **Test.** `TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore`. On real processes, the case failed before the fix, and passed in 3 of 3 runs after it.

@@ -31,7 +31,4 @@ signature, field or format version are omitted.
 | `TestRollingRestartCausesNoClientError` | Its bound on transfers is [an expected failure](bug-faults-at-the-peak.md) | The limit, timing and workload are unchanged. **Weaker:** the transfers of one restart may take up to 1 s, as the known ones did. Any other call above 800 ms fails it. |
 | `TestFaultsAtThePeakDelayNoCall` | [At least as many callers as measured the peak](bug-faults-at-the-peak.md) | The same rate, fault and limits. Latency still counts from the scheduled arrival. |
 | `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bug-log-failure-test-is-flaky.md) | The same assertions. `TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged` fails each operation while other syncs run. |
-| `TestOP5OverloadKeepsThroughputAndRecovers`, `TestOrphanedLocksBarelyDelayReadsOrTransfers` | [Expected failures](bug-overload-misses-its-targets.md) | The limits are unchanged, and the memory bound is still asserted. **Weaker:** errors after the recovery no longer fail the test. |
-| `TestRollingRestartCausesNoClientError` | Its bound on transfers is [an expected failure](bug-faults-at-the-peak.md) | The limit, timing and workload are unchanged. **Weaker:** only errors and slow reads still fail it. |
-| `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bug-log-failure-test-is-flaky.md) | The same assertions. A sync that races with the failure is no longer exercised. |
 | `TestSoleMetaMemberRestartsBesideOneStore` | Requires `status` beside one store, and a timestamp beside two, each within the former 3 s | **Weaker on availability:** a timestamp beside one of three stores was [the bug](bug-lagging-stores-confirm-old-meta-disks.md). No range serves then. |

@@ -44,7 +44,7 @@ func (m *member) listAwaitedMembers() []kv.NodeID {
 // describeWait returns "" unless the member has no leader and waits for an absent node.
 func (m *member) describeWait() string {
 	if !m.isStarted.Load() && len(m.getNewestState().Membership.GetVoters()) == 1 && !m.hasStoreAnswer() {
-		return fmt.Sprintf("the restarted meta member %d has no peer, and checks its disk with the stores: start one store", m.nodeID)
+		return fmt.Sprintf("the restarted meta member %d has no peer, and checks its disk with the stores: start the stores", m.nodeID)
 	}
 	// A running member needs no remedy. If it waits too, explainMissingLeader passes on its wait.
 	nodeIDs := slices.DeleteFunc(slices.Clone(m.listAwaitedMembers()), func(nodeID kv.NodeID) bool {

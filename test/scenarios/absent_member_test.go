@@ -60,11 +60,12 @@ func TestSoleMetaMemberRestartsBesideOneStore(t *testing.T) {
 			store.Kill()
 		}
 		s.RestartNodes(member)
-		if _, err := s.GetStatus(s.WithTimeout(absenceDuration)); !strings.Contains(fmt.Sprint(err), "start one store") {
+		if _, err := s.GetStatus(s.WithTimeout(absenceDuration)); !strings.Contains(fmt.Sprint(err), "start the stores") {
 			t.Errorf("error=%v: expected the remedy", err)
 		}
 		s.Require(stores[0].Start())
 		s.RequireDuration(3*time.Second, func() { s.WaitForProblem(unconfirmedStartProblem) })
+		requireUnconfirmedStart(s)
 		s.Require(stores[1].Start())
 		s.RequireDuration(3*time.Second, func() { s.GetTimestamp() })
 		s.Require(stores[2].Start())

@@ -11,8 +11,7 @@ member of each answered, it exited and blamed its empty directory.
 from a member with a leader, since a stray directory of an earlier cluster lists the same addresses. On a tie the store waits. `GetCluster` now returns the former
 addresses, so one live member in an outdated `--join` still suffices.
 
-**Not changed.** An empty meta member still counts only answers. When a group grows from one member, most of its `--join` addresses belong to no cluster yet, and
-the mistake looks the same.
+**Not changed.** [An empty meta member](bug-empty-meta-member-joins-another-cluster.md) still counts only answers.
 
 **Cost.** An empty store waits, and logs why, if at least half of its addresses are silent and were never members under those names. One more round of requests
 at a first start.

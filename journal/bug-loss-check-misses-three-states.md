@@ -10,5 +10,7 @@
 - **Cost:** one more field in the position request.
 - **Test:** `TestLostEntryIsDiscardedBesideAVoterWithAnOldMembership`, `TestLostEntryIsDiscardedAfterAnUncommittedMembershipChange`,
   `TestLostEntryIsDiscardedIfOnlyAMinorityHadIt`. The limits: `TestLostEntryIsKeptIfAMajorityHadIt`,
-  `TestLostEntryIsKeptWhileAVoterOfAnUnappliedChangeIsAbsent`, `TestLostEntryIsKeptWhileItsLeaderCountsTheAcknowledgement`. No test fails
-  without the second round of queries, or without the check for a recovering peer.
+  `TestLostEntryIsKeptWhileAVoterOfAnUnappliedChangeIsAbsent`, `TestLostEntryIsKeptWhileItsLeaderCountsTheAcknowledgement`.
+  `TestLostEntryIsKeptIfItCommitsBetweenTwoAnswers` loses a commit without the second round of queries, and
+  `TestLostEntryIsKeptWhileItsOtherHolderIsRecovering` without the check for a recovering peer.
+  `TestLossCheckKeepsDetachedEntriesThatContinueTheLog` loses intact, uncommitted entries without the append before the discard.

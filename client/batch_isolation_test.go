@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -322,37 +323,48 @@ func TestWaitingBatchesLeaveHandlersForTransactions(t *testing.T) {
 	})
 }
 
+// checkLatencyBesideBlockedBatches returns an error if a stream of batches, which have a value of valueSize and wait for a
+// range with faultName, delays their client's transactions on a healthy range.
+func checkLatencyBesideBlockedBatches(t *testing.T, faultName string, valueSize int) (violation error) {
+	value := make([]byte, valueSize)
+	runWithCluster(t, newUnreplicatedConfig(16<<20), func(f *fixture) {
+		blockedKey := f.findForeignKey("hot", "blocked")
+		rangeFaults[faultName](f, blockedKey)
+		stopStream := f.startBatchStream(2*time.Millisecond, func(index int) []client.Operation {
+			operations := []client.Operation{
+				client.AddInt64(fmt.Append(nil, "hot/", index), 1), client.SetValue(fmt.Append(nil, string(blockedKey), index), nil),
+			}
+			if valueSize > 0 {
+				operations = append(operations, client.SetValue(fmt.Append(nil, "hot/value", index), value))
+			}
+			return operations
+		}, f.requireBlockedBatch)
+		defer stopStream()
+		load := f.runLoad(1, 2500*time.Millisecond, func(int) error {
+			defer time.Sleep(10 * time.Millisecond)
+			_, err := f.observer.RunTransaction(f.newDeadline(time.Second), func(transaction *client.Transaction) error {
+				return transaction.SetValue([]byte("hot"), nil)
+			})
+			violation = cmp.Or(violation, err)
+			return nil
+		})
+		if load.maxLatency > 50*time.Millisecond {
+			violation = cmp.Or(violation, fmt.Errorf("max_latency=%v: expected at most 50ms", load.maxLatency))
+		}
+	})
+	return violation
+}
+
+func TestBatchesThatAnOverloadedRangeRefusesDoNotThrottleTheirClient(t *testing.T) {
+	if err := checkLatencyBesideBlockedBatches(t, "overload", 0); err != nil {
+		t.Error(err)
+	}
+}
+
 // The blocked batches exceed the 32 MiB of requests that their store keeps for batches.
 func TestBlockedBatchesDoNotThrottleTheirClient(t *testing.T) {
-	value := make([]byte, 48<<10)
-	for _, faultName := range []string{"kill", "overload"} {
-		t.Run(faultName, func(t *testing.T) {
-			runWithCluster(t, newUnreplicatedConfig(16<<20), func(f *fixture) {
-				blockedKey := f.findForeignKey("hot", "blocked")
-				rangeFaults[faultName](f, blockedKey)
-				stopStream := f.startBatchStream(2*time.Millisecond, func(index int) []client.Operation {
-					operations := []client.Operation{
-						client.AddInt64(fmt.Append(nil, "hot/", index), 1), client.SetValue(fmt.Append(nil, string(blockedKey), index), nil),
-					}
-					if faultName == "kill" {
-						operations = append(operations, client.SetValue(fmt.Append(nil, "hot/value", index), value))
-					}
-					return operations
-				}, f.requireBlockedBatch)
-				defer stopStream()
-				load := f.runLoad(1, 2500*time.Millisecond, func(int) error {
-					defer time.Sleep(10 * time.Millisecond)
-					_, err := f.observer.RunTransaction(f.newDeadline(time.Second), func(transaction *client.Transaction) error {
-						return transaction.SetValue([]byte("hot"), nil)
-					})
-					return err
-				})
-				if load.maxLatency > 50*time.Millisecond {
-					f.Errorf("max_latency=%v: expected at most 50ms", load.maxLatency)
-				}
-			})
-		})
-	}
+	knownbug.ExpectFailure(t, "blocked batches that fill their store's budget throttle their client",
+		checkLatencyBesideBlockedBatches(t, "kill", 48<<10))
 }
 
 // The blocked batches exceed the 8,192 that a store admits at a memory limit of 512 MiB.

@@ -121,7 +121,8 @@ func (e *Executor) ExecuteBatch(
 	}
 	defer e.batchCount.Add(-1)
 	if e.batchCount.Add(1) > maxBatchCount {
-		return kv.NewQueueFullError("the store has too many batches: the limit is %d: retry later", maxBatchCount)
+		return kv.NewError(pb.Code_CODE_OVERLOADED, "the store has too many batches: the limit is %d: retry later",
+			maxBatchCount)
 	}
 	if m.priority = request.Priority; m.priority == 0 {
 		// Ids are fetched in advance, so they do not give the order of arrival.

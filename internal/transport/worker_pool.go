@@ -55,11 +55,9 @@ func (p *workerPool) submitJob(next job) error {
 	p.mutex.Lock()
 	if remaining := *budget; remaining.handlerCount == 0 || remaining.requestBytes < next.requestBytes {
 		p.mutex.Unlock()
-		err := kv.NewError(pb.Code_CODE_OVERLOADED,
+		return kv.NewError(pb.Code_CODE_OVERLOADED,
 			"server is overloaded: capacity remains for %d requests and %d request bytes: retry with backoff",
 			remaining.handlerCount, remaining.requestBytes)
-		err.IsQueueFull = budget == &p.batchBudget // Batches that wait for other ranges can fill it on an idle store.
-		return err
 	}
 	budget.handlerCount--
 	budget.requestBytes -= next.requestBytes

@@ -242,8 +242,9 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 		b.addProblem("store %d at %s acknowledges no entries of some ranges, although its peers reach it: check its log and "+
 			"the MTU of the network, and keep the other stores running", nodeID, address)
 	case store.crashes.isRecurring():
-		b.addProblem("store %d at %s has crashed at least %d times, after runs of at most %s: read its log, and check the "+
-			"memory of its machine", nodeID, address, store.crashes.runCount, time.Duration(store.crashes.longestRunMs)*time.Millisecond)
+		b.addProblem("store %d at %s has crashed or reopened after disk damage at least %d times, after runs of at most %s: "+
+			"read its log, and check the memory and the disk of its machine",
+			nodeID, address, store.crashes.runCount, time.Duration(store.crashes.longestRunMs)*time.Millisecond)
 	case store.isLagging:
 		b.addProblem("store %d at %s lacks recent commits and is catching up: keep the other stores running; if this lasts, "+
 			"check its disk and network", nodeID, address)

@@ -10,6 +10,7 @@
 - **Fix:** the sender marks a snapshot as required if the range has no majority without the receiver. It then only has to fit twice into the
   remaining space, and may take what a compaction may.
 - **Not changed:** a failed transfer that is not required keeps its charge, which ends futile attempts. That store lags until it has space or is needed.
-- **Cost:** a snapshot's start has a new field. Required snapshots can take the space for GC, so the store may stay full until space is freed. They leave
-  the space for flushes.
+- **Cost:** a snapshot's start has a new field. Required snapshots can take the space for GC, so the store may stay full until space is freed. In a model-run
+  test with 20 MB of required snapshots that could not fit, the available space fell to 0, where 3 MiB had remained before. The store survived a kill, and recovered
+  with correct rows once space was freed.
 - **Test:** `TestFullFollowerAcceptsTheSnapshotsThatItsQuorumNeeds`.

@@ -255,12 +255,41 @@ func (m *member) hasFailedClaim() bool {
 // so that a busy key delays only the members that use it. Members that joined c without a request of their own have had
 // no chance of a redirect. At the wrong home they would hold one hot key while they wait for another.
 func (h *home) refetchClaim(c *claim) {
-	priority := h.getOldestPriority(c)
-	mayRedirect := !slices.ContainsFunc(h.members, func(m *member) bool {
+	terms := h.beginRefetch(c, false)
+	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, terms.priority, terms.mayRedirect) })
+}
+
+// fetchTerms are the parameters that the claims of one request share.
+type fetchTerms struct {
+	priority    kv.Timestamp
+	mayRedirect bool
+}
+
+// beginRefetch puts c in claimFetching, and returns the terms of its request.
+func (h *home) beginRefetch(c *claim, isInBulkRequest bool) fetchTerms {
+	c.state, c.priority, c.isInBulkRequest = claimFetching, h.getOldestPriority(c), isInBulkRequest
+	return fetchTerms{c.priority, !slices.ContainsFunc(h.members, func(m *member) bool {
 		return !m.hasLeft && !m.request.MayRedirect && slices.Contains(m.claims, c)
+	})}
+}
+
+// hasOnlyBulkMembers reports whether every remaining member that uses c has usesBulkRequests.
+func (h *home) hasOnlyBulkMembers(c *claim) bool {
+	return !slices.ContainsFunc(h.members, func(m *member) bool {
+		return !m.hasLeft && !m.usesBulkRequests() && slices.Contains(m.claims, c)
 	})
-	c.state, c.priority, c.isInBulkRequest = claimFetching, priority, false
-	h.goroutines.Go(func() { h.fetchClaims([]*claim{c}, priority, mayRedirect) })
+}
+
+// refetchInBulk is refetchClaim for claims with hasOnlyBulkMembers. Those of one oldest member share a request.
+func (h *home) refetchInBulk(claims []*claim) {
+	claimsByTerms := map[fetchTerms][]*claim{}
+	for _, c := range claims {
+		terms := h.beginRefetch(c, true)
+		claimsByTerms[terms] = append(claimsByTerms[terms], c)
+	}
+	for terms, shared := range claimsByTerms {
+		h.goroutines.Go(func() { h.fetchClaims(shared, terms.priority, terms.mayRedirect) })
+	}
 }
 
 // renewal is a local claim that a group has consumed and that further members need.

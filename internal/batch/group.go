@@ -306,6 +306,7 @@ func (g *group) finishGroup(err error) {
 		g.detachUncheckedMembers(err, homeRank, &d)
 	}
 	var renewals []renewal
+	var bulkClaims []*claim
 	for index := 1; index < len(g.cells); index++ {
 		c := g.cells[index].claim
 		switch c.cellIndex = 0; {
@@ -313,6 +314,8 @@ func (g *group) finishGroup(err error) {
 		case c.readerCount > 0 && IsSharedHomeKey(g.key) && g.Host.IsLeader(c.key):
 			c.state, c.priority = claimFetching, g.getOldestPriority(c)
 			renewals = append(renewals, renewal{c, c.priority})
+		case c.readerCount > 0 && g.hasOnlyBulkMembers(c):
+			bulkClaims = append(bulkClaims, c)
 		case c.readerCount > 0:
 			g.refetchClaim(c)
 		default:
@@ -320,6 +323,7 @@ func (g *group) finishGroup(err error) {
 			g.dropUnusedClaim(c, &d)
 		}
 	}
+	g.refetchInBulk(bulkClaims)
 	if len(renewals) > 0 {
 		g.advanceAndUnlock(&d) // No group starts while leader is set.
 		for _, r := range renewals {

@@ -1,0 +1,40 @@
+package client_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/transport"
+)
+
+// The batches have one home, whose groups consume the claims that its other members need.
+func TestLargeBatchesOfOneHomeSendNoRequestPerKey(t *testing.T) {
+	const batchCount, keyCount, walletCount = 8, 500, 1000
+	runWithDefaults(t, func(f *fixture) {
+		var requestCount atomic.Int64
+		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			if !frame.IsReply() && frame.Method == transport.MethodReserveKeys {
+				requestCount.Add(1)
+			}
+			return simnet.Action{}
+		})
+		payer := f.findForeignKey("a", "/payer")
+		var batches errgroup.Group
+		for index := range batchCount {
+			keys := append([][]byte{payer}, selectSpreadKeys(walletCount, keyCount)...)
+			batches.Go(func() error {
+				time.Sleep(time.Duration(index) * time.Millisecond)
+				return f.incrementByBatch(time.Minute, keys)
+			})
+		}
+		f.requireSuccess(batches.Wait())
+		f.Logf("request_count=%d", requestCount.Load())
+		if count := requestCount.Load(); count > keyCount/2 {
+			f.Fatalf("request_count=%d for reservations: expected at most %d", count, keyCount/2)
+		}
+	})
+}

@@ -9,21 +9,26 @@ turn, three runs each, built without cgo, on an otherwise idle virtual machine o
 | | cdc47c8 | 16,202, 23,067, 22,427 | 21,211, 22,926, 23,591 |
 | | b40644c | 15,223, 22,605, 22,310 | 20,161, 22,782, 22,129 |
 | | 04067d9 | 16,666, 18,279, 23,157 | 21,002, 20,884, 20,949 |
+| | fb1aaf2 | 15,580, 18,259, 22,137 | 20,872, 21,543, 22,499 |
 | Server CPU for each, in us | 3caca6c | 970, 778, 787 | 766, 787, 794 |
 | | cdc47c8 | 886, 728, 732 | 779, 734, 715 |
 | | b40644c | 953, 723, 742 | 789, 730, 756 |
 | | 04067d9 | 883, 788, 708 | 784, 765, 781 |
+| | fb1aaf2 | 945, 836, 756 | 794, 759, 757 |
 | Longest gap after SIGKILL of a store, in ms | 26a1955 | 833, 889, 793 | 813, 809, 1,027 |
 | | cdc47c8 | 794, 836, 843 | 820, 892, 842 |
 | | b40644c | 897, 872, 904 | 869, 881, 830 |
 | | 04067d9 | 1,058, 1,058, 810 | 825, 775, 820 |
+| | fb1aaf2 | 866, 854, 877 | 873, 874, 842 |
 | The same for meta's leader | 26a1955 | 840, 745, 864 | 762, 829, 900 |
 | | cdc47c8 | 819, 882, 857 | 839, 791, 927 |
 | | b40644c | 904, 808, 836 | 832, 830, 745 |
 | | 04067d9 | 747, 803, 934 | 865, 875, 775 |
+| | fb1aaf2 | 793, 861, 754 | 793, 845, 853 |
 | Slowest call of a rolling restart at 7,500 transfers/s, in ms | 563c975 | 733, 194, 715 | 226, 706, 124 |
 
 No difference exceeds the variation between runs, which could hide a cost of 10%: the best run of 68fe341 was that much faster than 04067d9.
+The first run of each series, always one of 68fe341, is the slowest, so the table shows no gain either.
 Large values, scans and the front ends were not measured.
 Beside b40644c, the failover test of 68fe341 failed in two runs after it had printed these gaps. The cause was not recorded.
 

@@ -38,3 +38,17 @@ func TestLargeBatchesOfOneHomeSendNoRequestPerKey(t *testing.T) {
 		}
 	})
 }
+
+// Batches that arrive together have one priority, and more keys in total than one reservation may have.
+func TestLargeBatchesOfOnePriorityStayWithinTheLimitOfAReservation(t *testing.T) {
+	const batchCount, keyCount, walletCount = 12, 1000, 3000
+	runWithDefaults(t, func(f *fixture) {
+		payer := f.findForeignKey("a", "/payer")
+		var batches errgroup.Group
+		for range batchCount {
+			keys := append([][]byte{payer}, selectSpreadKeys(walletCount, keyCount)...)
+			batches.Go(func() error { return f.incrementByBatch(time.Minute, keys) })
+		}
+		f.requireSuccess(batches.Wait())
+	})
+}

@@ -280,15 +280,25 @@ func (h *home) hasOnlyBulkMembers(c *claim) bool {
 	})
 }
 
-// refetchInBulk is refetchClaim for claims with hasOnlyBulkMembers. Those of one oldest member share a request.
+// refetchInBulk is refetchClaim for claims with hasOnlyBulkMembers. Only those of one oldest member share a request, which
+// thus stays within the limits of one batch. A priority would not do: several members can have the same.
 func (h *home) refetchInBulk(claims []*claim) {
-	claimsByTerms := map[fetchTerms][]*claim{}
-	for _, c := range claims {
-		terms := h.beginRefetch(c, true)
-		claimsByTerms[terms] = append(claimsByTerms[terms], c)
+	type requestKey struct {
+		oldest *member
+		fetchTerms
 	}
-	for terms, shared := range claimsByTerms {
-		h.goroutines.Go(func() { h.fetchClaims(shared, terms.priority, terms.mayRedirect) })
+	claimsByRequest := map[requestKey][]*claim{}
+	for _, c := range claims {
+		key := requestKey{fetchTerms: h.beginRefetch(c, true)}
+		if index := slices.IndexFunc(h.members, func(m *member) bool {
+			return !m.hasLeft && m.priority == key.priority && slices.Contains(m.claims, c)
+		}); index >= 0 {
+			key.oldest = h.members[index]
+		}
+		claimsByRequest[key] = append(claimsByRequest[key], c)
+	}
+	for key, shared := range claimsByRequest {
+		h.goroutines.Go(func() { h.fetchClaims(shared, key.priority, key.mayRedirect) })
 	}
 }
 

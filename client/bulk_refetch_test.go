@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -41,14 +43,27 @@ func TestLargeBatchesOfOneHomeSendNoRequestPerKey(t *testing.T) {
 
 // Batches that arrive together have one priority, and more keys in total than one reservation may have.
 func TestLargeBatchesOfOnePriorityStayWithinTheLimitOfAReservation(t *testing.T) {
-	const batchCount, keyCount, walletCount = 12, 1000, 3000
+	const batchCount, keyCount, walletCount = 64, 1000, 6000
 	runWithDefaults(t, func(f *fixture) {
 		payer := f.findForeignKey("a", "/payer")
+		var commitCount atomic.Int64
 		var batches errgroup.Group
 		for range batchCount {
-			keys := append([][]byte{payer}, selectSpreadKeys(walletCount, keyCount)...)
-			batches.Go(func() error { return f.incrementByBatch(time.Minute, keys) })
+			batches.Go(func() error {
+				for range 2 {
+					// At this contention, some batches can miss their deadline: see TestManyOverlappingLargeBatchesMeetTheirDeadlines.
+					err := f.incrementByBatch(2*time.Second, append([][]byte{payer}, selectSpreadKeys(walletCount, keyCount)...))
+					if errors.Is(err, client.ErrInvalidArgument) {
+						return err
+					} else if err == nil {
+						commitCount.Add(1)
+					}
+				}
+				return nil
+			})
 		}
-		f.requireSuccess(batches.Wait())
+		if f.requireSuccess(batches.Wait()); commitCount.Load() == 0 {
+			f.Fatalf("commit_count=0: expected some of the %d batches to commit", 2*batchCount)
+		}
 	})
 }

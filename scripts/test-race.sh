@@ -13,7 +13,7 @@ if (($# == 0)); then
   set -- "${packages[@]}"
 fi
 # Each of these takes several minutes there.
-export slow_tests='^Test(SnapshotsAndInsertsStayCorrect|TenWalletsThatPayEachOther|HotPayerAndHotPayees)'
+export slow_tests='^Test(SnapshotsAndInsertsStayCorrect|TenWalletsThatPayEachOther|HotPayerAndHotPayees|LargeBatchesOfOnePriority)'
 binary_directory=$(mktemp -d)
 trap 'rm -rf "$binary_directory"' EXIT
 

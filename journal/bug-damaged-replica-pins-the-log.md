@@ -12,4 +12,5 @@
   - One larger record: it would hold up to the whole log in memory, and block the event loop and the syncs of all other ranges.
   - Dropping the entries: the range has no leader, so they may be the only copy of a commit.
 - **Possible fix:** a record that relocates entries without replacing later ones. It changes the log format, recovery and salvage.
+- **Cost:** none; nothing changed.
 - **Test:** `TestLargeLogOfADamagedReplicaWithoutALeaderDoesNotPinTheSharedLog`, an expected failure for both kinds of damage.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/batch"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/simnet"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 )
 
 // Such batches commit one after another, and continue as transactions.

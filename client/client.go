@@ -17,10 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/limiter"
 )
 
 // Timestamp is Unix milliseconds << 18, plus a counter.
@@ -44,7 +44,7 @@ type Client struct {
 	ownsConnection bool
 	holder         *snapshotHolder
 	batchSender    *batch.Sender
-	limiter        *limiter.Limiter
+	limiter        *admission.Limiter
 	isClosed       atomic.Bool
 	closeOnce      sync.Once
 }
@@ -99,7 +99,7 @@ func (c *Client) checkClusterID(argumentName string, clusterID uint64) error {
 }
 
 // errRefused is allocated once, because an overloaded client returns it for most calls.
-var errRefused = convertError(limiter.ErrRefused)
+var errRefused = convertError(admission.ErrRefused)
 
 // startCall counts a call as in flight. New work may first wait or be refused. After a nil error the caller must call
 // limiter.FinishCall.
@@ -109,7 +109,7 @@ func (c *Client) startCall(ctx context.Context, isNewWork bool) error {
 		return nil
 	}
 	err := c.limiter.AdmitCall(ctx)
-	if errors.Is(err, limiter.ErrRefused) {
+	if errors.Is(err, admission.ErrRefused) {
 		return errRefused
 	}
 	return convertError(err)

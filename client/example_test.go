@@ -7,7 +7,7 @@ import (
 	"log"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // startCluster runs a cluster in this process. An application uses the endpoints of `perkv cluster start` instead.

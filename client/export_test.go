@@ -1,6 +1,6 @@
 package client
 
-import "github.com/perkv/perkv/internal/limiter"
+import "github.com/perkv/perkv/internal/admission"
 
 // GetLimiter returns the limiter of c.
-func (c *Client) GetLimiter() *limiter.Limiter { return c.limiter }
+func (c *Client) GetLimiter() *admission.Limiter { return c.limiter }

@@ -11,7 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/coordinator"
-	"github.com/perkv/perkv/internal/limiter"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -19,7 +19,7 @@ import (
 const overloadedLimit = 512
 
 // limitClient reports refusals until the test ends, leaves f.client room for one call, and returns its limiter.
-func (f *fixture) limitClient() *limiter.Limiter {
+func (f *fixture) limitClient() *admission.Limiter {
 	callLimiter := f.client.GetLimiter()
 	for range overloadedLimit + 1 {
 		callLimiter.StartCall()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/node"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // A call that needs many stores must not detect their silence one after another.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 func TestLargeSplitCreatesEveryRangeAndSpreadsTheLeaders(t *testing.T) {

@@ -5,7 +5,7 @@ signature, field or format version are omitted.
 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
-| `TestTimestampsTrackWallClockWithoutWaiting` | 53 bound writes in 10 s instead of 11 | The limit follows the [shorter lead](bug-timestamps-ahead-of-clock.md), a recorded cost, and has no slack: the count is 53. The checks of time and waits are unchanged. |
+| `TestTimestampsTrackWallClockWithoutWaiting` | 53 bound writes in 10 s instead of 11 | The limit follows the [shorter lead](bugs/timestamps-ahead-of-clock.md), a recorded cost, and has no slack: the count is 53. The checks of time and waits are unchanged. |
 | `TestTS1CallersDiscardTimestampsOfADeposedLeader` | The leader's clock is set back 1 min | Same assertions, and it still fails unless the deposed leader sends a stale reply. With a correct clock it sends none. |
 | `TestOP4cLeaderWithoutTheClientFailsRequestsByTheirDeadline` | Now `TestOP4cClientWithoutAnyReplica…`: all three stores are cut off | It demanded an outage that was a bug. The deadline and recovery bounds are unchanged; `TestClientReachesALeaderThroughAFollower` demands success in the old scenario. |
 | `TestReplacedRestoreKeepsTheLaterHistory` | The replaced restore must fail | It accepted a false success. The check of the later history stays. |
@@ -17,18 +17,18 @@ signature, field or format version are omitted.
 | `TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults` | No 80 s for each lost frame, no larger memtables | Stricter: all eight rounds share the fixture's 5 min. |
 | History driver | `RunTransaction` takes its token after the attempt; loads on keys of their own | An early token now prevents the retry under test. The same share of outcomes is resolved, and other keys keep their mix. |
 | test/tikv: outcome recipe | The primary comes from the prewrite | It runs the documented code, and resolves the same outcomes. |
-| `TestTransfersKeepEveryPromiseUnderFaults` | Timestamp requests are not cancelled | The PD client's source confirms [its race](bug-tikv-read-at-timestamp-zero.md), which no server can prevent. Prewrites and commits are still cancelled. docs/tikv.md now states the limit. |
+| `TestTransfersKeepEveryPromiseUnderFaults` | Timestamp requests are not cancelled | The PD client's source confirms [its race](bugs/tikv-read-at-timestamp-zero.md), which no server can prevent. Prewrites and commits are still cancelled. docs/tikv.md now states the limit. |
 | `TestFailedRestartQuotesTheNodeAndKeepsTheData` | Waits until its own listener is closed | The wait ends before the unchanged check, and a node left on that port still fails it. |
 | `TestStoreWithALostDiskNeitherVotesNorLosesACommit/corrupt` | Flips a bit in a log frame, not in a random log file | The old bit was in a spare segment, which `TestDamagedSpareSegmentIsReplaced` covers. |
 | `TestST5ReserveHasHysteresisAndBallastIsReleased`, `TestST5OpenOnFullDiskReleasesBallastAndWritesNothing` | Now `TestST5ReserveHasHysteresis` and `TestST5OpenOnFullDiskWithoutBallastWritesNothing` | They demanded the deletion of the whole ballast, a bug. The thresholds are unchanged. `TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace` needs 100 releases and refills. |
 | `TestST5FullDiskDelaysFlushWithoutFailure` | A failed flush need not set `IsBacklogged` | That refused the deletes that free space. `TestBeginCloseEndsAWriteThatWaitsForDiskSpace` demands it once writes stall. |
 | Simulation | Old and corrupt disks return beside other faults; loads; node ids are compared; only a new directory may exit on `ENOSPC` | Stricter. A seed now selects other faults, and no seed was pinned to a bug. |
-| `TestStoreWithALostDisk…/empty`, `TestUnflushedSplitKeepsTheLogOfTheNewGroup`, the simulation, `TestRandomFaultsLoseNoCommit`, `TestAuditFindsNoViolation` | The absent or wiped node is declared lost | As strict on data, **weaker on availability**: they demanded recovery without an operator, and the first two fail without the declaration. That recovery [lost commits](bug-old-store-disk-votes.md) in a state that looks the same, so this is the fix's cost. On a cluster, the command runs only when `status` names it. `TestEveryNodeCanLoseItsDiskInTurn` still needs none. |
-| `TestStoreWithALostDiskNeitherVotesNorLosesACommit` | `corrupt` requires the node id to be kept | The log is now [salvaged](bug-damaged-log-frame-retires-node.md). The check of votes stays, and the new case `without_log` has the former assertions. |
+| `TestStoreWithALostDisk…/empty`, `TestUnflushedSplitKeepsTheLogOfTheNewGroup`, the simulation, `TestRandomFaultsLoseNoCommit`, `TestAuditFindsNoViolation` | The absent or wiped node is declared lost | As strict on data, **weaker on availability**: they demanded recovery without an operator, and the first two fail without the declaration. That recovery [lost commits](bugs/old-store-disk-votes.md) in a state that looks the same, so this is the fix's cost. On a cluster, the command runs only when `status` names it. `TestEveryNodeCanLoseItsDiskInTurn` still needs none. |
+| `TestStoreWithALostDiskNeitherVotesNorLosesACommit` | `corrupt` requires the node id to be kept | The log is now [salvaged](bugs/damaged-log-frame-retires-node.md). The check of votes stays, and the new case `without_log` has the former assertions. |
 | Simulation | A store with a corrupt disk can be declared lost | **Weaker on availability**, as for a wiped disk: such a recovery may need an operator. |
 | `listProbes` of the failover tests | A probe of an absent hot key counts without a commit | **Slightly weaker** for that probe. The same tests bound the slowest call again. |
-| `TestOP5OverloadKeepsThroughputAndRecovers`, `TestOrphanedLocksBarelyDelayReadsOrTransfers` | [Expected failures](bug-overload-misses-its-targets.md) | The limits are unchanged. The memory bound and any error after the recovery still fail the test. **Weaker:** a missed throughput or latency does not. |
-| `TestRollingRestartCausesNoClientError` | Its bound on transfers is [an expected failure](bug-faults-at-the-peak.md) | The limit, timing and workload are unchanged. **Weaker:** the transfers of one restart may take up to 1 s, as the known ones did. Any other call above 800 ms fails it. |
-| `TestFaultsAtThePeakDelayNoCall` | [At least as many callers as measured the peak](bug-faults-at-the-peak.md) | The same rate, fault and limits. Latency still counts from the scheduled arrival. |
-| `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bug-log-failure-test-is-flaky.md) | The same assertions. `TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged` fails each operation while other syncs run. |
-| `TestSoleMetaMemberRestartsBesideOneStore` | Requires `status` beside one store, and a timestamp beside two, each within the former 3 s | **Weaker on availability:** a timestamp beside one of three stores was [the bug](bug-lagging-stores-confirm-old-meta-disks.md). No range serves then. |
+| `TestOP5OverloadKeepsThroughputAndRecovers`, `TestOrphanedLocksBarelyDelayReadsOrTransfers` | [Expected failures](bugs/overload-misses-its-targets.md) | The limits are unchanged. The memory bound and any error after the recovery still fail the test. **Weaker:** a missed throughput or latency does not. |
+| `TestRollingRestartCausesNoClientError` | Its bound on transfers is [an expected failure](bugs/faults-at-the-peak.md) | The limit, timing and workload are unchanged. **Weaker:** the transfers of one restart may take up to 1 s, as the known ones did. Any other call above 800 ms fails it. |
+| `TestFaultsAtThePeakDelayNoCall` | [At least as many callers as measured the peak](bugs/faults-at-the-peak.md) | The same rate, fault and limits. Latency still counts from the scheduled arrival. |
+| `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bugs/log-failure-test-is-flaky.md) | The same assertions. `TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged` fails each operation while other syncs run. |
+| `TestSoleMetaMemberRestartsBesideOneStore` | Requires `status` beside one store, and a timestamp beside two, each within the former 3 s | **Weaker on availability:** a timestamp beside one of three stores was [the bug](bugs/lagging-stores-confirm-old-meta-disks.md). No range serves then. |

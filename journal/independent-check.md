@@ -271,7 +271,7 @@ a measured share of capacity, its list of promises was not renewed, and power lo
 
 The first run with the new checks failed: **just after `perkv restore` had returned, a TiKV read at the backup's timestamp got no
 rows and no error.** An earlier fix had raised only meta's safe point, and its test slept until the stores had learnt it.
-[bugs.md](bugs.md#a-restored-cluster-answered-reads-from-before-the-restore) has the fix.
+[bugs/README.md](bugs/README.md#a-restored-cluster-answered-reads-from-before-the-restore) has the fix.
 
 The memtable filter, the catch-up rounds, the graceful stop and the leader transfer were also read, with no finding. The filter needs
 a long value to reach the tables no later than its commit record. That holds for prewrites, replay, snapshots and both forms of a

@@ -10,7 +10,7 @@ A refused call also came back only slowly. A load generator with bounded concurr
 whole timeout, and started each with almost no time left. That was the "no reply" after 10 s at 1.5 times capacity.
 
 ## Design
-`internal/limiter` counts calls with two atomic additions (16 ns alone, 34 ns on 7 CPUs), and has no limit until a store refuses
+`internal/admission` counts calls with two atomic additions (16 ns alone, 34 ns on 7 CPUs), and has no limit until a store refuses
 a request or the client's run queue delay exceeds 10 ms.
 
 | Choice | Reason | Rejected without a run |
@@ -21,7 +21,7 @@ a request or the client's run queue delay exceeds 10 ms.
 | The queue holds 131,072 calls for 4 s, then 4,096. | A failover's backlog drains within 4 s at 80% load. A closed loop of 4,096 callers never sees an error. | A short queue: errors in every failover. LIFO: unbounded latency in a closed loop. |
 | A call is refused if its deadline is nearer than twice the predicted time. | An application's own queue delivers calls that are almost expired. | |
 
-Calls that wait for a failed store [are excluded from the limit](bug-one-key-throttles-client.md).
+Calls that wait for a failed store [are excluded from the limit](bugs/one-key-throttles-client.md).
 
 ## Steps
 `TestOP5OverloadKeepsThroughputAndRecovers` on 7 vCPUs. The host had other tenants, and the peak of one binary ranged from

@@ -45,21 +45,21 @@ at this number of seeds. Peers also ignore frames from a rolled-back disk, which
 needs a condition that fails on a deposed leader's stale read.
 
 ## Result
-After the fixes in [bugs.md](bugs.md), seeds 1201 to 3137 passed: 1,937 seeds with 26,056 faults, 1.5 million commits and
+After the fixes in [bugs/README.md](bugs/README.md), seeds 1201 to 3137 passed: 1,937 seeds with 26,056 faults, 1.5 million commits and
 17.2 million checked key reads. Unresolved batches left 18,791 key reads unchecked.
 
 ## Two runs of 5,000 seeds
-At `78b6b75`, 3 seeds failed: two lost a range's quorum and one was a mistake of the checker (see `bugs.md`). At `8429d9c`,
+At `78b6b75`, 3 seeds failed: two lost a range's quorum and one was a mistake of the checker (see `bugs/README.md`). At `8429d9c`,
 with those fixed, all 5,000 passed.
 
 ## After deferred apply and bulk loading
 With the product code of `845ee95`, 4,998 of 5,000 seeds passed. Seed 2184 found a store that could not stop after its engine
-had failed, and seed 2335 stopped virtual time (see `bugs.md`). With the fix, `ad42826`, 4,999 passed and none had a violation.
+had failed, and seed 2335 stopped virtual time (see `bugs/README.md`). With the fix, `ad42826`, 4,999 passed and none had a violation.
 Seed 3480 stopped virtual time as 2335 had, so it has no verdict: a forced flush waited in a write stall while it held Pebble's
 commit mutex.
 
 Making only `Engine.Flush` wait would have left the same wait in any stalled write, so the stall moved out of Pebble
-([bugs.md](bugs.md#a-write-stall-held-pebbles-commit-mutex)). Seeds 3400 to 3559 then passed.
+([bugs/README.md](bugs/README.md#a-write-stall-held-pebbles-commit-mutex)). Seeds 3400 to 3559 then passed.
 
 At `a0c74a0`, all 5,000 seeds passed.
 

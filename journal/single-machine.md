@@ -161,4 +161,4 @@ pay a transfer twice. It is not built.
   once in 300 µs, and longer pauses left the closed loop short of work.
 - Pinning should have removed cache misses. The misses are on data that every request touches once (skiplist nodes,
   cache buckets, fresh allocations), not on lines that move between cores.
-- The huge page advice allocated the memory limit as one slice, on the belief that nothing touches it. See `bugs.md`.
+- The huge page advice allocated the memory limit as one slice, on the belief that nothing touches it. See `bugs/README.md`.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 

@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/internal/gateway"
-	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 

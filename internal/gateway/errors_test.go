@@ -18,7 +18,7 @@ import (
 
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/gateway"
 )

@@ -16,7 +16,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/perkv/perkv/internal/gateway"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/gateway"
 )

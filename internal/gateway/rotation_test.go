@@ -14,7 +14,7 @@ import (
 
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/security"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 func TestProbeSelectsTheSuccessorOfAReplacedStore(t *testing.T) {

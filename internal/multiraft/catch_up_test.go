@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
 const backlogEntrySize, backlogEntryCount = 2 << 10, 1000

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
 // commitInOwnFrame separates value from other entries by enough frames that each damaged frame has a summary.

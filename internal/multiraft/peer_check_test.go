@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
 // loseLastCommit commits a value on the leader and one follower of nodes 1 and 2, crashes both, and restores the disk

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/knownbug"
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
 // Group 1 has no leader, and node 1 cannot apply its entries. Group 2 then writes to the same shared log.

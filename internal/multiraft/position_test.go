@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
 // rollBackDisk commits a value that node 3 acknowledges, stops the node and restores its disk from before the value.

@@ -11,8 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

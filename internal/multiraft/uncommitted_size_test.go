@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testutil/simnet"
 )
 
 func TestGroupThatLosesItsQuorumUnderLargeWritesDoesNotPinTheLog(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/perkv/perkv/internal/fakecluster"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/fakecluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

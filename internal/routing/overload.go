@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/limiter"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -30,13 +30,13 @@ func (b *retryBudget) waitForToken(ctx context.Context) bool {
 // RetryGate applies the client's overload control to the retries of one request that starts new work.
 type RetryGate struct {
 	router        *Router
-	exclusion     limiter.Exclusion
+	exclusion     admission.Exclusion
 	overloadCount int
 }
 
 // NewRetryGate returns a RetryGate, which the caller must close.
 func (r *Router) NewRetryGate() RetryGate {
-	return RetryGate{router: r, exclusion: limiter.Exclusion{Limiter: r.Limiter}}
+	return RetryGate{router: r, exclusion: admission.Exclusion{Limiter: r.Limiter}}
 }
 
 // AdmitRetry waits until the request may be repeated after the transient failure cause, and reports whether it may.

@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/limiter"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
@@ -39,7 +39,7 @@ const (
 // Router is safe for concurrent use.
 type Router struct {
 	// Limiter counts the calls of a client. Requests that a store refuses lower its limit.
-	Limiter *limiter.Limiter
+	Limiter *admission.Limiter
 
 	pool            *transport.Pool
 	meta            *metaclient.Client
@@ -57,7 +57,7 @@ type Router struct {
 // NewRouter returns a Router with an empty cache.
 func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 	r := &Router{
-		Limiter:         limiter.NewLimiter(),
+		Limiter:         admission.NewLimiter(),
 		pool:            pool,
 		meta:            meta,
 		cache:           newRouteCache(pool),

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // runWithSmallBudget writes keys and values of 4 KB to two ranges, and starts a service that can hold the values once.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/connection"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 func startService(t *testing.T, cluster *testcluster.Cluster, requestTimeout time.Duration) *storeService {

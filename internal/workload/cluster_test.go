@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/workload"
 )
 

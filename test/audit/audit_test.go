@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/history"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 	"github.com/perkv/perkv/test/audit"
 )

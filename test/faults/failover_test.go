@@ -14,8 +14,8 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

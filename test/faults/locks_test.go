@@ -13,7 +13,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
-	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/workload"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/workload"
 )
 

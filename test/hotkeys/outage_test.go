@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/simnet"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/workload"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // Syncs take no virtual time here, so a latency is a whole number of round trips.

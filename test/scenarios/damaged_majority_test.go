@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // recoveryTimeout is the virtual time that a scenario allows for a recovery.

@@ -13,8 +13,8 @@ import (
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

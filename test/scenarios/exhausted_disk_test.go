@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testutil/scenario"
 )
 
 // exhaustTwoFollowers calls prepare, makes one disk critical, and calls writeRows, which that store misses. It then fills a

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/node"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // The scenario's cluster is the foreign one: two of the three addresses belong to a cluster that is down.

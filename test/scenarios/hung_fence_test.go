@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/knownbug"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 func TestRestartBesideAStoreThatCrashedWithAHungDiskNeedsNoOperator(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // stagingHookFS calls onStage before it creates a table of an incoming snapshot.

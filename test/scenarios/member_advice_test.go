@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // A member that returns on the directory of its replaced id gets no answer to its position queries while its peers wait.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // The leader reads the damaged block, and reopens, before it has fenced the crashed store.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 func TestStatusNamesTheDiskAfterRepeatedTableRepairs(t *testing.T) {

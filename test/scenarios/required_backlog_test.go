@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perkv/perkv/internal/knownbug"
-	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/scenario"
 )
 
 // runWithRequiredBacklog leaves one store 430 KiB, and writes valueCount values of valueSize bytes, which that store misses.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testutil/scenario"
 )
 
 // No range has enough garbage for a compaction of its own.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testutil/scenario"
 )
 
 // Each snapshot is smaller than its replica only before compression.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perkv/perkv/internal/knownbug"
-	"github.com/perkv/perkv/internal/scenario"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/scenario"
 )
 
 func TestCriticalFollowerTakesASnapshotThatCompressesBetterThanItsReplica(t *testing.T) {

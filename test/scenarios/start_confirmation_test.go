@@ -7,10 +7,10 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
-	"github.com/perkv/perkv/internal/knownbug"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/node"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // badSectorFS fails with EIO each read that returns marker from a file with extension.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/scenario"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 func TestNoTimestampIsAheadOfTheClockAfterAMetaLeaderChange(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/history"
-	"github.com/perkv/perkv/internal/simnet"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // fault is one kind of fault. inject returns after it has reverted what can be reverted.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 

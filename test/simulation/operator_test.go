@@ -10,7 +10,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // awaitedMemberPattern matches the id and the address in the health error of a member that waits for another.

@@ -23,7 +23,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/security"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/tikvcompat"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

@@ -15,8 +15,8 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/knownbug"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // maxRefusalCount is the number of successive refusals of a span after which a DeleteRange may keep newer rows.

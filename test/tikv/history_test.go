@@ -21,7 +21,7 @@ import (
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv"
 
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 // docs/tikv.md quotes commitTransaction and resolveOutcome. transferWorkload runs them under faults.

@@ -8,7 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 
-	"github.com/perkv/perkv/internal/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 //nolint:staticcheck // The replacement of grpc.WithCompressor is global, so it would also affect the front end.

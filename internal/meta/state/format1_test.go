@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/perkv/perkv/internal/knownbug"
+	"github.com/perkv/perkv/internal/testutil/knownbug"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 

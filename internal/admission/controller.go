@@ -1,0 +1,194 @@
+package admission
+
+import (
+	"cmp"
+	"runtime"
+	"time"
+)
+
+const (
+	controlInterval   = 100 * time.Millisecond
+	probesPerInterval = 5
+
+	// minLimit is also the number of calls in flight that starts the controller.
+	minLimit = 512
+	// maxRunQueueDelay is the wait of a runnable goroutine from which the client's own CPUs count as overloaded.
+	maxRunQueueDelay = 10 * time.Millisecond
+	// stalledLatency is the mean latency from which calls count as stalled.
+	stalledLatency = 2 * time.Second
+	// The limit is at least the work that the recent throughput finishes in minLatency. A lower one would shrink groups
+	// and frames, and let one overloaded store of many throttle the calls to the others. After a sign of overload it is
+	// at most that of maxLatency, however large the backlog of a failover is.
+	minLatency = 50 * time.Millisecond
+	maxLatency = 150 * time.Millisecond
+	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
+	throughputMemory = 3 * time.Second
+	// A sign of overload lowers the limit by the refused share of the work, and at most by decreaseFactor.
+	decreaseFactor = 0.8
+	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
+	slowGrowthFactor    = 1.08
+	fastGrowthFactor    = 1.5
+	slowGrowthIntervals = 15
+	releaseIntervals    = 30
+
+	// A queue may be long for burstTime, which turns the backlog of a failover into latency instead of errors.
+	// A queue that lasts longer does not drain, and only adds latency.
+	burstTime           = 4 * time.Second
+	burstWaiterCount    = 128 << 10
+	standingWaiterCount = 4 << 10
+	// measuredStandingTime is how long a queue must last before a very low throughput is taken for the capacity.
+	measuredStandingTime = 3 * controlInterval
+)
+
+// loadSample describes one control interval.
+type loadSample struct {
+	duration         time.Duration
+	runQueueDelay    time.Duration // The mean.
+	inFlightCount    float64       // The mean.
+	refusalCount     int64
+	finishedCount    int64 // An estimate of the new work that has finished without a refusal.
+	hasStandingQueue bool  // Every probe found waiters.
+}
+
+// isOverloaded ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
+// the CPUs is the application's own.
+func (s loadSample) isOverloaded() bool {
+	isStalled := s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
+	return s.refusalCount > 0 || s.runQueueDelay > maxRunQueueDelay && !isStalled
+}
+
+// getDecreaseFactor spares the limit the few refusals with which a store ends an overload.
+func (s loadSample) getDecreaseFactor() float64 {
+	if s.runQueueDelay > maxRunQueueDelay {
+		return decreaseFactor
+	}
+	return max(float64(s.finishedCount)/float64(s.finishedCount+s.refusalCount), decreaseFactor)
+}
+
+// controlState is the state of the controller. Its zero value has no limit.
+type controlState struct {
+	limit         float64       // 0 means none.
+	calmIntervals int           // Since the last sign of overload.
+	standingTime  time.Duration // Rises while the queue is never empty, and falls otherwise.
+	throughput    float64       // New work per second. It rises fast and falls slowly.
+}
+
+// updateState lowers the limit after a sign of overload, and otherwise raises it.
+func (s *controlState) updateState(sample loadSample) {
+	if throughput := float64(sample.finishedCount) / sample.duration.Seconds(); throughput > s.throughput {
+		s.throughput += (throughput - s.throughput) / 3
+	} else {
+		s.throughput += (throughput - s.throughput) * min(sample.duration.Seconds()/throughputMemory.Seconds(), 1)
+	}
+	if sample.hasStandingQueue {
+		s.standingTime = min(s.standingTime+sample.duration, burstTime+burstTime/2)
+	} else {
+		s.standingTime = max(s.standingTime-sample.duration, 0)
+	}
+	s.calmIntervals++
+	switch {
+	case sample.isOverloaded():
+		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
+	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
+		s.limit = 0
+	case s.calmIntervals >= slowGrowthIntervals:
+		s.setLimit(s.limit * fastGrowthFactor)
+	default:
+		s.setLimit(s.limit * slowGrowthFactor)
+	}
+}
+
+func (s *controlState) lowerLimit(inFlightCount, factor float64) {
+	s.calmIntervals = 0
+	s.setLimit(min(factor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.throughput*maxLatency.Seconds()))
+}
+
+func (s *controlState) setLimit(limit float64) {
+	s.limit = max(limit, s.throughput*minLatency.Seconds(), minLimit)
+}
+
+// progress is the new work that had finished at one time.
+type progress struct {
+	readTime      time.Time
+	finishedCount uint32 // It wraps.
+}
+
+func (l *Limiter) readProgress() progress {
+	counts := l.counts.Load()
+	return progress{time.Now(), uint32(counts>>32) - uint32(counts)}
+}
+
+// measureProgress returns the new work that has finished since its previous call, and the time since then.
+func (l *Limiter) measureProgress() (finishedCount int64, duration time.Duration) {
+	previous := l.lastProgress
+	l.lastProgress = l.readProgress()
+	return max(int64(int32(l.lastProgress.finishedCount-previous.finishedCount)), 0),
+		l.lastProgress.readTime.Sub(previous.readTime)
+}
+
+// runController runs until there is no limit and few calls are in flight, or until Close.
+func (l *Limiter) runController() {
+	defer l.isControlling.Store(false)
+	defer l.applyState(&controlState{})
+	// A failover may have started the controller, and then no sample shows the throughput.
+	finishedCount, duration := l.measureProgress()
+	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds()}
+	l.refusalCount.Store(0)
+	for state.limit > 0 || l.getInFlightCount() > minLimit/2 {
+		sample, isOpen := l.sampleLoad(&state)
+		if !isOpen {
+			return
+		}
+		state.updateState(sample)
+		l.applyState(&state)
+	}
+}
+
+func (l *Limiter) applyState(state *controlState) {
+	maxWaiterCount, minThroughput := int64(burstWaiterCount), minLimit/minLatency.Seconds()
+	if state.standingTime >= burstTime {
+		maxWaiterCount = standingWaiterCount
+	}
+	if state.standingTime >= measuredStandingTime {
+		minThroughput = 1
+	}
+	l.maxWaiterCount.Store(maxWaiterCount)
+	l.startInterval.Store(int64(float64(time.Second) / max(state.throughput, minThroughput)))
+	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
+	l.startWaiters()
+}
+
+// setFirstLimit answers the first sign of overload without waiting for the end of the interval.
+func (l *Limiter) setFirstLimit(state *controlState) {
+	if state.limit == 0 {
+		state.lowerLimit(float64(l.getInFlightCount()), decreaseFactor)
+		l.applyState(state)
+	}
+}
+
+// sampleLoad observes one interval.
+func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen bool) {
+	sample.hasStandingQueue = true
+	for range probesPerInterval {
+		select {
+		case <-time.After(controlInterval / probesPerInterval):
+		case <-l.firstRefusal:
+			l.setFirstLimit(state)
+		case <-l.closed:
+			return sample, false
+		}
+		yieldTime := time.Now()
+		runtime.Gosched() // Returns after the goroutines that were already runnable.
+		runQueueDelay := time.Since(yieldTime)
+		if runQueueDelay > probesPerInterval*maxRunQueueDelay && l.readProgress().finishedCount != l.lastProgress.finishedCount {
+			l.setFirstLimit(state) // The remaining probes would take as long, and cannot lower the mean enough.
+		}
+		sample.runQueueDelay += runQueueDelay / probesPerInterval
+		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval
+		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
+	}
+	sample.finishedCount, sample.duration = l.measureProgress()
+	sample.refusalCount = l.refusalCount.Swap(0)
+	sample.finishedCount = max(sample.finishedCount-sample.refusalCount, 0)
+	return sample, true
+}

@@ -1,0 +1,231 @@
+// Package limiter bounds the calls that one client has in flight while the cluster or the client's process is
+// overloaded. New work then waits or is refused before it has used any resource. See journal/overload.md.
+//
+// Invariants:
+//  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call.
+//  2. Only new work and refused requests wait. Any other step of admitted work is counted and never delayed.
+//  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
+//     cannot deadlock, and an abandoned transaction occupies nothing.
+//  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
+package admission
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	noLimit = math.MaxInt64
+	// admissionUnit counts one admission of new work in Limiter.counts.
+	admissionUnit = 1 << 32
+)
+
+// ErrRefused reports new work that was not started.
+var ErrRefused error = kv.NewError(pb.Code_CODE_OVERLOADED,
+	"the client's queue of new calls is full, or longer than the deadline allows: lower the rate, or add stores")
+
+// Limiter is safe for concurrent use. Without overload a call costs two atomic additions.
+type Limiter struct {
+	isControlling atomic.Bool
+	// The controller sets these.
+	limit          atomic.Int64
+	maxWaiterCount atomic.Int64
+	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
+
+	waiterCount   atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
+	excludedCount atomic.Int64  // Of the calls in flight. See Exclusion.
+	refusalCount  atomic.Int64  // Since the last sample.
+	firstRefusal  chan struct{} // Wakes the controller at a refusal without a limit.
+
+	_ [64]byte // counts changes with every call.
+	// counts holds the calls in flight in its low 32 bits, and the admissions so far, which wrap, in its high bits.
+	counts atomic.Int64
+	_      [64]byte
+
+	mutex                sync.Mutex
+	retryQueue, newQueue waitQueue
+	isClosed             bool
+	closed               chan struct{}
+	controller           sync.WaitGroup
+	lastProgress         progress // Belongs to the controller.
+}
+
+// NewLimiter returns a Limiter without a limit.
+func NewLimiter() *Limiter {
+	l := &Limiter{closed: make(chan struct{}), firstRefusal: make(chan struct{}, 1)}
+	l.limit.Store(noLimit)
+	l.lastProgress = l.readProgress()
+	return l
+}
+
+// Close removes the limit, which starts every waiter. Further calls have no effect.
+func (l *Limiter) Close() {
+	l.mutex.Lock()
+	if !l.isClosed {
+		l.isClosed = true
+		close(l.closed)
+	}
+	l.mutex.Unlock()
+	l.controller.Wait()
+}
+
+// AdmitCall waits until new work may start. After a nil error the caller must call FinishCall.
+func (l *Limiter) AdmitCall(ctx context.Context) error {
+	switch {
+	case l.hasRoom():
+		l.addCall(admissionUnit + 1)
+	case l.isQueueTooLong(ctx):
+		return ErrRefused
+	case !l.waitInQueue(ctx, &l.newQueue):
+		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
+	case !l.hasTimeFor(ctx, l.getLimitedCount()): // The queue has moved more slowly than predicted.
+		l.counts.Add(-admissionUnit)
+		l.FinishCall()
+		return ErrRefused
+	}
+	return nil
+}
+
+// StartCall counts a later step of admitted work. The caller must call FinishCall.
+func (l *Limiter) StartCall() { l.addCall(1) }
+
+// FinishCall ends a call of AdmitCall or StartCall.
+func (l *Limiter) FinishCall() {
+	l.counts.Add(-1)
+	l.startWaiters()
+}
+
+// RecordRefusal records that an overloaded store has refused a request. The result is false if too few calls are in
+// flight for a limit.
+func (l *Limiter) RecordRefusal() (isPaced bool) {
+	isPaced = l.isControlling.Load()
+	if l.refusalCount.Add(1); isPaced && l.limit.Load() == noLimit {
+		syncutil.SendSignal(l.firstRefusal)
+	}
+	return isPaced
+}
+
+// RequeueCall waits, ahead of new work, until a refused call may retry or ctx ends. The call is not counted meanwhile.
+// If it was never counted, or has several requests, the limit is that much higher.
+func (l *Limiter) RequeueCall(ctx context.Context) {
+	if !l.hasRoom() && !l.waitInQueue(ctx, &l.retryQueue) {
+		l.StartCall()
+	}
+}
+
+// Exclusion exempts one call in flight from the limit, while it waits for something other than capacity.
+type Exclusion struct {
+	Limiter    *Limiter
+	isExcluded bool
+}
+
+// SetExcluded starts or ends the exclusion. The owner must end it before the call finishes.
+func (e *Exclusion) SetExcluded(isExcluded bool) {
+	switch {
+	case isExcluded == e.isExcluded:
+	case isExcluded:
+		e.Limiter.excludedCount.Add(1)
+		e.Limiter.startWaiters()
+	default:
+		e.Limiter.excludedCount.Add(-1)
+	}
+	e.isExcluded = isExcluded
+}
+
+// getLimitedCount returns the number of calls in flight to which the limit applies.
+func (l *Limiter) getLimitedCount() int64 { return l.getInFlightCount() - l.excludedCount.Load() }
+
+func (l *Limiter) getInFlightCount() int64 { return int64(int32(l.counts.Load())) }
+
+func (l *Limiter) hasRoom() bool {
+	limit := l.limit.Load()
+	return limit == noLimit || l.waiterCount.Load() == 0 && l.getLimitedCount() < limit
+}
+
+func (l *Limiter) addCall(delta int64) {
+	if int32(l.counts.Add(delta)) > minLimit && !l.isControlling.Load() && !l.isControlling.Swap(true) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if !l.isClosed {
+			l.controller.Go(l.runController)
+		}
+	}
+}
+
+// isQueueTooLong also refuses work that would start just before its deadline, and time out after using its resources.
+func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
+	waiterCount := l.waiterCount.Load()
+	return waiterCount >= l.maxWaiterCount.Load() ||
+		waiterCount > 0 && !l.hasTimeFor(ctx, 2*(waiterCount+l.getLimitedCount()))
+}
+
+// hasTimeFor reports whether callCount calls finish before the deadline of ctx, at the recent throughput.
+func (l *Limiter) hasTimeFor(ctx context.Context, callCount int64) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	predictedTime := time.Duration(callCount * l.startInterval.Load())
+	if l.maxWaiterCount.Load() == burstWaiterCount && l.waiterCount.Load() < standingWaiterCount {
+		predictedTime = min(predictedTime, burstTime) // A short stall says nothing about the seconds that follow it.
+	}
+	return !hasDeadline || time.Until(deadline) >= predictedTime
+}
+
+// waitInQueue reports whether the call was counted before ctx ended.
+func (l *Limiter) waitInQueue(ctx context.Context, queue *waitQueue) bool {
+	l.waiterCount.Add(1)
+	l.mutex.Lock()
+	group := queue.addWaiter()
+	if queue == &l.retryQueue {
+		l.counts.Add(-1) // Before the call has joined the queue, new work could take its slot.
+	}
+	l.mutex.Unlock()
+	l.startWaiters() // A call may have finished, or the limit risen, before waiterCount changed.
+	select {
+	case <-group.started:
+		return true
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !group.isStarted {
+		queue.removeWaiter(group)
+		l.waiterCount.Add(-1)
+	}
+	return group.isStarted
+}
+
+// startWaiters starts groups of waiters while the calls in flight are below the limit.
+func (l *Limiter) startWaiters() {
+	for l.waiterCount.Load() > 0 && l.getLimitedCount() < l.limit.Load() {
+		group := l.takeGroup()
+		if group == nil {
+			return
+		}
+		close(group.started) // Outside the mutex, because waking a goroutine takes about a microsecond.
+	}
+}
+
+// takeGroup counts the next group as in flight. It returns nil if there is no group or no room.
+func (l *Limiter) takeGroup() *waiterGroup {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.getLimitedCount() >= l.limit.Load() {
+		return nil
+	}
+	group, delta := l.retryQueue.removeFirstGroup(), int64(1)
+	if group == nil {
+		group, delta = l.newQueue.removeFirstGroup(), admissionUnit+1
+	}
+	if group != nil {
+		l.counts.Add(group.waiterCount * delta)
+		l.waiterCount.Add(-group.waiterCount)
+	}
+	return group
+}

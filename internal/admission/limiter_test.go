@@ -1,0 +1,332 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/perkv/perkv/internal/retry"
+)
+
+// runWithFullLimiter runs test with one call more in flight than the limit. Refusals continue until endRefusals.
+func runWithFullLimiter(t *testing.T, test func(t *testing.T, l *Limiter, endRefusals func())) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLimiter()
+		defer l.Close()
+		for range minLimit + 1 {
+			l.StartCall()
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for retry.Sleep(ctx, controlInterval/2) == nil {
+				l.refusalCount.Add(1)
+			}
+		}()
+		time.Sleep(2 * controlInterval)
+		test(t, l, cancel)
+	})
+}
+
+// startWaiters returns the indexes of the calls that have been admitted, in order.
+func startWaiters(t *testing.T, l *Limiter, waiterCount int) <-chan int {
+	admitted := make(chan int, waiterCount)
+	for index := range waiterCount {
+		go func() {
+			if l.AdmitCall(context.WithoutCancel(t.Context())) == nil {
+				admitted <- index
+			}
+		}()
+		synctest.Wait()
+	}
+	return admitted
+}
+
+func TestStalledCallsCauseNoLimitWithoutOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLimiter()
+		defer l.Close()
+		for range 100 {
+			if admitted := startWaiters(t, l, 100); len(admitted) != 100 {
+				t.Fatalf("admitted_count=%d: expected 100", len(admitted))
+			}
+			time.Sleep(controlInterval)
+		}
+	})
+}
+
+func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
+	l := NewLimiter()
+	defer l.Close()
+	allocationCount := testing.AllocsPerRun(100, func() {
+		if l.AdmitCall(t.Context()) == nil {
+			l.FinishCall()
+		}
+	})
+	if allocationCount != 0 || l.isControlling.Load() {
+		t.Errorf("allocation_count=%g is_controlling=%t: expected neither", allocationCount, l.isControlling.Load())
+	}
+}
+
+func TestWaitersStartInOrderAsCallsFinish(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		admitted := startWaiters(t, l, 3*maxGroupSize)
+		l.FinishCall() // The calls in flight now equal the limit.
+		for groupIndex := range 3 {
+			if synctest.Wait(); len(admitted) != 0 {
+				t.Fatalf("waiter %d started above the limit", <-admitted)
+			}
+			for range maxGroupSize {
+				l.FinishCall()
+				if index := <-admitted; index/maxGroupSize != groupIndex {
+					t.Fatalf("waiter %d started: expected one of group %d", index, groupIndex)
+				}
+			}
+		}
+	})
+}
+
+func TestTimedOutWaiterLeavesTheQueue(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := l.AdmitCall(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("err=%v: expected the context's error", err)
+		}
+		if l.waiterCount.Load() != 0 || l.getInFlightCount() != minLimit+1 {
+			t.Errorf("waiter_count=%d in_flight_count=%d: expected no change", l.waiterCount.Load(), l.getInFlightCount())
+		}
+		if l.newQueue.groups.Len() != 0 {
+			t.Error("the waiter's empty group remains")
+		}
+	})
+}
+
+func TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		const timeout = 200 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		time.AfterFunc(timeout-time.Millisecond, func() {
+			l.FinishCall()
+			l.FinishCall()
+		})
+		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRefused) || l.getInFlightCount() != minLimit-1 {
+			t.Errorf("err=%v in_flight_count=%d: expected ErrRefused and %d", err, l.getInFlightCount(), minLimit-1)
+		}
+	})
+}
+
+func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		const expected = standingWaiterCount + 100
+		if startWaiters(t, l, expected); l.waiterCount.Load() != expected {
+			t.Fatalf("waiter_count=%d: expected %d", l.waiterCount.Load(), expected)
+		}
+		time.Sleep(burstTime + 2*controlInterval)
+		if err := l.AdmitCall(t.Context()); !errors.Is(err, ErrRefused) {
+			t.Errorf("err=%v: expected ErrRefused", err)
+		}
+	})
+}
+
+func TestShortStallRefusesNoCallWithADistantDeadline(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		startWaiters(t, l, 1000)
+		time.Sleep(2 * measuredStandingTime)
+		time.AfterFunc(controlInterval, func() {
+			for range 1002 {
+				l.FinishCall()
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if err := l.AdmitCall(ctx); err != nil {
+			t.Errorf("err=%v: expected the call to start after the stall", err)
+		}
+	})
+}
+
+func TestLimitEndsAfterTheOverload(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, endRefusals func()) {
+		admitted := startWaiters(t, l, 1000)
+		endRefusals()
+		time.Sleep((releaseIntervals + 2) * controlInterval)
+		if len(admitted) != 1000 || l.limit.Load() != noLimit {
+			t.Errorf("admitted_count=%d limit=%d: expected 1000 and no limit", len(admitted), l.limit.Load())
+		}
+	})
+}
+
+func TestRefusedCallRetriesBeforeNewWork(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		admitted := startWaiters(t, l, 1)
+		var isResumed atomic.Bool
+		go func() {
+			l.RecordRefusal()
+			l.RequeueCall(t.Context())
+			isResumed.Store(true)
+		}()
+		if synctest.Wait(); isResumed.Load() {
+			t.Fatal("the call resumed above the limit")
+		}
+		l.FinishCall()
+		if synctest.Wait(); !isResumed.Load() || len(admitted) != 0 {
+			t.Errorf("is_resumed=%t admitted_count=%d: expected only the retry to start", isResumed.Load(), len(admitted))
+		}
+	})
+}
+
+func TestRefusalFreesNoSlotForNewWork(t *testing.T) {
+	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
+		l.FinishCall() // The calls in flight now equal the limit.
+		admitted := startWaiters(t, l, 1)
+		l.RecordRefusal()
+		time.Sleep(2 * controlInterval) // The controller starts waiters if it finds room.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		l.RequeueCall(ctx)
+		synctest.Wait()
+		if ctx.Err() != nil || len(admitted) != 0 {
+			t.Errorf("err=%v admitted_count=%d: expected the refused call to keep its slot", ctx.Err(), len(admitted))
+		}
+	})
+}
+
+func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const throughput, backlogCount = 50_000, 40_000
+		l := NewLimiter()
+		defer l.Close()
+		for range throughput {
+			if l.AdmitCall(t.Context()) == nil {
+				l.FinishCall()
+			}
+		}
+		time.Sleep(time.Second)
+		for range backlogCount {
+			_ = l.AdmitCall(t.Context()) // There is no limit yet.
+		}
+		time.Sleep(time.Second + controlInterval/probesPerInterval/2)
+		l.RecordRefusal()
+		synctest.Wait()
+		minimum, maximum := throughput*minLatency.Seconds(), throughput*maxLatency.Seconds()
+		if limit := float64(l.limit.Load()); limit < minimum || limit > maximum {
+			t.Errorf("limit=%g: expected %g to %g", limit, minimum, maximum)
+		}
+	})
+}
+
+func TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish(t *testing.T) {
+	for finishedCount, expected := range map[int64]float64{5000: 8000, 10: 0} {
+		state := controlState{throughput: 100_000}
+		state.updateState(loadSample{
+			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: 10_000, finishedCount: finishedCount,
+		})
+		if state.limit != expected {
+			t.Errorf("finished_count=%d: limit=%g: expected %g", finishedCount, state.limit, expected)
+		}
+	}
+}
+
+// TestOverloadKeepsThroughputAndRecovers offers three times the capacity of a model store that serves its queue in
+// order, including the calls that have timed out, and that reports a refusal while the queue is long.
+func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
+	const (
+		capacity, surgeSeconds, recoverySeconds = 10_000, 10, 5
+		timeout, refusalDelay, tick             = 500 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond
+	)
+	synctest.Test(t, func(t *testing.T) {
+		var refusalCount atomic.Int64
+		l := NewLimiter()
+		defer l.Close()
+		var mutex sync.Mutex
+		var idleTime time.Time
+		var latencies []time.Duration // Of the calls that met their deadline.
+		runCall := func() {
+			arrivalTime := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			if l.AdmitCall(ctx) != nil {
+				return
+			}
+			defer l.FinishCall()
+			mutex.Lock()
+			delay := max(time.Until(idleTime), 0) + time.Second/capacity
+			if delay > refusalDelay {
+				mutex.Unlock()
+				refusalCount.Add(1)
+				l.RecordRefusal()
+				l.RequeueCall(ctx)
+				time.Sleep(refusalDelay) // The backoff of its retries.
+				return
+			}
+			idleTime = time.Now().Add(delay)
+			mutex.Unlock()
+			time.Sleep(delay)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if ctx.Err() == nil {
+				latencies = append(latencies, time.Since(arrivalTime))
+			}
+		}
+		offerLoad := func(rate int, duration time.Duration) []time.Duration {
+			var calls sync.WaitGroup
+			latencies = nil
+			for range duration / tick {
+				for range rate / int(time.Second/tick) {
+					calls.Go(runCall)
+				}
+				time.Sleep(tick)
+			}
+			calls.Wait()
+			return latencies
+		}
+
+		successCount := len(offerLoad(3*capacity, surgeSeconds*time.Second))
+		if successCount < 0.9*capacity*surgeSeconds || refusalCount.Load() > int64(successCount/4) {
+			t.Errorf("success_count=%d store_refusal_count=%d: expected 90%% of %d, and the client to refuse the excess",
+				successCount, refusalCount.Load(), capacity*surgeSeconds)
+		}
+		if recovered := offerLoad(capacity/2, recoverySeconds*time.Second); len(recovered) != capacity/2*recoverySeconds ||
+			slices.Max(recovered) > tick {
+			t.Errorf("success_count=%d after the surge: expected every call to succeed within %v", len(recovered), tick)
+		}
+	})
+}
+
+// BenchmarkCallThroughTheQueue has so many callers that every call waits.
+func BenchmarkCallThroughTheQueue(b *testing.B) {
+	l := NewLimiter()
+	l.isControlling.Store(true) // No controller changes the limit.
+	l.applyState(&controlState{limit: minLimit})
+	b.SetParallelism(8 * minLimit / runtime.GOMAXPROCS(0))
+	b.RunParallel(func(iterations *testing.PB) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		for iterations.Next() {
+			if l.AdmitCall(ctx) == nil {
+				runtime.Gosched()
+				l.FinishCall()
+			}
+		}
+	})
+}
+
+func BenchmarkCallWithoutOverload(b *testing.B) {
+	l := NewLimiter()
+	defer l.Close()
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if l.AdmitCall(context.Background()) == nil {
+				l.FinishCall()
+			}
+		}
+	})
+}

@@ -1,0 +1,48 @@
+package admission
+
+import "container/list"
+
+// maxGroupSize is the number of waiters that start together, and so the most by which they exceed the limit. Starting
+// each one alone made the mutex the bottleneck of a client with many CPUs.
+const maxGroupSize = 32
+
+// waiterGroup is consecutive waiters of one queue.
+type waiterGroup struct {
+	started     chan struct{} // Closed after isStarted is set.
+	isStarted   bool
+	waiterCount int64
+	element     *list.Element
+}
+
+// waitQueue is a FIFO queue. The Limiter's mutex guards it and its groups.
+type waitQueue struct {
+	groups list.List // Of *waiterGroup, none of which is empty.
+}
+
+func (q *waitQueue) addWaiter() (group *waiterGroup) {
+	if last := q.groups.Back(); last != nil {
+		group = last.Value.(*waiterGroup)
+	}
+	if group == nil || group.waiterCount == maxGroupSize {
+		group = &waiterGroup{started: make(chan struct{})}
+		group.element = q.groups.PushBack(group)
+	}
+	group.waiterCount++
+	return group
+}
+
+func (q *waitQueue) removeWaiter(group *waiterGroup) {
+	if group.waiterCount--; group.waiterCount == 0 {
+		q.groups.Remove(group.element)
+	}
+}
+
+// removeFirstGroup marks the oldest group as started and returns it, or returns nil.
+func (q *waitQueue) removeFirstGroup() *waiterGroup {
+	if q.groups.Len() == 0 {
+		return nil
+	}
+	group := q.groups.Remove(q.groups.Front()).(*waiterGroup)
+	group.isStarted = true
+	return group
+}

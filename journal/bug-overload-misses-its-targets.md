@@ -1,17 +1,0 @@
-# Open: two measured tests miss their targets
-
-- **Found by:** the measurements in [overload.md](overload.md). Both tests need `-measure`, and keep their limits.
-- **Symptom:** `TestOP5OverloadKeepsThroughputAndRecovers` missed a target in 2 of 15 runs. `TestOrphanedLocksBarelyDelayReadsOrTransfers`
-  exceeds its 100 ms for the slowest read with 5 stores at 4,000 transfers/s.
-- **Repeated** once each, on 12 vCPUs that other jobs saturated. The overload committed 77% of the peak. The slowest reads took 208 and 239 ms
-  with orphaned locks, and 194 and 244 ms without. The closed loop also failed, at 55% of its rate.
-- **Repeated** three times each with 3 stores on 8 vCPUs of a shared machine. The overload committed 99, 63 and 114% of the peak, and the second run
-  recovered late. Orphaned locks missed one limit in each run: twice the read p99 (6.7 against 2.9 ms, 5.8 against 2.1), once the closed loop (85%).
-  The p99 without them varied from 2.1 to 6.3 ms.
-- **Repeated** on 7 vCPUs without other jobs. The host still withheld 3 to 25% of their time.
-  - The overload committed 90, 80 (a miss), 65, 87 and 83% of the peak. The four runs whose recovery was read all recovered in time. In the traced run the
-    stores were as busy as at the peak (11 to 14% idle in most samples), and the host mostly withheld 16 to 21% of their time, against 5 to 15% at the peak.
-  - Orphaned locks met every limit in two runs. The read p99 with them was 0.6 to 1.9 times that without, and the closed loop kept 95 and 106%.
-- **Cause:** the slow reads do not come from orphaned locks. No defect was found behind the other misses, which are as large as the host's variation.
-- **Fix:** none. Both tests stay expected failures until a machine with dedicated cores decides.
-- **Cost:** none.

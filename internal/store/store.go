@@ -24,6 +24,7 @@ import (
 	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -44,6 +45,7 @@ type store struct {
 	logger     *slog.Logger
 	nodeID     kv.NodeID
 	settings   *pb.ClusterSettings
+	features   *version.Gate
 	directory  *datadir.Directory
 	listener   *transport.Server
 	pool       *transport.Pool
@@ -89,7 +91,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 ) *store {
 	s := &store{
 		config: config, nodeID: directory.GetIdentity().NodeID, settings: settings, directory: directory,
-		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta),
+		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta), features: new(version.Gate),
 		addresses: newAddressBook(meta), metaPositions: positions, metrics: node.NewScopedRegisterer(config.Metrics),
 	}
 	s.logger = config.Logger.With("node_id", s.nodeID)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -83,25 +82,4 @@ func getOldestTimestamp(request *pb.PrewriteRequest) kv.Timestamp {
 		oldest = min(oldest, batchID)
 	}
 	return oldest
-}
-
-// admitPrewrite refuses new locks while the store is short of disk space, compaction capacity or lock memory.
-// Requests that remove locks are never refused.
-func (s *store) admitPrewrite(view *rangeView, request *pb.PrewriteRequest, size int) error {
-	if kv.HasOnlyDeletes(request.Mutations) {
-		size = 0
-	}
-	return cmp.Or(s.admitWrite(view, size), s.checkLockMemory(request))
-}
-
-// admitWrite is the check of admitPrewrite, for a write of growingSize bytes. That is 0 if it only deletes.
-func (s *store) admitWrite(view *rangeView, growingSize int) error {
-	if err := view.checkWriteSpace(growingSize); err != nil {
-		return err
-	}
-	if s.engine.IsBacklogged() {
-		return kv.NewError(pb.Code_CODE_OVERLOADED, "store %s is behind on flushes and compactions: retry later",
-			s.config.AdvertiseAddress)
-	}
-	return nil
 }

@@ -1734,7 +1734,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x12perkvpb/meta.proto\"\xb2\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x1aperkvpb/meta_cluster.proto\"\xb2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1985,7 +1985,7 @@ func file_perkvpb_meta_state_proto_init() {
 	}
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
-	file_perkvpb_meta_proto_init()
+	file_perkvpb_meta_cluster_proto_init()
 	file_perkvpb_meta_state_proto_msgTypes[13].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),

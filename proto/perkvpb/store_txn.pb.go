@@ -6,7 +6,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: perkvpb/store.proto
+// source: perkvpb/store_txn.proto
 
 package perkvpb
 
@@ -61,11 +61,11 @@ func (x MutationKind) String() string {
 }
 
 func (MutationKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_perkvpb_store_proto_enumTypes[0].Descriptor()
+	return file_perkvpb_store_txn_proto_enumTypes[0].Descriptor()
 }
 
 func (MutationKind) Type() protoreflect.EnumType {
-	return &file_perkvpb_store_proto_enumTypes[0]
+	return &file_perkvpb_store_txn_proto_enumTypes[0]
 }
 
 func (x MutationKind) Number() protoreflect.EnumNumber {
@@ -74,7 +74,7 @@ func (x MutationKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MutationKind.Descriptor instead.
 func (MutationKind) EnumDescriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{0}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{0}
 }
 
 type TransactionState int32
@@ -113,11 +113,11 @@ func (x TransactionState) String() string {
 }
 
 func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_perkvpb_store_proto_enumTypes[1].Descriptor()
+	return file_perkvpb_store_txn_proto_enumTypes[1].Descriptor()
 }
 
 func (TransactionState) Type() protoreflect.EnumType {
-	return &file_perkvpb_store_proto_enumTypes[1]
+	return &file_perkvpb_store_txn_proto_enumTypes[1]
 }
 
 func (x TransactionState) Number() protoreflect.EnumNumber {
@@ -126,7 +126,7 @@ func (x TransactionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState.Descriptor instead.
 func (TransactionState) EnumDescriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{1}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{1}
 }
 
 type GetRequest struct {
@@ -142,7 +142,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[0]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +154,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[0]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +167,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{0}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GetRequest) GetReadTs() uint64 {
@@ -209,7 +209,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[1]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +221,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[1]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +234,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{1}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetResponse) GetValues() [][]byte {
@@ -268,7 +268,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[2]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +280,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[2]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +293,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{2}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ScanRequest) GetReadTs() uint64 {
@@ -364,7 +364,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[3]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +376,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[3]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +389,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScanResponse) GetKeys() [][]byte {
@@ -435,7 +435,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_perkvpb_store_proto_msgTypes[4]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +447,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[4]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +460,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -529,7 +529,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[5]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +541,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[5]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +554,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrewriteRequest) GetStartTs() uint64 {
@@ -647,7 +647,7 @@ type ReserveLockMemoryRequest struct {
 
 func (x *ReserveLockMemoryRequest) Reset() {
 	*x = ReserveLockMemoryRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[6]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +659,7 @@ func (x *ReserveLockMemoryRequest) String() string {
 func (*ReserveLockMemoryRequest) ProtoMessage() {}
 
 func (x *ReserveLockMemoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[6]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +672,7 @@ func (x *ReserveLockMemoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveLockMemoryRequest.ProtoReflect.Descriptor instead.
 func (*ReserveLockMemoryRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveLockMemoryRequest) GetStartTs() uint64 {
@@ -705,7 +705,7 @@ type PrewriteResponse struct {
 
 func (x *PrewriteResponse) Reset() {
 	*x = PrewriteResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[7]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +717,7 @@ func (x *PrewriteResponse) String() string {
 func (*PrewriteResponse) ProtoMessage() {}
 
 func (x *PrewriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[7]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +730,7 @@ func (x *PrewriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteResponse.ProtoReflect.Descriptor instead.
 func (*PrewriteResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrewriteResponse) GetCommitTs() uint64 {
@@ -758,7 +758,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[8]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +770,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[8]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +783,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -825,7 +825,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[9]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +837,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[9]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +850,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResponse) GetCommitTs() uint64 {
@@ -888,7 +888,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[10]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +900,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[10]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +913,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RollbackRequest) GetStartTs() uint64 {
@@ -949,7 +949,7 @@ type LockResolution struct {
 
 func (x *LockResolution) Reset() {
 	*x = LockResolution{}
-	mi := &file_perkvpb_store_proto_msgTypes[11]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +961,7 @@ func (x *LockResolution) String() string {
 func (*LockResolution) ProtoMessage() {}
 
 func (x *LockResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[11]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +974,7 @@ func (x *LockResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResolution.ProtoReflect.Descriptor instead.
 func (*LockResolution) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockResolution) GetStartTs() uint64 {
@@ -1007,7 +1007,7 @@ type ResolveLocksRequest struct {
 
 func (x *ResolveLocksRequest) Reset() {
 	*x = ResolveLocksRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[12]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1019,7 @@ func (x *ResolveLocksRequest) String() string {
 func (*ResolveLocksRequest) ProtoMessage() {}
 
 func (x *ResolveLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[12]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1032,7 @@ func (x *ResolveLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocksRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocksRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResolveLocksRequest) GetResolutions() []*LockResolution {
@@ -1059,7 +1059,7 @@ type CheckStatusRequest struct {
 
 func (x *CheckStatusRequest) Reset() {
 	*x = CheckStatusRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[13]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1071,7 @@ func (x *CheckStatusRequest) String() string {
 func (*CheckStatusRequest) ProtoMessage() {}
 
 func (x *CheckStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[13]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1084,7 @@ func (x *CheckStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStatusRequest.ProtoReflect.Descriptor instead.
 func (*CheckStatusRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckStatusRequest) GetPrimaryKey() []byte {
@@ -1152,7 +1152,7 @@ type CheckStatusResponse struct {
 
 func (x *CheckStatusResponse) Reset() {
 	*x = CheckStatusResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[14]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1164,7 @@ func (x *CheckStatusResponse) String() string {
 func (*CheckStatusResponse) ProtoMessage() {}
 
 func (x *CheckStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[14]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1177,7 @@ func (x *CheckStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStatusResponse.ProtoReflect.Descriptor instead.
 func (*CheckStatusResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckStatusResponse) GetState() TransactionState {
@@ -1234,7 +1234,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[15]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1246,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[15]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1259,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeepAliveRequest) GetPrimaryKey() []byte {
@@ -1294,7 +1294,7 @@ type ResolveBatchRequest struct {
 
 func (x *ResolveBatchRequest) Reset() {
 	*x = ResolveBatchRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[16]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1306,7 @@ func (x *ResolveBatchRequest) String() string {
 func (*ResolveBatchRequest) ProtoMessage() {}
 
 func (x *ResolveBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[16]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1319,7 @@ func (x *ResolveBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBatchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBatchRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveBatchRequest) GetAnchorKey() []byte {
@@ -1346,7 +1346,7 @@ type ResolveBatchResponse struct {
 
 func (x *ResolveBatchResponse) Reset() {
 	*x = ResolveBatchResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[17]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1358,7 @@ func (x *ResolveBatchResponse) String() string {
 func (*ResolveBatchResponse) ProtoMessage() {}
 
 func (x *ResolveBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[17]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1371,7 @@ func (x *ResolveBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBatchResponse.ProtoReflect.Descriptor instead.
 func (*ResolveBatchResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveBatchResponse) GetCommitTs() uint64 {
@@ -1401,7 +1401,7 @@ type LoadRowsRequest struct {
 
 func (x *LoadRowsRequest) Reset() {
 	*x = LoadRowsRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[18]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1413,7 @@ func (x *LoadRowsRequest) String() string {
 func (*LoadRowsRequest) ProtoMessage() {}
 
 func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[18]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1426,7 @@ func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRowsRequest.ProtoReflect.Descriptor instead.
 func (*LoadRowsRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LoadRowsRequest) GetReadTs() uint64 {
@@ -1450,484 +1450,11 @@ func (x *LoadRowsRequest) GetFillsCache() bool {
 	return false
 }
 
-// SplitRangeRequest makes each key the start of a range. Keys that already are one are skipped.
-type SplitRangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"` // Ascending.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
+var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
-func (x *SplitRangeRequest) Reset() {
-	*x = SplitRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SplitRangeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SplitRangeRequest) ProtoMessage() {}
-
-func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
-func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *SplitRangeRequest) GetKeys() [][]byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-// ChangeReplicasRequest adds a replica, removes one, or both, in the range that holds key.
-type ChangeReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	AddNodeId     uint32                 `protobuf:"varint,2,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
-	RemoveNodeId  uint32                 `protobuf:"varint,3,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeReplicasRequest) Reset() {
-	*x = ChangeReplicasRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeReplicasRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeReplicasRequest) ProtoMessage() {}
-
-func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeReplicasRequest.ProtoReflect.Descriptor instead.
-func (*ChangeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *ChangeReplicasRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *ChangeReplicasRequest) GetAddNodeId() uint32 {
-	if x != nil {
-		return x.AddNodeId
-	}
-	return 0
-}
-
-func (x *ChangeReplicasRequest) GetRemoveNodeId() uint32 {
-	if x != nil {
-		return x.RemoveNodeId
-	}
-	return 0
-}
-
-type TransferLeaderRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransferLeaderRequest) Reset() {
-	*x = TransferLeaderRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransferLeaderRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransferLeaderRequest) ProtoMessage() {}
-
-func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
-func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *TransferLeaderRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *TransferLeaderRequest) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-// RaiseSafePointRequest makes every replica of the range that holds key refuse timestamps below safe_point, which meta's
-// read safe point has reached. It is also the replicated command.
-type RaiseSafePointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	SafePoint     uint64                 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaiseSafePointRequest) Reset() {
-	*x = RaiseSafePointRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaiseSafePointRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaiseSafePointRequest) ProtoMessage() {}
-
-func (x *RaiseSafePointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaiseSafePointRequest.ProtoReflect.Descriptor instead.
-func (*RaiseSafePointRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *RaiseSafePointRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *RaiseSafePointRequest) GetSafePoint() uint64 {
-	if x != nil {
-		return x.SafePoint
-	}
-	return 0
-}
-
-type RaiseSafePointResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndKey        []byte                 `protobuf:"bytes,1,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Of the range.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaiseSafePointResponse) Reset() {
-	*x = RaiseSafePointResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaiseSafePointResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaiseSafePointResponse) ProtoMessage() {}
-
-func (x *RaiseSafePointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaiseSafePointResponse.ProtoReflect.Descriptor instead.
-func (*RaiseSafePointResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *RaiseSafePointResponse) GetEndKey() []byte {
-	if x != nil {
-		return x.EndKey
-	}
-	return nil
-}
-
-// CheckRangeRequest compares the replicas of the range that holds key at one log index.
-type CheckRangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckRangeRequest) Reset() {
-	*x = CheckRangeRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckRangeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckRangeRequest) ProtoMessage() {}
-
-func (x *CheckRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckRangeRequest.ProtoReflect.Descriptor instead.
-func (*CheckRangeRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *CheckRangeRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-type ReplicaChecksum struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Checksum      uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Failure       string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"` // Not empty if the replica produced no checksum.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplicaChecksum) Reset() {
-	*x = ReplicaChecksum{}
-	mi := &file_perkvpb_store_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplicaChecksum) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplicaChecksum) ProtoMessage() {}
-
-func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
-func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *ReplicaChecksum) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *ReplicaChecksum) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
-func (x *ReplicaChecksum) GetFailure() string {
-	if x != nil {
-		return x.Failure
-	}
-	return ""
-}
-
-type CheckRangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	Replicas      []*ReplicaChecksum     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	IsConsistent  bool                   `protobuf:"varint,3,opt,name=is_consistent,json=isConsistent,proto3" json:"is_consistent,omitempty"` // Every voter produced the same checksum.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckRangeResponse) Reset() {
-	*x = CheckRangeResponse{}
-	mi := &file_perkvpb_store_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckRangeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckRangeResponse) ProtoMessage() {}
-
-func (x *CheckRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckRangeResponse.ProtoReflect.Descriptor instead.
-func (*CheckRangeResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *CheckRangeResponse) GetRange() *RangeDescriptor {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-func (x *CheckRangeResponse) GetReplicas() []*ReplicaChecksum {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-func (x *CheckRangeResponse) GetIsConsistent() bool {
-	if x != nil {
-		return x.IsConsistent
-	}
-	return false
-}
-
-type GetChecksumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	CheckId       uint64                 `protobuf:"varint,2,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetChecksumRequest) Reset() {
-	*x = GetChecksumRequest{}
-	mi := &file_perkvpb_store_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetChecksumRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetChecksumRequest) ProtoMessage() {}
-
-func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
-func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *GetChecksumRequest) GetRangeId() uint64 {
-	if x != nil {
-		return x.RangeId
-	}
-	return 0
-}
-
-func (x *GetChecksumRequest) GetCheckId() uint64 {
-	if x != nil {
-		return x.CheckId
-	}
-	return 0
-}
-
-var File_perkvpb_store_proto protoreflect.FileDescriptor
-
-const file_perkvpb_store_proto_rawDesc = "" +
+const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x13perkvpb/store.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"}\n" +
+	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\"}\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
@@ -2037,35 +1564,7 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vfills_cache\x18\x03 \x01(\bR\n" +
-	"fillsCache\"'\n" +
-	"\x11SplitRangeRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"o\n" +
-	"\x15ChangeReplicasRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
-	"\vadd_node_id\x18\x02 \x01(\rR\taddNodeId\x12$\n" +
-	"\x0eremove_node_id\x18\x03 \x01(\rR\fremoveNodeId\"B\n" +
-	"\x15TransferLeaderRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"H\n" +
-	"\x15RaiseSafePointRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
-	"\n" +
-	"safe_point\x18\x02 \x01(\x04R\tsafePoint\"1\n" +
-	"\x16RaiseSafePointResponse\x12\x17\n" +
-	"\aend_key\x18\x01 \x01(\fR\x06endKey\"%\n" +
-	"\x11CheckRangeRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"`\n" +
-	"\x0fReplicaChecksum\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"\xab\x01\n" +
-	"\x12CheckRangeResponse\x124\n" +
-	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12:\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1e.perkv.cluster.ReplicaChecksumR\breplicas\x12#\n" +
-	"\ris_consistent\x18\x03 \x01(\bR\fisConsistent\"J\n" +
-	"\x12GetChecksumRequest\x12\x19\n" +
-	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x19\n" +
-	"\bcheck_id\x18\x02 \x01(\x04R\acheckId*p\n" +
+	"fillsCache*p\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x16\n" +
@@ -2078,20 +1577,20 @@ const file_perkvpb_store_proto_rawDesc = "" +
 	"\x1dTRANSACTION_STATE_ROLLED_BACK\x10\x03B&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
-	file_perkvpb_store_proto_rawDescOnce sync.Once
-	file_perkvpb_store_proto_rawDescData []byte
+	file_perkvpb_store_txn_proto_rawDescOnce sync.Once
+	file_perkvpb_store_txn_proto_rawDescData []byte
 )
 
-func file_perkvpb_store_proto_rawDescGZIP() []byte {
-	file_perkvpb_store_proto_rawDescOnce.Do(func() {
-		file_perkvpb_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_perkvpb_store_proto_rawDesc), len(file_perkvpb_store_proto_rawDesc)))
+func file_perkvpb_store_txn_proto_rawDescGZIP() []byte {
+	file_perkvpb_store_txn_proto_rawDescOnce.Do(func() {
+		file_perkvpb_store_txn_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_perkvpb_store_txn_proto_rawDesc), len(file_perkvpb_store_txn_proto_rawDesc)))
 	})
-	return file_perkvpb_store_proto_rawDescData
+	return file_perkvpb_store_txn_proto_rawDescData
 }
 
-var file_perkvpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
-var file_perkvpb_store_proto_goTypes = []any{
+var file_perkvpb_store_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_perkvpb_store_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_perkvpb_store_txn_proto_goTypes = []any{
 	(MutationKind)(0),                // 0: perkv.cluster.MutationKind
 	(TransactionState)(0),            // 1: perkv.cluster.TransactionState
 	(*GetRequest)(nil),               // 2: perkv.cluster.GetRequest
@@ -2113,55 +1612,42 @@ var file_perkvpb_store_proto_goTypes = []any{
 	(*ResolveBatchRequest)(nil),      // 18: perkv.cluster.ResolveBatchRequest
 	(*ResolveBatchResponse)(nil),     // 19: perkv.cluster.ResolveBatchResponse
 	(*LoadRowsRequest)(nil),          // 20: perkv.cluster.LoadRowsRequest
-	(*SplitRangeRequest)(nil),        // 21: perkv.cluster.SplitRangeRequest
-	(*ChangeReplicasRequest)(nil),    // 22: perkv.cluster.ChangeReplicasRequest
-	(*TransferLeaderRequest)(nil),    // 23: perkv.cluster.TransferLeaderRequest
-	(*RaiseSafePointRequest)(nil),    // 24: perkv.cluster.RaiseSafePointRequest
-	(*RaiseSafePointResponse)(nil),   // 25: perkv.cluster.RaiseSafePointResponse
-	(*CheckRangeRequest)(nil),        // 26: perkv.cluster.CheckRangeRequest
-	(*ReplicaChecksum)(nil),          // 27: perkv.cluster.ReplicaChecksum
-	(*CheckRangeResponse)(nil),       // 28: perkv.cluster.CheckRangeResponse
-	(*GetChecksumRequest)(nil),       // 29: perkv.cluster.GetChecksumRequest
-	(*RangeDescriptor)(nil),          // 30: perkv.cluster.RangeDescriptor
 }
-var file_perkvpb_store_proto_depIdxs = []int32{
+var file_perkvpb_store_txn_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
 	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
 	13, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
 	1,  // 3: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
 	1,  // 4: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
-	30, // 5: perkv.cluster.CheckRangeResponse.range:type_name -> perkv.cluster.RangeDescriptor
-	27, // 6: perkv.cluster.CheckRangeResponse.replicas:type_name -> perkv.cluster.ReplicaChecksum
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
-func init() { file_perkvpb_store_proto_init() }
-func file_perkvpb_store_proto_init() {
-	if File_perkvpb_store_proto != nil {
+func init() { file_perkvpb_store_txn_proto_init() }
+func file_perkvpb_store_txn_proto_init() {
+	if File_perkvpb_store_txn_proto != nil {
 		return
 	}
-	file_perkvpb_common_proto_init()
-	file_perkvpb_store_proto_msgTypes[14].OneofWrappers = []any{}
+	file_perkvpb_store_txn_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_proto_rawDesc), len(file_perkvpb_store_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_txn_proto_rawDesc), len(file_perkvpb_store_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_perkvpb_store_proto_goTypes,
-		DependencyIndexes: file_perkvpb_store_proto_depIdxs,
-		EnumInfos:         file_perkvpb_store_proto_enumTypes,
-		MessageInfos:      file_perkvpb_store_proto_msgTypes,
+		GoTypes:           file_perkvpb_store_txn_proto_goTypes,
+		DependencyIndexes: file_perkvpb_store_txn_proto_depIdxs,
+		EnumInfos:         file_perkvpb_store_txn_proto_enumTypes,
+		MessageInfos:      file_perkvpb_store_txn_proto_msgTypes,
 	}.Build()
-	File_perkvpb_store_proto = out.File
-	file_perkvpb_store_proto_goTypes = nil
-	file_perkvpb_store_proto_depIdxs = nil
+	File_perkvpb_store_txn_proto = out.File
+	file_perkvpb_store_txn_proto_goTypes = nil
+	file_perkvpb_store_txn_proto_depIdxs = nil
 }

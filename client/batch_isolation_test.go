@@ -21,6 +21,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -214,6 +215,7 @@ func TestWaitingBatchesSendFewDryRuns(t *testing.T) {
 
 // The batches have many homes, so a blocked one takes the reservations of wallets that others need.
 func TestBlockedBatchesDoNotDelayOverlappingBatches(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const walletCount = 20
 	selectOperations := func() (operations []client.Operation) {
 		for _, index := range rand.Perm(walletCount)[:3] {
@@ -248,6 +250,7 @@ func TestBlockedBatchesDoNotDelayOverlappingBatches(t *testing.T) {
 
 // The lock stays, because its primary is in a range without a leader.
 func TestBlindWritesToALockedKeyDoNotStopAHotKey(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithCluster(t, newUnreplicatedConfig(1<<30), func(f *fixture) {
 		lockedKey, primaryKey := []byte("hot/locked"), f.findForeignKey("hot", "primary")
 		commitCount := f.requireHotKeyLatency(50*time.Millisecond, time.Second)
@@ -264,6 +267,7 @@ func TestBlindWritesToALockedKeyDoNotStopAHotKey(t *testing.T) {
 
 // The first attempt conflicts, so the second holds the reservations of the whole write set when it reads.
 func TestOutageReleasesAReservedWriteSet(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithCluster(t, newUnreplicatedConfig(1<<30), func(f *fixture) {
 		remoteKey := f.findForeignKey("hot", "remote")
 		store, keys := f.findLeader(string(remoteKey)), [][]byte{[]byte("hot"), remoteKey}
@@ -363,12 +367,14 @@ func TestBatchesThatAnOverloadedRangeRefusesDoNotThrottleTheirClient(t *testing.
 
 // The blocked batches exceed the 32 MiB of requests that their store keeps for batches.
 func TestBlockedBatchesDoNotThrottleTheirClient(t *testing.T) {
+	testtier.RequireIntegration(t)
 	knownbug.ExpectFailure(t, "blocked batches that fill their store's budget throttle their client",
 		checkLatencyBesideBlockedBatches(t, "kill", 48<<10))
 }
 
 // The blocked batches exceed the 8,192 that a store admits at a memory limit of 512 MiB.
 func TestBlockedBatchesLeaveRoomForHealthyBatches(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const batchCount = 9000
 	var violation error
 	runWithCluster(t, newUnreplicatedConfig(512<<20), func(f *fixture) {

@@ -8,10 +8,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // Such batches commit one after another, and continue as transactions.
 func TestManyOverlappingLargeBatchesMeetTheirDeadlines(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount, timeout = 128, 120, 240, 3 * time.Second
 	var violation error
 	runWithDefaults(t, func(f *fixture) {

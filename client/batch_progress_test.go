@@ -14,10 +14,12 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
 func TestOverlappingBatchesMakeProgress(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const timeout = 2 * time.Second
 	for _, test := range []struct {
 		name                               string
@@ -132,6 +134,7 @@ func TestOverlappingBatchesAndTransactionsMakeProgress(t *testing.T) {
 
 // Each busy key of a batch counts against the store's limit of 4,096 waits.
 func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount, timeout = 1500, 16, 1000, 200 * time.Millisecond
 	var violation error
 	runWithDefaults(t, func(f *fixture) {

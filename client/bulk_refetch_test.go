@@ -10,6 +10,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -43,6 +44,7 @@ func TestLargeBatchesOfOneHomeSendNoRequestPerKey(t *testing.T) {
 
 // Batches that arrive together have one priority, and more keys in total than one reservation may have.
 func TestLargeBatchesOfOnePriorityStayWithinTheLimitOfAReservation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount = 64, 1000, 6000
 	runWithDefaults(t, func(f *fixture) {
 		payer := f.findForeignKey("a", "/payer")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -211,6 +212,7 @@ func (f *fixture) runTenWalletLoad(workerCount, batchCount int, duration time.Du
 }
 
 func TestTenWalletsMeetTheLatencyBoundFromAColdStart(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const maxLatency = 500 * time.Millisecond
 	runWithDefaults(t, func(f *fixture) {
 		if load := f.runTenWalletLoad(1000, 1000, time.Second); load.maxLatency > maxLatency {
@@ -221,6 +223,7 @@ func TestTenWalletsMeetTheLatencyBoundFromAColdStart(t *testing.T) {
 
 // A starved transfer completes as soon as the load ends, so only the cases with maxLatency below duration detect it.
 func TestTenWalletsThatPayEachOtherMakeProgress(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, test := range []struct {
 		name                    string
 		workerCount, batchCount int // batchCount of the workers send batches.
@@ -262,6 +265,7 @@ func TestHotPayerAndHotPayeesMakeProgress(t *testing.T) {
 }
 
 func TestInteractiveThroughputOnOneKeyHoldsWithManyClients(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithDefaults(t, func(f *fixture) {
 		increment := func(index int) error {
 			return f.transferInteractively(f.client, fmt.Append(nil, "a", index), []byte("hot"))

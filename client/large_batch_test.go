@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -54,6 +55,7 @@ func (f *fixture) requireWalletSum(walletCount int, expected int64) {
 }
 
 func TestLargeBatchesCommitBesideSmallTransfers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const timeout = 30 * time.Second // The transfers last as long, so a starved batch exceeds it.
 	for _, test := range []struct {
 		name                    string

@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -153,6 +154,7 @@ func TestDelayedLoadRequestDoesNotReviveDeletedRows(t *testing.T) {
 }
 
 func TestLoadRowsAcceptsTheLargestRowsAndRefusesInvalidOnes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithDefaults(t, func(f *fixture) {
 		load := func(rows ...client.KeyValue) error { return f.client.LoadRows(f.ctx, rows, client.LoadOptions{}) }
 		first, second := client.KeyValue{Key: []byte("a")}, client.KeyValue{Key: []byte("b")}
@@ -256,6 +258,7 @@ func (f *fixture) injectLoadFault(random *rand.Rand, key []byte) {
 
 // TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults races each load with readers and with inserts of its keys.
 func TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			config := testcluster.Config{StoreCount: 4, Seed: seed, SyncDelay: 2 * time.Millisecond}

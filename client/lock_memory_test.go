@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -63,10 +64,12 @@ func (f *fixture) commitLargeTransaction(index int) error {
 }
 
 func TestConcurrentLargeTransactionsAllCommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithMemoryLimit(t, 128<<20, func(f *fixture) { f.runBesideSmallWrites("small", 4, f.commitLargeTransaction) })
 }
 
 func TestLargeTransactionsCommitWithoutOneStore(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithMemoryLimit(t, 128<<20, func(f *fixture) {
 		f.cluster.ListStores()[0].Kill()
 		f.commitWrites("after the failover", "a", "i", "z")
@@ -75,6 +78,7 @@ func TestLargeTransactionsCommitWithoutOneStore(t *testing.T) {
 }
 
 func TestLargeTransactionCommitsBesideTheStaleLocksOfAFollower(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithMemoryLimit(t, 128<<20, func(f *fixture) {
 		transaction := &coordinator.Transaction{StartTS: uint64(f.commitWrites("value", "a"))}
 		for index := range 4500 {

@@ -14,11 +14,13 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // Each writer increments "hot" and writes blindKey without reading it. A batch of this size runs as a transaction.
 func TestTransactionThatWaitsForARangeDoesNotStopAHotKey(t *testing.T) {
+	testtier.RequireIntegration(t)
 	increment := client.AddInt64([]byte("hot"), 1)
 	writers := map[string]func(f *fixture, blindKey []byte) error{
 		"batch": func(f *fixture, blindKey []byte) error {

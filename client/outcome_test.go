@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -78,6 +79,7 @@ func TestTokenTakenAfterACollectedCommitIsNotReportedAsAborted(t *testing.T) {
 }
 
 func TestTokenResolvesAfterAnOutageLongerThanTheRetention(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, test := range map[string]struct{ hasOlderHold, keepsHeartbeats bool }{
 		"stores are down":               {},
 		"an older hold blocks GC":       {hasOlderHold: true},

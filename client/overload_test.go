@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -94,6 +95,7 @@ func TestCallsAreNotCountedWhileTheApplicationRuns(t *testing.T) {
 }
 
 func TestFullQueueOfOneKeyDelaysNoOtherKey(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const batchCount = 9000 // The queue of one key holds 8,192.
 	config := testcluster.Config{ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 2 << 30 }}
 	runWithCluster(t, config, func(f *fixture) {

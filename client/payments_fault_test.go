@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -183,6 +184,7 @@ func (f *fixture) injectPaymentFaults(seed uint64) {
 
 // Several calls settle each transfer concurrently. Every final answer must agree with the others and with the ledgers.
 func TestPaymentRecipesAgreeWithLedgersUnderFaults(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithCluster(t, testcluster.Config{Seed: seed}, func(f *fixture) { f.checkPaymentRecipes(seed) })

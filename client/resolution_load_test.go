@@ -7,9 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestConcurrentResolutionsDoNotStopCommits(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const tokenCount = 5000
 	runWithDefaults(t, func(f *fixture) {
 		tokens := make([]client.CommitToken, tokenCount)

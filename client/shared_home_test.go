@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestHotKeyWithFewBatchesSharesAHome(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, hasFaults := range map[string]bool{"alone": false, "with a transaction and a failover": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithDefaults(t, func(f *fixture) {

@@ -10,10 +10,12 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // A call that needs many stores must not detect their silence one after another.
 func TestCallsAcrossASilentZoneWaitForItOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const storeCount, rangeCount, rowsPerRange, maxDuration = 12, 24, 48, 2 * time.Second
 	selectZone := func(n *testcluster.Node) string {
 		index, _ := strconv.Atoi(strings.TrimLeft(n.Name, "abcdefghijklmnopqrstuvwxyz-"))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // runWithFullLimiter runs test with one call more in flight than the limit. Refusals continue until endRefusals.
@@ -238,6 +239,7 @@ func TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish(t *testing.T) {
 // TestOverloadKeepsThroughputAndRecovers offers three times the capacity of a model store that serves its queue in
 // order, including the calls that have timed out, and that reports a refusal while the queue is long.
 func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const (
 		capacity, surgeSeconds, recoverySeconds = 10_000, 10, 5
 		timeout, refusalDelay, tick             = 500 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond

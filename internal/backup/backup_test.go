@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -207,6 +208,7 @@ func TestRestoreWithStoreDownAdvancesTimestamps(t *testing.T) {
 }
 
 func TestEmptyClusterAndLargestValuesAreRestored(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, valueCount := range []int{0, 5} {
 		options, expected := createBackup(t, func(t *testing.T, session *admin.Session) {
 			for index := range valueCount {

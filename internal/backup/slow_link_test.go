@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -31,6 +32,7 @@ func loadOneLargeFile(t *testing.T, session *admin.Session) {
 
 // A request takes 32 s, three times its timeout, and the file twice the RetryTimeout.
 func TestRestoreAndBackupOverASlowLinkSendEachRowOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
 	options, expected := createBackup(t, loadOneLargeFile)
 	options.RetryTimeout = 48 * time.Second
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -86,6 +87,7 @@ func (h *harness) listCompressingSenders(compressor streamCompressor) map[string
 }
 
 func TestCompressedRequestRollsBackItsTransaction(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		for _, compressor := range listCompressors() {
 			for protocol, sendRequest := range h.listCompressingSenders(compressor) {
@@ -189,6 +191,7 @@ func TestUnreadableRequestKeepsOtherTransactionsOpen(t *testing.T) {
 // The gateway cannot read the transaction id in an encoding that it does not know. The second request has a new
 // connection, as it may behind a connection pool or a proxy.
 func TestRequestInAPrivateEncodingRollsBackItsTransaction(t *testing.T) {
+	testtier.RequireIntegration(t)
 	var violation error
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		newConnection := *h

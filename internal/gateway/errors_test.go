@@ -19,6 +19,7 @@ import (
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -72,6 +73,7 @@ func (h *harness) getDetailFromGRPCGo(procedure string, request proto.Message) *
 }
 
 func TestErrorsOnLongKeysFitMetadataLimit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for serverName, getDetail := range map[string]func(*harness, string, proto.Message) *pb.ErrorDetail{
 		"http": (*harness).getDetailFromHTTP, "grpc-go": (*harness).getDetailFromGRPCGo,
 	} {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -214,6 +215,7 @@ func TestUnknownOutcomeReachesCallerBeforeItsDeadline(t *testing.T) {
 }
 
 func TestIncrementsCountOnceWhileStoresAreKilled(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runGateway(t, gateway.Config{RequestTimeout: 300 * time.Millisecond}, func(t *testing.T, h *harness) {
 		key := []byte("counter")
 		var committedCount atomic.Int64

@@ -15,10 +15,12 @@ import (
 
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
 func TestReadsReturnTheirMemory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		const valueCount = 70 // Their size exceeds the budget of all reads.
 		value := strings.Repeat("v", kv.MaxValueSize)
@@ -50,6 +52,7 @@ func TestReadsReturnTheirMemory(t *testing.T) {
 }
 
 func TestUnreadRepliesCountAgainstTheReadBudget(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		value := strings.Repeat("v", kv.MaxValueSize)
 		_, err := h.executeOperations(newSetOperation("a", value))
@@ -144,6 +147,7 @@ func TestLargeTransactionsLeaveMemoryForSmallOnes(t *testing.T) {
 }
 
 func TestCallerThatNeverReadsLosesItsReadBudget(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		value := strings.Repeat("v", kv.MaxValueSize)
 		_, err := h.executeOperations(newSetOperation("a", value))

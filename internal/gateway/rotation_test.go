@@ -15,10 +15,12 @@ import (
 	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/security"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
 func TestRotationOfTheAuthorityFailsNoCall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, protocol := range []string{"HTTP/1.1", "HTTP/2", "grpc-go"} {
 		t.Run(protocol, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "certs")

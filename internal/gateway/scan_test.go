@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -98,6 +99,7 @@ func (c *stallingConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestHTTP2CallerThatStopsReadingLosesItsHold(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		h.writeLargeRows()
 		ctx, cancel := context.WithCancel(t.Context())

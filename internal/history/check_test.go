@@ -6,11 +6,14 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 var testOptions = Options{MaxReadLatency: time.Hour}
 
 func TestCorrectHistoriesPass(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(40) {
 		result := Check(generateHistory(t, seed, 3000, noBug), testOptions)
 		if err := result.GetError(); err != nil {
@@ -27,6 +30,7 @@ func hasViolation(result *Result, promise Promise) bool {
 }
 
 func TestPlantedBugsAreDetected(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for bug, promise := range map[plantedBug]Promise{
 		bugLostCommit:         PromiseDurability,
 		bugPartialCommit:      PromiseSnapshot,

@@ -7,9 +7,11 @@ import (
 
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestProbeSelectsTheSuccessorOfAReplacedStore(t *testing.T) {
+	testtier.RequireIntegration(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cluster := testcluster.StartLoopback(t, testcluster.Config{MetaCount: 1, StoreCount: 3})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -98,6 +99,7 @@ func TestLostEntryIsKeptWhileItsOtherHolderIsRecovering(t *testing.T) {
 
 // A peer replaces the lost entry. The detached log exceeds maxRewriteSize, so one append leaves a suffix that no other voter has.
 func TestLossCheckKeepsDetachedEntriesThatContinueTheLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const valueSize, committedCount, uncommittedCount = maxRewriteSize / 8, 5, 4
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
 		leader := c.bootstrapGroup(1, 1, 2)

@@ -8,10 +8,12 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // Group 1 has no leader, and node 1 cannot apply its entries. Group 2 then writes to the same shared log.
 func TestLargeLogOfADamagedReplicaWithoutALeaderDoesNotPinTheSharedLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const valueSize, valueCount, laterValueCount = maxRewriteSize / 8, 9, 3
 	for _, damage := range []string{"state_machine", "log_frame"} {
 		t.Run(damage, func(t *testing.T) {

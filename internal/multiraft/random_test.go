@@ -15,6 +15,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 var (
@@ -42,6 +43,7 @@ type randomRun struct {
 // TestRandomFaults checks that, under any mix of faults, splits and moves, acknowledged values survive exactly once,
 // refused ones never appear, confirmed reads are current, and every group recovers.
 func TestRandomFaults(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runSeededCluster(t, randomNodeCount, seed, 256<<10, func(t *testing.T, c *testCluster) {

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestGroupThatLosesItsQuorumUnderLargeWritesDoesNotPinTheLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const valueSize = 8 << 20
 	runSeededCluster(t, 3, 1, 512<<10, func(t *testing.T, c *testCluster) {
 		stuck, leader := c.bootstrapGroup(1, 1, 3), c.bootstrapGroup(2, 1, 2)

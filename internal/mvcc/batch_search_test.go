@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -35,6 +36,7 @@ func (f *fixture) resolveBatch(batchID kv.Timestamp, afterSearch func()) *pb.Res
 }
 
 func TestBatchSearchFindsEveryCommitHoweverLate(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const groupCount = 6000
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
 	expectedCommitTS := map[kv.Timestamp]kv.Timestamp{}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/perkv/perkv/internal/fsutil"
 
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -152,6 +153,7 @@ func TestRF4DamagedSnapshotIsRejected(t *testing.T) {
 }
 
 func TestST1ReplayAfterPowerLossConverges(t *testing.T) {
+	testtier.RequireIntegration(t)
 	f := newHookedFixture(t)
 	images := f.listCrashImages(func() {
 		for round := range uint64(6) {

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -113,6 +114,7 @@ type modelMachine struct {
 }
 
 func TestEngineMatchesModel(t *testing.T) {
+	testtier.RequireIntegration(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelMachine{keys: map[string]*modelKey{}, now: 1, logs: rangeLogs{1: nil}}
 		for _, key := range modelKeys {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -114,6 +115,7 @@ func (r *repairFixture) expectRanges(image vfs.FS, expectedIDs ...kv.RangeID) {
 }
 
 func TestRangeIsIntactOrQuarantinedAfterDamageToAnyTable(t *testing.T) {
+	testtier.RequireIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRepairFixture(t)
 		for _, table := range r.tables {

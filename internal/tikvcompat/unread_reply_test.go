@@ -15,9 +15,11 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestClientThatNeverReadsLosesItsReadBudget(t *testing.T) {
+	testtier.RequireIntegration(t)
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const valueSize = 3 << 20
 		request := &kvrpcpb.GetRequest{Key: []byte("a"), Version: latestTimestamp}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -97,6 +98,7 @@ func TestCallerThatDoesNotReadIsBoundedAndDisconnected(t *testing.T) {
 }
 
 func TestCallersThatDoNotReadShareOneBound(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const connectionCount, requestCount = 8, 11 // Each connection stays below its own bound.
 		responders := make(chan transport.Responder, connectionCount*requestCount)

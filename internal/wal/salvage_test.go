@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // writeRaftHistory makes random mutations that keep Raft's rules: terms do not decrease, and only a new term replaces
@@ -166,6 +168,7 @@ func runSalvageRounds(t *testing.T, random *rand.Rand) (detachedCount int) {
 }
 
 func TestSalvageKeepsEveryVoteAndLogEnd(t *testing.T) {
+	testtier.RequireIntegration(t)
 	detachedCount := 0
 	for seed := range uint64(300) {
 		synctest.Test(t, func(t *testing.T) {

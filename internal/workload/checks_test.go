@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func newTestConfig() Config {
@@ -64,6 +65,7 @@ func addToBalance(row client.KeyValue, delta int64) client.KeyValue {
 }
 
 func TestEachCheckDetectsItsFault(t *testing.T) {
+	testtier.RequireIntegration(t)
 	type writes = []client.KeyValue
 	for _, test := range []struct {
 		name      string

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 var (
@@ -28,6 +29,7 @@ var (
 
 // TestClusterKeepsItsPromises injects no faults into the cluster. With -endpoints, they come from outside.
 func TestClusterKeepsItsPromises(t *testing.T) {
+	testtier.RequireIntegration(t)
 	config := Config{
 		Endpoints: strings.Split(*endpoints, ","), Executable: *executablePath, Rate: *callRate,
 		OutputDirectory: cmp.Or(*outputDirectory, t.TempDir()), Seed: cmp.Or(*seedFlag, rand.Uint64N(1<<32)),

@@ -4,10 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // On a file system without locks, or with locks that are local to each host, only the lock file shows a running backup.
 func TestBackupExcludesAnotherWithoutFileLocks(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")

@@ -9,9 +9,11 @@ import (
 
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestBackupUnderWalletLoadRestoresValidLedgers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	source, target, directory := newShell(t), newShell(t), filepath.Join(t.TempDir(), "backup")
 	benchArguments := strings.Fields("bench wallet --wallet-count 5000 --rate 100 --duration")
@@ -46,6 +48,7 @@ func TestBackupUnderWalletLoadRestoresValidLedgers(t *testing.T) {
 }
 
 func TestBackupWaitsForItsSnapshotUntilTheRetryTimeout(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "1", "--no-gateway")

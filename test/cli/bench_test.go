@@ -9,10 +9,12 @@ import (
 	"testing"
 
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 )
 
 func TestBenchInstancesShareAClusterAndDetectAWrongBalance(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	s.startCluster("--meta-count", "1")
@@ -61,6 +63,7 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 }
 
 func TestDemoSurvivesAKilledStoreAndCleansUp(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	s.setVariable("TMPDIR", directory)
@@ -73,6 +76,7 @@ func TestDemoSurvivesAKilledStoreAndCleansUp(t *testing.T) {
 }
 
 func TestInterruptedDemoCleansUp(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	s.setVariable("TMPDIR", directory)

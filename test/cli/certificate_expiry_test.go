@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestNodeWarnsBeforeItsCertificateExpires(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory, httpAddress := newShell(t), t.TempDir(), findFreeAddress(t)
 	s.runCommand("certs", "create", "--certs-directory", directory)

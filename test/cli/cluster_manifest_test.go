@@ -11,9 +11,11 @@ import (
 	"testing"
 
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestKilledFirstStartKeepsItsSettings(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	t.Cleanup(func() { _, _ = localcluster.Stop(directory) })
@@ -38,6 +40,7 @@ func TestKilledFirstStartKeepsItsSettings(t *testing.T) {
 }
 
 func TestRemovedNodeStartsAgainOnAnEmptiedDirectory(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--meta-count", "1", "--store-count", "2", "--replica-count", "1", "--no-gateway")
@@ -60,6 +63,7 @@ func TestRemovedNodeStartsAgainOnAnEmptiedDirectory(t *testing.T) {
 }
 
 func TestRemovedNodeThatWasAddedWithItsCommandStartsAgain(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--meta-count", "1", "--store-count", "2", "--replica-count", "1", "--no-gateway")
@@ -82,6 +86,7 @@ func TestRemovedNodeThatWasAddedWithItsCommandStartsAgain(t *testing.T) {
 }
 
 func TestCertificatesAndManifestAreDurable(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, tracePath := newShell(t), filepath.Join(t.TempDir(), "trace")
 	tracerPath, err := exec.LookPath("strace")

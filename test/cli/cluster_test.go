@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
@@ -27,6 +28,7 @@ func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
 }
 
 func TestClusterStartAndStopFollowTheProcesses(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster()
@@ -89,6 +91,7 @@ func TestClusterStartAndStopFollowTheProcesses(t *testing.T) {
 }
 
 func TestFailedRestartQuotesTheNodeAndKeepsTheData(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "1", "--meta-count", "1")
@@ -106,6 +109,7 @@ func TestFailedRestartQuotesTheNodeAndKeepsTheData(t *testing.T) {
 }
 
 func TestForegroundNodesFormAClusterOnlyAfterInit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	s := newShell(t)
 	metaAddress, storeAddress := findFreeAddress(t), findFreeAddress(t)
 	s.setVariable("PERKV_ENDPOINTS", metaAddress)
@@ -150,6 +154,7 @@ func requireHTTP(t *testing.T, tlsConfig *tls.Config, url string, expectedCode i
 }
 
 func TestTLSGuardsBothPortsOfANode(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, certsDirectory := newShell(t), t.TempDir()
 	s.runCommand("certs", "create", "--certs-directory", certsDirectory)
@@ -181,6 +186,7 @@ func TestTLSGuardsBothPortsOfANode(t *testing.T) {
 }
 
 func TestClusterStartPrintsTheIDsOfTheStatus(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")
@@ -192,6 +198,7 @@ func TestClusterStartPrintsTheIDsOfTheStatus(t *testing.T) {
 }
 
 func TestRestartThatTimesOutLeavesTheNodesForTheRepair(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestDataCommandsReadWhatTheyWrote(t *testing.T) {
@@ -49,6 +50,7 @@ func TestDataCommandsReadWhatTheyWrote(t *testing.T) {
 }
 
 func TestAdministrationCommandsChangeRangesAndNodes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "4", "--meta-count", "1")

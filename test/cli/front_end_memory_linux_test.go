@@ -25,6 +25,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -110,6 +111,7 @@ func checkValue(actual, expected []byte, err error) error {
 }
 
 func TestGatewayStaysWithinMemoryLimit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	s, keys, value := startLargeValueCluster(t)
 	for _, protocol := range []string{"JSON", "gRPC"} {
 		t.Run(protocol, func(t *testing.T) {
@@ -157,6 +159,7 @@ func listGatewayLoads(ctx context.Context, gateway pb.GatewayClient, keys [][]by
 }
 
 func TestTiKVFrontEndStaysWithinMemoryLimit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevel()})
 	s, keys, value := startLargeValueCluster(t)
 	pid, address := s.startFrontEnd("tikv")

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -40,6 +41,7 @@ func checkRoleOnOtherGatewayServers(t *testing.T, cluster *localcluster.Cluster,
 }
 
 func TestClusterStartRunsGatewayButDoesNotDependOnIt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--meta-count", "1", "--store-count", "1")

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func writeFile(t *testing.T, path string, content []byte) string {
@@ -16,6 +18,7 @@ func writeFile(t *testing.T, path string, content []byte) string {
 }
 
 func TestBadInputNamesItsCause(t *testing.T) {
+	testtier.RequireIntegration(t)
 	s, directory := newShell(t), t.TempDir()
 	largeFile := writeFile(t, filepath.Join(directory, "large"), make([]byte, 4<<20+1))
 	oversizedFile := writeFile(t, filepath.Join(directory, "oversized"), make([]byte, 9<<20))
@@ -80,6 +83,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 }
 
 func TestVersionAndHelpSucceed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	s := newShell(t)
 	requireFields(t, decodeJSON[any](t, s.runCommand("version", "--json")), "version", "go_version", "format_versions")
 	if help := s.runCommand(); !strings.Contains(help, "bench wallet") {

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // checkNumbersAreExact fails if value holds a number that a float64, the number type of jq and JavaScript, may round.
@@ -27,6 +29,7 @@ func checkNumbersAreExact(t *testing.T, path string, value any) {
 }
 
 func TestJSONOutputIsExactInFloat64(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	source, target, backupDirectory := newShell(t), newShell(t), filepath.Join(t.TempDir(), "backup")
 	source.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")

@@ -5,9 +5,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestBackupBeforeTheClusterCreationIsRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, earlierTime := newShell(t), time.Now().Add(-time.Minute)
 	s.startCluster("--meta-count", "1", "--no-gateway")
@@ -17,6 +20,7 @@ func TestBackupBeforeTheClusterCreationIsRefused(t *testing.T) {
 }
 
 func TestSafePointGaugeOfANewClusterIsNotZero(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	url := "http://" + newShell(t).startCluster("--meta-count", "1", "--no-gateway").Nodes[0].HTTPAddress + "/metrics"
 	_, metrics, err := fetchURL(nil, url)

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func readFile(t *testing.T, path string) string {
@@ -36,6 +38,7 @@ func (s *shell) runProgram(name string, arguments ...string) string {
 }
 
 func TestReadmeExampleRuns(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	_, program, _ := strings.Cut(readFile(t, "../../examples/go/main.go"), "\n")
 	readme := readFile(t, "../../README.md")
@@ -50,6 +53,7 @@ func TestReadmeExampleRuns(t *testing.T) {
 }
 
 func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	var exposition string
 	for _, node := range newShell(t).startCluster("--store-count", "1", "--meta-count", "1").Nodes {
@@ -73,6 +77,7 @@ func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
 }
 
 func TestSystemdVariablesAreFlags(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	for _, command := range []string{"meta", "store", "gateway"} {
@@ -88,6 +93,7 @@ func TestSystemdVariablesAreFlags(t *testing.T) {
 }
 
 func TestShellsCompleteCommandsFlagsAndValues(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	// Each script prints the candidates for the command line in its first argument. zsh's completion system needs a
 	// terminal, so its script replaces the function that receives the candidates.
@@ -117,6 +123,7 @@ func TestShellsCompleteCommandsFlagsAndValues(t *testing.T) {
 }
 
 func TestDemoKeepsRunningUntilInterrupted(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory := newShell(t), t.TempDir()
 	logPath := filepath.Join(t.TempDir(), "demo.log")

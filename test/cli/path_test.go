@@ -5,9 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestPathFlagsRefuseNonLocalPaths(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 const (
@@ -93,6 +94,7 @@ func (p *server) hasExited() bool {
 func (p *server) causeWarning() { _, _, _ = fetchURL(nil, "http://"+p.address+"/not-the-http-port") }
 
 func TestBlockedLogDelaysNeitherFailoverNorExit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	meta, stores := s.startServers(3)
@@ -134,6 +136,7 @@ func TestBlockedLogDelaysNeitherFailoverNorExit(t *testing.T) {
 }
 
 func TestClosedLogIsCountedAndDoesNotStopNodes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	meta, stores := s.startServers(1)
@@ -179,6 +182,7 @@ func (p *server) requireSpareDescriptors(t *testing.T) {
 }
 
 func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	meta, stores := s.startServers(1)
@@ -201,6 +205,7 @@ func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 }
 
 func TestStoreConnectsWhileClientsAreRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	meta, _ := s.startServers(1)
@@ -223,6 +228,7 @@ func TestStoreConnectsWhileClientsAreRefused(t *testing.T) {
 }
 
 func TestNodeObeysGOMEMLIMIT(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	s.setVariable("GOMEMLIMIT", "128MiB")

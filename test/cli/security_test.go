@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	gatewaypb "github.com/perkv/perkv/proto/gateway"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -127,6 +128,7 @@ func requireMethodsDenied(
 }
 
 func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, certsDirectory, foreignDirectory := newShell(t), t.TempDir(), t.TempDir()
 	s.runCommand("certs", "create", "--directory", certsDirectory)

@@ -13,9 +13,11 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 
 	"github.com/perkv/perkv/internal/security"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestGatewayWritesAlthoughItsDirectoryHasReadOnlyKey(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, certsDirectory := newShell(t), t.TempDir()
 	s.runCommand("certs", "create", "--directory", certsDirectory)
@@ -32,6 +34,7 @@ func TestGatewayWritesAlthoughItsDirectoryHasReadOnlyKey(t *testing.T) {
 
 // The front end is a separate process here, because client-go registers gzip for its whole process.
 func TestTiKVFrontEndAcceptsGzipRequests(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	address := newShell(t).startCluster("--meta-count", "1", "--no-gateway", "--tikv").TiKVEndpoints[0]
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -43,6 +46,7 @@ func TestTiKVFrontEndAcceptsGzipRequests(t *testing.T) {
 }
 
 func TestGatewayServesWithoutTheKeyOfANode(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, certsDirectory, gatewayDirectory := newShell(t), t.TempDir(), t.TempDir()
 	s.runCommand("certs", "create", "--directory", certsDirectory)

@@ -3,9 +3,12 @@ package cli_test
 import (
 	"syscall"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestNodeUnderNohupSurvivesHangup(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, address := newShell(t), findFreeAddress(t)
 	s.setVariable("PERKV_ENDPOINTS", address)

@@ -7,9 +7,11 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestClusterStartRunsTiKVFrontEndOnRequest(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--meta-count", "1")

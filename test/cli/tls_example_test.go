@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func loadTLSConfig(directory string) (*tls.Config, error) {
@@ -31,6 +32,7 @@ func loadTLSConfig(directory string) (*tls.Config, error) {
 }
 
 func TestDocumentedTLSConfigConnects(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, directory, address := newShell(t), t.TempDir(), findFreeAddress(t)
 	s.setVariable("PERKV_CERTS_DIRECTORY", directory)

@@ -6,9 +6,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestUnixTimeIsRefusedAsTimestamp(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
 	s.startCluster("--store-count", "1", "--meta-count", "1", "--no-gateway")
@@ -25,6 +28,7 @@ func TestUnixTimeIsRefusedAsTimestamp(t *testing.T) {
 }
 
 func TestAddressListsMayContainSpaces(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, addresses := newShell(t), []string{findFreeAddress(t), findFreeAddress(t), findFreeAddress(t)}
 	var members []*invocation
@@ -45,6 +49,7 @@ func TestAddressListsMayContainSpaces(t *testing.T) {
 }
 
 func TestMissingValueAndMissingUnitAreRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	s, endpoint := newShell(t), findFreeAddress(t)
 	s.requireFailure("expected a value", "backup", "--endpoints", endpoint, "--output", "--json")

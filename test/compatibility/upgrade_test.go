@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // upgrade is a cluster of the current version on the data directories of a fixture.
@@ -132,6 +133,7 @@ func (u upgrade) overwriteLockedKeys() {
 
 // Each subtest lets another code path be the first to meet the locks.
 func TestReleasedDataDirectoriesKeepRowsAndOutcomes(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, resolveLocks := range map[string]func(upgrade){
 		"scan":   upgrade.checkVersions,
 		"get":    upgrade.readLockedKeys,
@@ -157,6 +159,7 @@ func TestReleasedDataDirectoriesKeepRowsAndOutcomes(t *testing.T) {
 
 // The GC retention counts the cluster's uptime, so the downtime expires nothing.
 func TestReleasedVersionsAreCollectedAfterTheRetention(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runUpgrade(t, 20*365*24*time.Hour, func(u upgrade) {
 		u.checkTokens()
 		u.checkVersions()
@@ -173,6 +176,7 @@ func TestReleasedVersionsAreCollectedAfterTheRetention(t *testing.T) {
 }
 
 func TestReleasedBackupRestoresEveryRow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runFixtures(t, func(t *testing.T, f *fixture) {
 		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup"}
 		requireSuccess(t, f.extractDirectory("backup", options.FS, options.Directory))
@@ -191,6 +195,7 @@ func TestReleasedBackupRestoresEveryRow(t *testing.T) {
 }
 
 func TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runUpgrade(t, time.Hour, func(u upgrade) {
 		status, err := (&admin.Session{Connection: u.Admin}).GetStatus(u.Context)
 		u.Require(err)

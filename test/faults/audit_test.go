@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 	"github.com/perkv/perkv/test/audit"
 )
@@ -25,6 +26,7 @@ var (
 
 // TestAuditFindsNoViolation runs test/audit while nodes fail, ranges change and GC runs.
 func TestAuditFindsNoViolation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	seed := cmp.Or(*seedFlag, rand.Uint64N(1<<32))
 	t.Logf("-seed %d", seed)
 	c := startCluster(t, clusterConfig{

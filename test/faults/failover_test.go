@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -105,6 +106,7 @@ func checkFailover(longestGap time.Duration, result *workload.Result) error {
 
 // TestFaultsAtThePeakDelayNoCall offers the rate of a closed loop, which leaves no capacity for a backlog.
 func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, signal := range map[string]syscall.Signal{"failure": syscall.SIGKILL, "restart": syscall.SIGTERM} {
 		t.Run(name, func(t *testing.T) {
 			const leadDuration = 3 * time.Second
@@ -126,6 +128,7 @@ func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
 }
 
 func TestFailoverServesEveryKeyWithinTwoSeconds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const leadDuration, faultDuration, healedDuration = time.Second, 4 * time.Second, 3 * time.Second
 	for _, kindNames := range [][]string{{"SIGKILL", "SIGSTOP"}, {"isolation"}} {
 		t.Run(strings.Join(kindNames, ","), func(t *testing.T) {
@@ -162,6 +165,7 @@ func TestFailoverServesEveryKeyWithinTwoSeconds(t *testing.T) {
 // TestHotKeyLeaderIsReplacedWithinTwoSeconds relies on the mix's verification, which finds a transfer that was lost or
 // paid twice.
 func TestHotKeyLeaderIsReplacedWithinTwoSeconds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const leadDuration = 3 * time.Second
 	c := startMeasuredCluster(t, clusterConfig{})
 	config := newMeasuredMix(4 * leadDuration)
@@ -189,6 +193,7 @@ func getMedianP99MS(samples []workload.Sample) float64 {
 
 // TestLatencyRecoversWhileReplicasAreRebuilt shortens the repair delay, so that the rebuild starts within the 10 s.
 func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const leadSeconds, recoverySeconds, finalSeconds, repairDelayMS = 15, 10, 15, 5000
 	c := startMeasuredCluster(t, clusterConfig{settings: &pb.ClusterSettings{StoreRepairDelayMs: repairDelayMS}})
 	database := c.newClient()
@@ -219,6 +224,7 @@ func TestLatencyRecoversWhileReplicasAreRebuilt(t *testing.T) {
 
 // TestReturningStoreDelaysNoTransfer measures the seconds in which a store catches up and takes leaders again.
 func TestReturningStoreDelaysNoTransfer(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const leadSeconds, faultSeconds, returnSeconds = 6, 8, 12
 	for _, kind := range faultKinds {
 		if kind.name != "SIGKILL" && kind.name != "SIGSTOP" {
@@ -248,6 +254,7 @@ func TestReturningStoreDelaysNoTransfer(t *testing.T) {
 }
 
 func TestRollingRestartCausesNoClientError(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startMeasuredCluster(t, clusterConfig{})
 	const restartInterval = 2 * time.Second
 	database := c.newClient()
@@ -297,6 +304,7 @@ func formatResult(result *workload.Result) string {
 // TestSteadyLoadCausesNoSpuriousElection runs at 80% of the peak for -duration. A follower campaigns unasked only after
 // it has found its leader's node unreachable or its disk slow, which the logs record.
 func TestSteadyLoadCausesNoSpuriousElection(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
 	config := newMeasuredMix(*faultDuration)

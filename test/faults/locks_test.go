@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -38,6 +39,7 @@ func (c *cluster) measureSettlementTime() time.Duration {
 }
 
 func TestOrphanedLocksBarelyDelayReadsOrTransfers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
 	runPair := func(rate float64, skew string) (results [2]*workload.Result) {
@@ -62,6 +64,7 @@ func TestOrphanedLocksBarelyDelayReadsOrTransfers(t *testing.T) {
 }
 
 func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const transactionCount = 10_000
 	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()
@@ -97,6 +100,7 @@ func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {
 
 // TestTX7FrequentSplitsAndLeaderChangesLoseNoLock keeps a few hundred wallets locked by live and crashed coordinators.
 func TestTX7FrequentSplitsAndLeaderChangesLoseNoLock(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const walletCount, minChangeCount = 300, 5
 	c := startCluster(t, clusterConfig{storeCount: 3, memoryLimit: 512 << 20, maxProcs: 2})
 	stores := c.waitUntilHealthy().Stores

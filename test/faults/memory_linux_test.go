@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // runBesideTransfers calls work on goroutineCount goroutines while the same client makes small transfers. No call may
@@ -62,6 +63,7 @@ func writeValue(ctx context.Context, database *client.Client, key, value []byte)
 }
 
 func TestConcurrentLargeReadsStayWithinTheMemoryLimit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	key, value := []byte("large"), newRandomBytes(kv.MaxValueSize)
 	for name, readValue := range map[string]func(context.Context, *client.Snapshot) ([]byte, error){
 		"GetValue": func(ctx context.Context, snapshot *client.Snapshot) ([]byte, error) {
@@ -100,6 +102,7 @@ func TestConcurrentLargeReadsStayWithinTheMemoryLimit(t *testing.T) {
 }
 
 func TestManyOpenClientsStayWithinTheMemoryLimit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const goroutineCount, clientCount = 8, 4000
 	c := startCluster(t, clusterConfig{storeCount: 3, memoryLimit: 256 << 20, maxProcs: 2})
 	c.runBesideTransfers(c.newClient(), goroutineCount, func(ctx context.Context, _ int) error {
@@ -120,6 +123,7 @@ func TestManyOpenClientsStayWithinTheMemoryLimit(t *testing.T) {
 }
 
 func TestConcurrentLargeWritesStayWithinTheMemoryLimit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	if !*isMeasuring {
 		t.Skip("needs -measure")
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/testutil/knownbug"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -53,6 +54,7 @@ func (c *cluster) runSurge(config workload.Config) (commitCounts []int64) {
 // TestOP5OverloadKeepsThroughputAndRecovers measures the peak in a closed loop. It then offers half of the peak, and
 // for a while two and a half times the peak on top, from clients that time out. Use -server-cpus for a low peak.
 func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const leadSeconds, surgeSeconds, recoverySeconds, finalSeconds = 4, 15, 5, 3
 	c := startMeasuredCluster(t, clusterConfig{})
 	database := c.newClient()

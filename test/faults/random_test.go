@@ -17,6 +17,7 @@ import (
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -40,6 +41,7 @@ const (
 // TestRandomFaultsLoseNoCommit runs rounds of faults on one cluster. After each round it waits for full replication and
 // checks the ledgers, the history and the replicas.
 func TestRandomFaultsLoseNoCommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	seed := cmp.Or(*seedFlag, rand.Uint64N(1<<32))
 	t.Logf("-seed %d", seed)
 	c := startCluster(t, clusterConfig{

@@ -18,6 +18,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 var (
@@ -195,6 +196,7 @@ func checkBalanceSum(t *testing.T, database *client.Client) {
 
 // TestMeasureRate measures each of -runs in turn, then checks the sum of the balances.
 func TestMeasureRate(t *testing.T) {
+	testtier.RequireIntegration(t)
 	if *clusterDirectory == "" {
 		t.Skip("set -cluster-directory to measure a running cluster")
 	}

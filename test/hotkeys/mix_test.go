@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 var (
@@ -166,6 +167,7 @@ func runOnSlowNetwork(t *testing.T, test func(t *testing.T, cluster *testcluster
 }
 
 func TestHotPayerAndHotPayeesAllProgress(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runOnSlowNetwork(t, func(t *testing.T, cluster *testcluster.Cluster, clients []*client.Client) {
 		hotLeaders := map[*testcluster.Node]bool{}
 		for _, walletID := range []int{cashbackID, getMerchantID(0), getMerchantID(1)} {

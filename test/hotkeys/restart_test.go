@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -24,6 +25,7 @@ func restartLeader(t *testing.T, cluster *testcluster.Cluster, walletID int) {
 }
 
 func TestRestartOfHotLeadersFailsNoTransfer(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runOnSlowNetwork(t, func(t *testing.T, cluster *testcluster.Cluster, clients []*client.Client) {
 		var restarts sync.WaitGroup
 		restarts.Go(func() {

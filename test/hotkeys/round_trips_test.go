@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/workload"
 )
@@ -63,6 +64,7 @@ func runMix(t *testing.T, cluster *testcluster.Cluster, skew string, probe func(
 }
 
 func TestReadOfAHotWalletNeedsNoExtraRoundTrip(t *testing.T) {
+	testtier.RequireIntegration(t)
 	readBalance := func(key string) func(context.Context, *client.Snapshot) error {
 		return func(ctx context.Context, snapshot *client.Snapshot) error {
 			_, _, err := snapshot.GetValue(ctx, []byte(key))

@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -20,6 +21,7 @@ var scaleStoreCount = flag.Int("store-count", 0, "stores in TestRequestRateAtSca
 
 // With -v this prints the latencies and frame counts of journal/oracle-confirmation.md.
 func TestAdaptiveConfirmationMatchesTheFasterDesign(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, memberCount := range []int{3, 5} {
 		runCluster(t, testcluster.Config{MetaCount: memberCount}, func(t *testing.T, c *testcluster.Cluster) {
 			callers := connectCallers(t, c, 2)

@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -82,6 +83,7 @@ func TestTS1CallersDiscardTimestampsOfADeposedLeader(t *testing.T) {
 }
 
 func TestTS1OrderSurvivesReplacedAndRolledBackMembers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runForMemberCounts(t, func(t *testing.T, c *testcluster.Cluster) {
 		callers := startCallers(t, c, 4, 2, 20*time.Millisecond)
 		for round := range 4 {
@@ -134,6 +136,7 @@ func TestOnlyTheNamedIncarnationAttests(t *testing.T) {
 }
 
 func TestFailedFollowerDelaysOnlyTheRequestInFlight(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runForMemberCounts(t, func(t *testing.T, c *testcluster.Cluster) {
 		callers := startCallers(t, c, 1, 1, 10*time.Millisecond)
 		_, followers := findMetaMembers(t, c)

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -44,6 +45,7 @@ func TestPacingLimitsTheRateOfASmallCluster(t *testing.T) {
 }
 
 func TestRelaysLimitTheRateAndKeepRealTimeOrder(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runCluster(t, newThrottledConfig(3, 16, maxRequestRate), func(t *testing.T, c *testcluster.Cluster) {
 		lightCaller := startCallers(t, c, 1, 1, 50*time.Millisecond)
 		callers := startCallers(t, c, 24, 1, time.Millisecond)

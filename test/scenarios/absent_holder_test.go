@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -59,6 +60,7 @@ func declareNodeLost(s *scenario.Scenario, nodeID uint32) error {
 }
 
 func TestOldDiskDoesNotVoteWhileTheHolderIsAbsent(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -74,6 +76,7 @@ func TestOldDiskDoesNotVoteWhileTheHolderIsAbsent(t *testing.T) {
 }
 
 func TestOldDiskDoesNotVoteWhileTheHolderRunsOnAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		holder, damaged, lagging := rollBackLastCommit(s, false)
 		restoreDisk := startOnEmptyDisks(s, holder)
@@ -84,6 +87,7 @@ func TestOldDiskDoesNotVoteWhileTheHolderRunsOnAnEmptyDirectory(t *testing.T) {
 }
 
 func TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader := s.FindLeader("a")
@@ -98,6 +102,7 @@ func TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames(t *testing.T
 }
 
 func TestRemovingADownStoreEndsTheWait(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		stores := s.ListStores()
@@ -113,6 +118,7 @@ func TestRemovingADownStoreEndsTheWait(t *testing.T) {
 }
 
 func TestDeclaringAStoreLostEndsTheWait(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		stores := s.ListStores()
@@ -137,6 +143,7 @@ func TestDeclaringAStoreLostEndsTheWait(t *testing.T) {
 }
 
 func TestRestartBesideAnAbsentStoreNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for name, stopStores := range map[string]func(s *scenario.Scenario, absent, restarted *testcluster.Node){
 		"absent store crashes first": func(_ *scenario.Scenario, absent, restarted *testcluster.Node) {
 			absent.Kill()
@@ -190,6 +197,8 @@ func rollBackMetaFollower(s *scenario.Scenario, writeState func()) (*testcluster
 }
 
 func TestOldMetaDiskLosesNoAcknowledgedState(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	allocateRangeID := func(s *scenario.Scenario) uint64 {
 		request, response := &pb.AllocateRangeIdsRequest{Count: 1}, &pb.AllocateRangeIdsResponse{}
 		s.Require(s.Admin.Meta.Call(s.Context, transport.MethodAllocateRangeIDs, request, response))
@@ -243,6 +252,7 @@ func TestOldMetaDiskLosesNoAcknowledgedState(t *testing.T) {
 }
 
 func TestMetaRecoversFromPowerLossWithoutOneMember(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader, err := s.FindMetaLeader(s.Context)
@@ -257,6 +267,7 @@ func TestMetaRecoversFromPowerLossWithoutOneMember(t *testing.T) {
 // TestOldMetaDiskIsDetectedByOtherStores tries to create a hold while most stores are down, and restarts the old disk
 // beside only those stores.
 func TestOldMetaDiskIsDetectedByOtherStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		stores, ts := s.ListStores(), client.Timestamp(s.GetTimestamp())
@@ -278,6 +289,7 @@ func TestOldMetaDiskIsDetectedByOtherStores(t *testing.T) {
 }
 
 func TestMetaOutlivesStoresThatWereRepairedButNotRemoved(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{StoreCount: 7, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 3000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
@@ -297,6 +309,7 @@ func TestMetaOutlivesStoresThatWereRepairedButNotRemoved(t *testing.T) {
 // TestMetaSurvivesTheLossOfUnacknowledgedEntries rolls a follower back by entries that no store has witnessed. The former
 // leader then proves that the follower's disk is old, and has itself applied entries that the new leader lacks.
 func TestMetaSurvivesTheLossOfUnacknowledgedEntries(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader, err := s.FindMetaLeader(s.Context)
@@ -333,6 +346,7 @@ func stopClusterGracefully(s *scenario.Scenario, stores ...*testcluster.Node) {
 }
 
 func TestGracefullyStoppedClusterStartsWithoutOneStore(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader := s.FindLeader("a")
@@ -346,6 +360,7 @@ func TestGracefullyStoppedClusterStartsWithoutOneStore(t *testing.T) {
 // TestGracefulStopOfTheHolderHidesNoOldDisk lets the holder start alone after its graceful stop, and fence the store with
 // the old disk without having heard from it.
 func TestGracefulStopOfTheHolderHidesNoOldDisk(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		holder, damaged, lagging := findReplicaStores(s)
@@ -371,6 +386,7 @@ func TestGracefulStopOfTheHolderHidesNoOldDisk(t *testing.T) {
 }
 
 func TestOldImageOfAGracefulStopDoesNotVote(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		holder, damaged, lagging := findReplicaStores(s)
@@ -392,6 +408,7 @@ func TestOldImageOfAGracefulStopDoesNotVote(t *testing.T) {
 
 // TestRestartedMemberFindsPeersThatOnlyItsLogLists stops the stores, so that the member needs the answers of its peers.
 func TestRestartedMemberFindsPeersThatOnlyItsLogLists(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		originals := s.ListMetaMembers()
 		for range 2 {
@@ -415,6 +432,7 @@ func TestRestartedMemberFindsPeersThatOnlyItsLogLists(t *testing.T) {
 }
 
 func TestRestartedStoresCompareTheirLogsAcrossABrokenLink(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		stores := s.ListStores()

@@ -17,6 +17,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -34,6 +35,8 @@ func runWithLargeZone(t *testing.T, storeCount int, script func(s *scenario.Scen
 }
 
 func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for _, storeCount := range []int{4, 5, 6} {
 		t.Run(fmt.Sprint("store_count=", storeCount), func(t *testing.T) {
 			runWithLargeZone(t, storeCount, func(s *scenario.Scenario, zone []*testcluster.Node) {
@@ -53,6 +56,7 @@ func TestMetaServesAndRestartsAfterTheLossOfAZoneWithMostStores(t *testing.T) {
 }
 
 func TestSoleMetaMemberRestartsBesideOneStore(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		member, stores := s.ListMetaMembers()[0], s.ListStores()
@@ -73,6 +77,7 @@ func TestSoleMetaMemberRestartsBesideOneStore(t *testing.T) {
 }
 
 func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
+	t.Parallel()
 	runWithLargeZone(t, 4, func(s *scenario.Scenario, zone []*testcluster.Node) {
 		members := s.ListMetaMembers()
 		lostID, session := s.FindNodeID(members[0]), &admin.Session{Connection: s.Admin}
@@ -94,6 +99,7 @@ func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
 }
 
 func TestTimestampsContinueWithoutAMemberWhileStoreDisksAreExhausted(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		member := s.ListMetaMembers()[0]
@@ -113,6 +119,7 @@ func TestTimestampsContinueWithoutAMemberWhileStoreDisksAreExhausted(t *testing.
 // TestRestartedMembersHearFromStoresThatTheyCannotCall drops the members' calls, as a change of the stores' addresses would
 // until a leader has registered the new ones.
 func TestRestartedMembersHearFromStoresThatTheyCannotCall(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		lost := s.ListMetaMembers()[0]
@@ -158,6 +165,7 @@ func waitForReportHold(s *scenario.Scenario) {
 
 // TestMetaDiskFromJustBeforeAStoreOutageIsDetected takes the image in the moment in which most stores crash.
 func TestMetaDiskFromJustBeforeAStoreOutageIsDetected(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		stores := s.ListStores()
 		leader, followers := rollBackMetaFollower(s, func() {
@@ -174,6 +182,7 @@ func TestMetaDiskFromJustBeforeAStoreOutageIsDetected(t *testing.T) {
 }
 
 func TestOneStoreIsNoQuorumOfWitnesses(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		member, stores := s.ListMetaMembers()[0], s.ListStores()[:2]
 		storeIDs := []uint32{s.FindNodeID(stores[0]), s.FindNodeID(stores[1])}
@@ -197,6 +206,7 @@ func TestOneStoreIsNoQuorumOfWitnesses(t *testing.T) {
 }
 
 func TestReturningStoresReplaceWitnessesOnlyWithTheirQuorum(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		member, stores, ts := s.ListMetaMembers()[0], s.ListStores(), client.Timestamp(s.GetTimestamp())
 		for _, nodes := range [][]*testcluster.Node{{member, stores[3], stores[4]}, stores[:3]} {
@@ -218,6 +228,7 @@ func TestReturningStoresReplaceWitnessesOnlyWithTheirQuorum(t *testing.T) {
 
 // TestStoreInTheImageOfAMemberIsNoWitness puts one member and one store on each machine, and rolls one machine back.
 func TestStoreInTheImageOfAMemberIsNoWitness(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stores := s.ListStores()
 		leader, followers := rollBackMetaFollower(s, func() {
@@ -236,6 +247,7 @@ func TestStoreInTheImageOfAMemberIsNoWitness(t *testing.T) {
 // TestMetaImageFromAMembersAbsenceNeedsMostStores takes the image while one member is absent and the other has crashed
 // together with one store. The absent member then returns, and acknowledges a hold with the imaged one.
 func TestMetaImageFromAMembersAbsenceNeedsMostStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		members, stores := s.ListMetaMembers(), s.ListStores()
@@ -260,6 +272,7 @@ func TestMetaImageFromAMembersAbsenceNeedsMostStores(t *testing.T) {
 }
 
 func TestGracefullyStoppedClusterStartsWithoutOneMember(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader, err := s.FindMetaLeader(s.Context)
@@ -276,6 +289,7 @@ func TestGracefullyStoppedClusterStartsWithoutOneMember(t *testing.T) {
 }
 
 func TestMemberThatOnlyTheLogListsCanBeDeclaredLost(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		members := s.ListMetaMembers()
 		members[2].WipeDisk()
@@ -301,6 +315,7 @@ func TestMemberThatOnlyTheLogListsCanBeDeclaredLost(t *testing.T) {
 }
 
 func TestSlowWitnessesStopNoRequest(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
@@ -318,6 +333,8 @@ func TestSlowWitnessesStopNoRequest(t *testing.T) {
 }
 
 func TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stores := s.ListStores()
@@ -339,6 +356,7 @@ func TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness(t *testing.T) 
 }
 
 func TestNoMemberResumesBesideAHolderOnAnOldDisk(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		members := s.ListMetaMembers()
@@ -376,6 +394,7 @@ func TestNoMemberResumesBesideAHolderOnAnOldDisk(t *testing.T) {
 }
 
 func TestFenceIsLiftedDespiteSlowWitnesses(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		_, returned, failed := findReplicaStores(s)
 		member := s.ListMetaMembers()[0]

@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -54,6 +55,7 @@ func runMembersWithoutStores(s *scenario.Scenario) {
 }
 
 func TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores(t *testing.T) {
+	t.Parallel()
 	for name, disturbMembers := range map[string]func(*scenario.Scenario){
 		"restart": func(s *scenario.Scenario) {
 			s.RestartNodes(s.ListMetaMembers()...)
@@ -99,6 +101,7 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores(t *testing.T) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampWithoutStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
 		runMembersWithoutStores(s)
@@ -113,6 +116,8 @@ func TestOldDisksOfAllMembersIssueNoTimestampWithoutStores(t *testing.T) {
 // TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers also checks that meta loses no hold instead, and that it recovers
 // if the others get their images again.
 func TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		members := s.ListMetaMembers()
@@ -151,6 +156,7 @@ func runMembersBesideEmptyStores(s *scenario.Scenario) (restoreStoreDisks func()
 }
 
 func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		time.Sleep(time.Second) // Meta records the stores' positions.
@@ -174,6 +180,8 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T)
 }
 
 func TestMetaImagesFromAStartWithoutStoresResume(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")

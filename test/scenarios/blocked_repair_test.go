@@ -30,6 +30,7 @@ func blockDialsFromMeta(s *scenario.Scenario, store *testcluster.Node) {
 }
 
 func TestRangeIsRepairedAlthoughMetaCannotDialItsLeader(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newSingleRangeConfig(3), func(s *scenario.Scenario) {
 		leader := s.FindLeader("a")
 		lost := scenario.ExcludeNodes(s.ListStores(), leader)[0]
@@ -46,6 +47,7 @@ func TestRangeIsRepairedAlthoughMetaCannotDialItsLeader(t *testing.T) {
 }
 
 func TestRangeIsRepairedAlthoughMetaCannotDialTheOnlyTarget(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newSingleRangeConfig(3), func(s *scenario.Scenario) {
 		lost := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
 		lostID := s.FindNodeID(lost)
@@ -58,6 +60,7 @@ func TestRangeIsRepairedAlthoughMetaCannotDialTheOnlyTarget(t *testing.T) {
 }
 
 func TestOnlyTargetWithABrokenLinkToTheLeaderReceivesTheReplica(t *testing.T) {
+	t.Parallel()
 	for name, isDrain := range map[string]bool{"repair": false, "drain": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, newSingleRangeConfig(3), func(s *scenario.Scenario) {
@@ -80,6 +83,7 @@ func TestOnlyTargetWithABrokenLinkToTheLeaderReceivesTheReplica(t *testing.T) {
 
 // Each range has a voter on one successor and needs two more, while each lost id is a voter of some range.
 func TestSuccessorsOfThreeLostDisksDoNotBlockEachOther(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newSingleRangeConfig(5), func(s *scenario.Scenario) {
 		s.SplitRanges("b")
 		s.SetValues("value", "a", "b")
@@ -103,6 +107,7 @@ func TestSuccessorsOfThreeLostDisksDoNotBlockEachOther(t *testing.T) {
 }
 
 func TestOneOfTwoLostVotersIsRepairedIfThereIsOneTarget(t *testing.T) {
+	t.Parallel()
 	for _, wipedIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint("wiped_index=", wipedIndex), func(t *testing.T) {
 			scenario.Run(t, newSingleRangeConfig(5), func(s *scenario.Scenario) {
@@ -119,6 +124,7 @@ func TestOneOfTwoLostVotersIsRepairedIfThereIsOneTarget(t *testing.T) {
 }
 
 func TestDrainContinuesAtOnceAfterARestartOfAllNodes(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newSingleRangeConfig(3), func(s *scenario.Scenario) {
 		drained := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
 		drainedID := s.FindNodeID(drained)

@@ -15,6 +15,7 @@ import (
 // no record and is below the safe point. The transaction may have committed. Only the removal of the lock, which a deposed
 // leader cannot replicate, proves the old value. Virtual time cannot suspend timers, so the test builds that state directly.
 func TestReadPassesNoLockWhosePrimaryIsBelowTheSafePoint(t *testing.T) {
+	t.Parallel()
 	for name, isLeaderTimed := range map[string]bool{"look-up of a new lock": true, "settlement of an overdue lock": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 6}, func(s *scenario.Scenario) {

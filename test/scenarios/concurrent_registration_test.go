@@ -13,6 +13,7 @@ import (
 )
 
 func TestConcurrentRegistrationsOfAReplacedStoreAllSucceed(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "key")
 		store, other := s.ListStores()[0], s.ListStores()[1]

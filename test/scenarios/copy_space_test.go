@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -72,6 +73,8 @@ func waitForReportedSize(s *scenario.Scenario, minTotalSize uint64) {
 }
 
 func TestCopiesLeaveSpaceForWrites(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	writePage := func(s *scenario.Scenario, page int) { s.Require(changePage(s, page, false)) }
 	const pageCount = 360 // They fit on four stores, but not on three.
 	runOnFourSmallDisks(t, smallDiskSize, pageCount, writePage, func(s *scenario.Scenario, keys []string) {
@@ -96,6 +99,8 @@ func TestCopiesLeaveSpaceForWrites(t *testing.T) {
 }
 
 func TestRemovalOfAFullLaggingStoreChecksTheSpace(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	writePage := func(s *scenario.Scenario, page int) { s.Require(changePage(s, page, false)) }
 	const pageCount = 360 // They fit on four stores, but not on three.
 	runOnFourSmallDisks(t, smallDiskSize, pageCount, writePage, func(s *scenario.Scenario, keys []string) {
@@ -116,6 +121,8 @@ func TestRemovalOfAFullLaggingStoreChecksTheSpace(t *testing.T) {
 }
 
 func TestRemovalCountsCompressedSizes(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	writePage := func(s *scenario.Scenario, page int) {
 		for index := range 5 { // Uncompressed, the replicas of one store exceed the disks of the other three.
 			time.Sleep(50 * time.Millisecond)
@@ -131,6 +138,7 @@ func TestRemovalCountsCompressedSizes(t *testing.T) {
 }
 
 func TestStatusExplainsADrainThatZonesBlock(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{MetaCount: 1, StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 3_600_000}}
 	zones := map[string]string{"store0": "a", "store1": "a", "store2": "b", "store3": "b", "store4": "c"}
 	config.ConfigureNode = func(n *testcluster.Node, nodeConfig *node.Config) {
@@ -157,6 +165,7 @@ func TestStatusExplainsADrainThatZonesBlock(t *testing.T) {
 }
 
 func TestMoveIntoTheReserveIsRefused(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1, StoreCount: 4}, func(s *scenario.Scenario) {
 		const pageCount, diskSize = 16, 1200 << 10
 		changePagesUntilDiskFull(s, pageCount, false)
@@ -176,6 +185,7 @@ func TestMoveIntoTheReserveIsRefused(t *testing.T) {
 }
 
 func TestCopiesCountTheDiskSizeOfEachRange(t *testing.T) {
+	t.Parallel()
 	const compressibleKey, randomKey, valueCount, valueSize, pageCount, diskSize = "a", "row", 40, 64 << 10, 32, 2 << 20
 	config := testcluster.Config{MetaCount: 1, StoreCount: 4, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
@@ -210,6 +220,7 @@ func TestCopiesCountTheDiskSizeOfEachRange(t *testing.T) {
 }
 
 func TestRangeThatFitsOnlyCompressedIsCopied(t *testing.T) {
+	t.Parallel()
 	const valueCount, valueSize, diskSize = 40, 64 << 10, 2 << 20
 	for _, operation := range []string{"repair", "drain", "move"} {
 		t.Run(operation, func(t *testing.T) {

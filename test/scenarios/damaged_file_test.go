@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -82,6 +83,8 @@ func requireKeptData(s *scenario.Scenario, damagedDisk, disk *vfs.MemFS) {
 // TestNodeWithAMissingOrTruncatedFileReportsCorruptionOrRecovers uses one store and one meta member, and restarts both.
 // No peer can therefore reveal or repair the damage.
 func TestNodeWithAMissingOrTruncatedFileReportsCorruptionOrRecovers(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	config := testcluster.Config{MetaCount: 1, StoreCount: 1, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
 	keys := []string{"first table", "second table", "log"}
 	disks, damages := map[testcluster.Role]*vfs.MemFS{}, map[testcluster.Role][]fileDamage{}

@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -39,6 +40,7 @@ func setRandomValue(s *scenario.Scenario, key string) []byte {
 
 // The damaged frames hold entries of the first and the last range. The middle range has three intact replicas.
 func TestDamagedLogFramesOnTwoStoresLeaveOtherRangesAvailable(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		values, stores := writeRandomValues(s), s.ListStores()
 		for index, key := range []string{"a2", "c2"} {
@@ -52,6 +54,7 @@ func TestDamagedLogFramesOnTwoStoresLeaveOtherRangesAvailable(t *testing.T) {
 }
 
 func TestReplicasThatEachLostAnotherEntryRestoreTheirLogs(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		values, stores := writeRandomValues(s), s.ListStores()
 		for index, store := range stores {
@@ -65,6 +68,7 @@ func TestReplicasThatEachLostAnotherEntryRestoreTheirLogs(t *testing.T) {
 }
 
 func TestSoleReplicaSurvivesLogDamageBelowItsCheckpoint(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{MetaCount: 1, StoreCount: 1, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
 	for name, damage := range map[string]fileDamage{"missing": {isRemoval: true}, "no_header": {}, "truncated": {keptSize: 50_000}} {
 		t.Run(name, func(t *testing.T) {
@@ -87,6 +91,7 @@ func TestSoleReplicaSurvivesLogDamageBelowItsCheckpoint(t *testing.T) {
 
 // The leader reads the damaged entry for the lagging store. Its vote would elect that store, which lacks the commit.
 func TestRunningStoreThatLosesAnEntryDoesNotVoteForAShorterLog(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		damaged, holder, lagging := findReplicaStores(s)
@@ -118,6 +123,8 @@ func TestRunningStoreThatLosesAnEntryDoesNotVoteForAShorterLog(t *testing.T) {
 
 // The commit of "a" is intact only in the salvaged log, directly after the lost entry, which both peers have.
 func TestSalvagedLogReportsTheCommitThatOnlyItHolds(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for _, engineFile := range []string{"none", ".sst", "MANIFEST"} {
 		t.Run("missing_engine_file="+engineFile, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
@@ -155,6 +162,7 @@ func TestSalvagedLogReportsTheCommitThatOnlyItHolds(t *testing.T) {
 
 // Neither running store knows whether the lost entry is committed, and both are needed for a quorum.
 func TestLostEntryIsFetchedFromBeyondAPeersCommitIndex(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		damaged, holder, absent := findReplicaStores(s)
@@ -194,6 +202,7 @@ func loseUncommittedEntry(s *scenario.Scenario) (damaged, first, second *testclu
 
 // Restarted peers wait for a log that is ahead of theirs, but this one cannot be elected.
 func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.RestartNodes(loseUncommittedEntry(s))
 		s.Require(checkKeyIsReadable(s, "a", "old"))
@@ -203,6 +212,8 @@ func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
 
 // The running stores cannot tell this state from one in which the lost store had committed the entry.
 func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		damaged, intact, lost := loseUncommittedEntry(s)
@@ -259,6 +270,7 @@ func loseCommitRecord(s *scenario.Scenario, isLeaderDamaged, isCommitted bool) {
 
 // One store has a disk fault, so the range must serve.
 func TestLostUncommittedRecordBesideAPowerLossBlocksNoElection(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
@@ -272,6 +284,7 @@ func TestLostUncommittedRecordBesideAPowerLossBlocksNoElection(t *testing.T) {
 
 // Both holders have a disk fault. No node can distinguish the result from that of the previous test.
 func TestCommitThatBothHoldersLostIsReported(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
 			var violation error
@@ -289,6 +302,7 @@ func TestCommitThatBothHoldersLostIsReported(t *testing.T) {
 
 // Both holders lose the commit. The leader's log records it, so only the operator can give it up.
 func TestDeclaringADamagedStoreLostGivesUpItsLostCommit(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		damaged, rolledBack, lagging := findReplicaStores(s)
@@ -314,6 +328,8 @@ func TestDeclaringADamagedStoreLostGivesUpItsLostCommit(t *testing.T) {
 }
 
 func TestStoresWithoutALogRetireOnlyOnceTheirRangesHaveAQuorum(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for name, damage := range map[string]fileDamage{"missing": {isRemoval: true}, "truncated": {keptSize: 50_000}} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
@@ -338,6 +354,7 @@ func TestStoresWithoutALogRetireOnlyOnceTheirRangesHaveAQuorum(t *testing.T) {
 }
 
 func TestDamagedLogFramesOnEveryMetaMemberLoseNoHold(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		members := s.ListMetaMembers()

@@ -53,6 +53,7 @@ func quarantineBesideALaggingStore(s *scenario.Scenario, advanceLog func()) (sto
 
 // TestQuarantinedReplicaWithTheLongestLogIsElected covers an intact replica that lags by ordinary entries.
 func TestQuarantinedReplicaIsElectedDespiteALaggingPeer(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		defer quarantineBesideALaggingStore(s, func() {
 			for _, key := range []string{"b", "c"} {
@@ -67,6 +68,7 @@ func TestQuarantinedReplicaIsElectedDespiteALaggingPeer(t *testing.T) {
 
 // No disk has the write of "b" any more, so an election could only lose it.
 func TestRangeStaysUnavailableIfOnlyAQuarantinedTableHadACommit(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		defer quarantineBesideALaggingStore(s, func() {
 			s.SetValues("new", "b")

@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -77,6 +78,7 @@ func damageFiles(s *scenario.Scenario, n *testcluster.Node, pathPart string, dam
 }
 
 func TestBitFlipsInTwoRangesOnTwoStoresRetireNoNodeID(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		values := writeRandomValues(s)
 		stores := s.ListStores()
@@ -93,6 +95,7 @@ func TestBitFlipsInTwoRangesOnTwoStoresRetireNoNodeID(t *testing.T) {
 }
 
 func TestFullDiskReleasesTheDataOfARetiredID(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		damaged := s.ListStores()[0]
@@ -110,6 +113,7 @@ func TestFullDiskReleasesTheDataOfARetiredID(t *testing.T) {
 }
 
 func TestRebuildThatReadsADamagedBlockLosesNoRange(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		values, stores := writeRandomValues(s), s.ListStores()
 		flipBitInValue(s, stores[0], values["a2"])
@@ -123,6 +127,7 @@ func TestRebuildThatReadsADamagedBlockLosesNoRange(t *testing.T) {
 }
 
 func TestQuarantinedReplicaThatWasReplacedIsRemoved(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		damaged := s.ListReplicaStores("a")[0]
@@ -138,6 +143,7 @@ func TestQuarantinedReplicaThatWasReplacedIsRemoved(t *testing.T) {
 
 // The other stores restart too, so they query the log position of the damaged one.
 func TestStoreWithoutAManifestRetiresOnlyOnceItsRangesHaveAQuorum(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		writeRandomValues(s)
 		stores, retirement := s.ListStores(), "rejoining under a new node id"
@@ -156,6 +162,8 @@ func TestStoreWithoutAManifestRetiresOnlyOnceItsRangesHaveAQuorum(t *testing.T) 
 
 // The successor at the address applies checks as a learner, while the lost store is still a voter.
 func TestCheckFailsAReplicaWhoseAddressAnotherStoreHasTaken(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader := s.FindLeader("a")
@@ -200,6 +208,7 @@ func commitOnLeaderAndOneFollower(s *scenario.Scenario, isRolledBack bool) (hold
 }
 
 func TestQuarantinedReplicaWithTheLongestLogIsElected(t *testing.T) {
+	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_rolled_back=", isRolledBack), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -219,6 +228,7 @@ func TestQuarantinedReplicaWithTheLongestLogIsElected(t *testing.T) {
 }
 
 func TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds(t *testing.T) {
+	t.Parallel()
 	for _, isDeclaredLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_declared_lost=", isDeclaredLost), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -244,6 +254,7 @@ func TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds(t *testing.T)
 const methodGetRaftEntries = transport.FirstRaftMethod + 6
 
 func TestStoreWithAMissingTableSendsTheCommitThatOnlyItsLogHolds(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		holder, follower, lagging := commitOnLeaderAndOneFollower(s, true)
 		damageFiles(s, holder, ".sst", fileDamage{isRemoval: true})
@@ -255,6 +266,7 @@ func TestStoreWithAMissingTableSendsTheCommitThatOnlyItsLogHolds(t *testing.T) {
 
 // The uncommitted entries exceed one message.
 func TestUncommittedEntriesOfAStoreWithoutAManifestBlockNoElection(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		damaged, first, second := findReplicaStores(s)

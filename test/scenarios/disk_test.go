@@ -64,6 +64,7 @@ func checkRange(s *scenario.Scenario) *pb.CheckRangeResponse {
 }
 
 func TestST1CheckReportsAnAlteredOrAbsentReplica(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		follower := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
@@ -82,6 +83,7 @@ func TestST1CheckReportsAnAlteredOrAbsentReplica(t *testing.T) {
 }
 
 func TestST3FailedLogSyncStopsOnlyThatStore(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader := s.FindLeader("a")
@@ -93,6 +95,7 @@ func TestST3FailedLogSyncStopsOnlyThatStore(t *testing.T) {
 }
 
 func TestST5aOneFullDiskDoesNotStopWrites(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("b", "c")
 		leader := s.FindLeader("a")
@@ -108,6 +111,7 @@ func TestST5aOneFullDiskDoesNotStopWrites(t *testing.T) {
 }
 
 func TestST5bFullDisksRefuseNewWritesAndRecoverUnaided(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newGCConfig(), func(s *scenario.Scenario) {
 		s.SplitRanges("m")
 		s.SetValues("old", "a", "b", "c", "z")
@@ -154,6 +158,7 @@ func commitOnTwoStores(s *scenario.Scenario, holder, lagging *testcluster.Node) 
 // TestStoreWithALostDiskNeitherVotesNorLosesACommit makes the damaged store and one other the only holders of a commit,
 // and stops that other. A vote of the damaged store would elect the third, which lacks the commit.
 func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
+	t.Parallel()
 	for _, damage := range []string{"empty", "old", "corrupt", "without_log"} {
 		t.Run(damage, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -200,6 +205,7 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 }
 
 func TestCopiedDataDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, role := range []testcluster.Role{testcluster.RoleStore, testcluster.RoleMeta} {
 		t.Run(string(role), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -225,6 +231,7 @@ func TestCopiedDataDirectoryIsRefused(t *testing.T) {
 }
 
 func TestDataDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
 	var foreignStore *testcluster.Node
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("foreign", "a")
@@ -246,6 +253,7 @@ func TestDataDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 // TestFullDisksAcceptConcurrentDeleteBatches sends enough batches at once that they share home keys, whose lock records
 // a full store refuses.
 func TestFullDisksAcceptConcurrentDeleteBatches(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		var keys []string
 		for index := range 64 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // exhaustTwoFollowers calls prepare, makes one disk critical, and calls writeRows, which that store misses. It then fills a
@@ -32,6 +33,8 @@ func exhaustTwoFollowers(t *testing.T, prepare, writeRows func(*scenario.Scenari
 
 // The backlog of each range is a small append, but together they exceed the available space.
 func TestBacklogsLeaveAnExhaustedFollowerSpaceForGC(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	keys, value := strings.Split("abcdefghijklmnopqrstuvwx", ""), make([]byte, 40<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	exhaustTwoFollowers(t, func(s *scenario.Scenario) { s.SplitRanges(keys...) }, func(s *scenario.Scenario) {
@@ -43,6 +46,8 @@ func TestBacklogsLeaveAnExhaustedFollowerSpaceForGC(t *testing.T) {
 
 // The critical store misses the splits, and a full disk takes no new replica.
 func TestDeletesStopIfOnlyAnExhaustedFollowerCanAppend(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	exhaustTwoFollowers(t, func(*scenario.Scenario) {}, func(s *scenario.Scenario) {
 		changePagesUntilDiskFull(s, 2*writtenPageCount, false)
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -46,6 +47,8 @@ func findMetaRoles(s *scenario.Scenario) (leader *testcluster.Node, followers []
 }
 
 func TestRecoveryFromFailedMountsKeepsEveryQuorum(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for _, failedCount := range []int{2, 3} {
 		t.Run(fmt.Sprint("failed_count=", failedCount), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 6}, func(s *scenario.Scenario) {
@@ -72,6 +75,7 @@ func TestRecoveryFromFailedMountsKeepsEveryQuorum(t *testing.T) {
 }
 
 func TestStatusNamesTheReplacedStoreThatARangeNeeds(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		nodeID := s.FindNodeID(s.ListStores()[0])
@@ -81,6 +85,7 @@ func TestStatusNamesTheReplacedStoreThatARangeNeeds(t *testing.T) {
 }
 
 func TestMetaMembersReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
+	t.Parallel()
 	for name, emptyCount := range map[string]int{"one empty and one down": 1, "two empty": 2} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -105,6 +110,7 @@ func TestMetaMembersReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 // TestReturnUnderARemovedIDLeavesTheSuccessorReinstatable switches two stores at once from the directories of their
 // successors, which hold the only copies of a write, back to their own.
 func TestReturnUnderARemovedIDLeavesTheSuccessorReinstatable(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		stores := s.ListStores()

@@ -9,11 +9,14 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
 // A leader commits without its own sync, so the only holders of a commit can be two followers.
 func TestCommitOfTwoFollowersSurvivesTheOldDiskOfOne(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for _, variant := range []string{"plain", "followers fenced each other", "holder restarted"} {
 		t.Run(variant, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -53,6 +56,7 @@ func TestCommitOfTwoFollowersSurvivesTheOldDiskOfOne(t *testing.T) {
 }
 
 func TestCrashJustBeforeAGracefulStopNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderCrashed := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_leader_crashed=", isLeaderCrashed), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -77,6 +81,7 @@ func TestCrashJustBeforeAGracefulStopNeedsNoOperator(t *testing.T) {
 }
 
 func TestAbsentStoreWithoutReplicasSuspendsNoVoterAfterAMove(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		voters := s.ListReplicaStores("a")
@@ -95,6 +100,7 @@ func TestAbsentStoreWithoutReplicasSuspendsNoVoterAfterAMove(t *testing.T) {
 }
 
 func TestStoreWithoutMetaLiftsItsFence(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		failed, returned, disconnected := findReplicaStores(s)
@@ -113,6 +119,7 @@ func TestStoreWithoutMetaLiftsItsFence(t *testing.T) {
 }
 
 func TestRemovingAReplacedStoreEndsTheWait(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		stores := s.ListStores()
@@ -126,6 +133,7 @@ func TestRemovingAReplacedStoreEndsTheWait(t *testing.T) {
 }
 
 func TestFencedEndsStayFloorsAfterASecondRestart(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader, absent, returned := findReplicaStores(s)

@@ -9,10 +9,13 @@ import (
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // The scenario's cluster is the foreign one: two of the three addresses belong to a cluster that is down.
 func TestEmptyMetaMemberWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	config := testcluster.Config{ConfigureNode: func(n *testcluster.Node, nodeConfig *node.Config) {
 		if n.Name == "meta3" {
 			nodeConfig.JoinAddresses = []string{nodeConfig.JoinAddresses[0], "own1:7400", "own2:7400"}

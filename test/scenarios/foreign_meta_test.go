@@ -46,6 +46,7 @@ func startWithoutPeers(s *scenario.Scenario, foreign *testcluster.Node) *testclu
 }
 
 func TestMetaDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		member := s.ListMetaMembers()[0]
 		member.RestoreDisk(foreign.CopyDisk())
@@ -59,6 +60,7 @@ func TestMetaDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 }
 
 func TestClientsIgnoreOneEndpointOfAnotherCluster(t *testing.T) {
+	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		member := startWithoutPeers(s, foreign)
 		defer member.Kill()
@@ -73,6 +75,7 @@ func TestClientsIgnoreOneEndpointOfAnotherCluster(t *testing.T) {
 }
 
 func TestEvenlyDividedEndpointsSelectNoCluster(t *testing.T) {
+	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		defer startWithoutPeers(s, foreign).Kill()
 		stopped := s.ListMetaMembers()[1]
@@ -86,6 +89,7 @@ func TestEvenlyDividedEndpointsSelectNoCluster(t *testing.T) {
 }
 
 func TestRestartedStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
+	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		defer startWithoutPeers(s, foreign).Kill()
 		store, ownMembers := s.ListStores()[0], s.ListMetaMembers()[1:]
@@ -97,6 +101,7 @@ func TestRestartedStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
 }
 
 func TestEmptyStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
+	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		member := startWithoutPeers(s, foreign)
 		added, err := s.AddNode(testcluster.RoleStore)
@@ -118,6 +123,7 @@ func TestEmptyStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
 }
 
 func TestEmptyStoreJoinsThroughTheLastOriginalMember(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		for _, original := range s.ListMetaMembers()[1:] {
 			_, err := s.AddNode(testcluster.RoleMeta)
@@ -135,6 +141,7 @@ func TestEmptyStoreJoinsThroughTheLastOriginalMember(t *testing.T) {
 }
 
 func TestNewMetaMemberJoinsTheClusterOfMostPeers(t *testing.T) {
+	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		defer startWithoutPeers(s, foreign).Kill()
 		added, err := s.AddNode(testcluster.RoleMeta)
@@ -156,6 +163,7 @@ func connectWithOnlyFirstEndpoint(s *scenario.Scenario, endpoints ...string) *cl
 }
 
 func TestClientStopsOnceItsOtherEndpointsNameAnotherCluster(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		var otherIDs [2]atomic.Uint64
 		endpoints := []string{s.Endpoints[0]}

@@ -26,6 +26,7 @@ func listMetaLeaderTerms(s *scenario.Scenario) (terms []string) {
 
 // The member helps to elect a leader beside one absent member, and returns on an image from before that beside the other.
 func TestSecondRollbackOfAMetaMemberElectsNoSecondLeaderInATerm(t *testing.T) {
+	t.Parallel()
 	for _, hasWitnessedPosition := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_witnessed_position=", hasWitnessedPosition), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) { rollBackMemberTwice(s, hasWitnessedPosition) })

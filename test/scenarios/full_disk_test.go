@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 const (
@@ -102,6 +103,8 @@ func checkStoresRecover(s *scenario.Scenario) error {
 
 // The leaders move to the larger disk, so only the followers are full. The final checks require that no disk is full.
 func TestFullFollowersStopWritesAndDeletesFreeTheirSpace(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, 2 * smallDiskSize}, func(s *scenario.Scenario) {
 		pageCount := 0
 		for refusalCount := 0; refusalCount < 60; refusalCount++ { // The first refusal precedes the truncation of the logs.
@@ -128,6 +131,8 @@ func TestFullFollowersStopWritesAndDeletesFreeTheirSpace(t *testing.T) {
 }
 
 func TestOneFullFollowerKeepsItsReserveAndCatchesUp(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		const pageCount = smallDiskSize / (pageRowCount * rowSize)
 		if writtenCount := changePagesUntilDiskFull(s, pageCount, false); writtenCount != pageCount {
@@ -139,6 +144,8 @@ func TestOneFullFollowerKeepsItsReserveAndCatchesUp(t *testing.T) {
 }
 
 func TestOneFullFollowerFreesItsSpaceAfterDeletes(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		pageCount := changePagesUntilDiskFull(s, smallDiskSize/(pageRowCount*rowSize), false)
 		deletePages(s, pageCount)
@@ -148,6 +155,7 @@ func TestOneFullFollowerFreesItsSpaceAfterDeletes(t *testing.T) {
 
 // File creation fails although bytes are available, as without inodes or above a quota.
 func TestDiskThatRefusesFilesCountsAsFull(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader := s.FindLeader("a")
@@ -162,6 +170,7 @@ func TestDiskThatRefusesFilesCountsAsFull(t *testing.T) {
 }
 
 func TestNodesWaitForDiskSpaceInsteadOfExiting(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues(strings.Repeat("old", 1000), "a")
 		nodes := []*testcluster.Node{s.ListStores()[0], s.ListMetaMembers()[0]}
@@ -178,6 +187,8 @@ func TestNodesWaitForDiskSpaceInsteadOfExiting(t *testing.T) {
 }
 
 func TestConcurrentLargeWritesLeaveRoomForDeletes(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		const keyCount = 128
 		getKey := func(index int) string { return fmt.Sprintf("%c%d", 'a'+index%6, index) }

@@ -10,9 +10,12 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestMetaServesAndReportsWithoutFreeDiskSpace(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	useSmallSegments := func(n *testcluster.Node, config *node.Config) {
 		if strings.HasPrefix(n.Name, "meta") {
 			config.MemoryLimit = 128 << 20

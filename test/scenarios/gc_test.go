@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -29,6 +30,8 @@ func waitForGC(s *scenario.Scenario, ts kv.Timestamp) {
 }
 
 func TestGC1SecondaryIsCommittedBeforeItsPrimaryIsCollected(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	const unavailableRangeCase = "range is unavailable"
 	for name, disturb := range map[string]func(s *scenario.Scenario, commitTS kv.Timestamp){
 		"range splits": func(s *scenario.Scenario, _ kv.Timestamp) {
@@ -100,6 +103,7 @@ func requireBlockedGC(s *scenario.Scenario, commitTS kv.Timestamp) {
 }
 
 func TestGC3aOpenSnapshotStaysCompleteThroughFailovers(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newGCConfig(), func(s *scenario.Scenario) {
 		keys := makeKeys("k", 100)
 		s.SetValues("old", keys...)
@@ -124,6 +128,7 @@ func TestGC3aOpenSnapshotStaysCompleteThroughFailovers(t *testing.T) {
 }
 
 func TestGC3bHoldOfADeadClientIsNamedAndExpires(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newGCConfig(), func(s *scenario.Scenario) {
 		reporter, err := s.NewClient(s.Context, "reporter")
 		s.Require(err)
@@ -140,6 +145,7 @@ func TestGC3bHoldOfADeadClientIsNamedAndExpires(t *testing.T) {
 }
 
 func TestGC3cOvertakenScanFailsInsteadOfOmittingRows(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newGCConfig(), func(s *scenario.Scenario) {
 		s.SplitRanges("m")
 		s.SetValues("old", "a", "z")
@@ -162,6 +168,7 @@ func TestGC3cOvertakenScanFailsInsteadOfOmittingRows(t *testing.T) {
 }
 
 func TestCollectedCommitIsNeverReportedAsAborted(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, newGCConfig(), func(s *scenario.Scenario) {
 		transaction := s.BeginTransaction("a", "first", longTTL).LockKeys("a")
 		commitTS := transaction.RequireCommit()

@@ -8,9 +8,12 @@ import (
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestRestartBesideAStoreThatCrashedWithAHungDiskNeedsNoOperator(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")

@@ -28,6 +28,7 @@ func (f installHookFS) Link(oldName, newName string) error {
 }
 
 func TestLeadershipLeavesADiskThatHangsInASnapshotInstallation(t *testing.T) {
+	t.Parallel()
 	var onInstall atomic.Pointer[func(*testcluster.Node)]
 	config := testcluster.Config{MetaCount: 1, StoreCount: 4, ConfigureNode: func(n *testcluster.Node, nodeConfig *node.Config) {
 		nodeConfig.FS = installHookFS{nodeConfig.FS, func() {

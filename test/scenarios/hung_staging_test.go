@@ -30,6 +30,7 @@ func (fs stagingHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs
 
 // A store without replicas writes nothing else, so only the snapshot reveals that its disk hangs.
 func TestStatusReportsADiskThatHangsWhileItStagesASnapshot(t *testing.T) {
+	t.Parallel()
 	var onStage atomic.Pointer[func()]
 	config := testcluster.Config{MetaCount: 1, StoreCount: 4, ConfigureNode: func(_ *testcluster.Node, nodeConfig *node.Config) {
 		nodeConfig.FS = stagingHookFS{nodeConfig.FS, func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -40,6 +41,7 @@ func writeUntrackedValues(s *scenario.Scenario, value string, keys ...string) {
 }
 
 func TestLostVoterIsRepairedWhileAnotherIsStalled(t *testing.T) {
+	t.Parallel()
 	violation := runWithoutFinalChecks(t, newSingleRangeConfig(5), func(s *scenario.Scenario) error {
 		followers := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
 		stalled, wiped := followers[0], followers[1]
@@ -63,6 +65,7 @@ func TestLostVoterIsRepairedWhileAnotherIsStalled(t *testing.T) {
 }
 
 func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
+	t.Parallel()
 	const maxPayloadSize = 1400
 	config := testcluster.Config{MetaCount: 1, StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}
 	violation := runWithoutFinalChecks(t, config, func(s *scenario.Scenario) error {
@@ -104,6 +107,8 @@ func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
 
 // The store has no voter that a leader could report, and it has the lowest score, so every repair prefers it.
 func TestRepairsLeaveAnEmptyStoreThatLosesLargeFrames(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	const valueSize, repairDelay = 1 << 20, 10 * time.Second
 	config := testcluster.Config{MetaCount: 1, StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: uint64(repairDelay.Milliseconds())}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {

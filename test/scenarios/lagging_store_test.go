@@ -8,11 +8,14 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // An operator may stop the next store once status lists no problem, so every store must then have the earlier commits.
 func TestStatusReportsAStoreThatIsFarBehindWithoutARestart(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for _, fault := range []string{"pause", "partition", "slow_link"} {
 		t.Run(fault, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

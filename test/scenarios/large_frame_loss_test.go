@@ -16,6 +16,7 @@ import (
 )
 
 func TestLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
+	t.Parallel()
 	for name, isOutbound := range map[string]bool{"from_the_leader": true, "to_the_followers": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -41,6 +42,7 @@ func TestLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
 }
 
 func TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader, err := s.FindMetaLeader(s.Context)
 		s.Require(err)
@@ -69,6 +71,7 @@ func TestMetaLeaderWhoseEntriesReachNoFollowerStepsDown(t *testing.T) {
 
 // The entries of an idle meta group are small, so it keeps committing.
 func TestMetaLeadershipLeavesAMemberThatLosesLargeFrames(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader, err := s.FindMetaLeader(s.Context)
 		s.Require(err)
@@ -85,6 +88,7 @@ func TestMetaLeadershipLeavesAMemberThatLosesLargeFrames(t *testing.T) {
 }
 
 func TestMetaMemberThatTakesNoEntriesIsReported(t *testing.T) {
+	t.Parallel()
 	for name, losesLargeFrames := range map[string]bool{"large_frames": true, "outbound_connections": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -115,6 +119,7 @@ func TestMetaMemberThatTakesNoEntriesIsReported(t *testing.T) {
 
 // On TCP, each such frame blocks the connection for the frames of every group.
 func TestRetransmissionsToAStuckFollowerPause(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		follower := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
 		var lastDropTime atomic.Pointer[time.Time]
@@ -138,6 +143,7 @@ func TestRetransmissionsToAStuckFollowerPause(t *testing.T) {
 }
 
 func TestFormerStuckLeadersSucceedALeaderWithoutMeta(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stuckLeaders := map[*testcluster.Node]bool{}
 		for len(stuckLeaders) < len(s.ListStores()) {
@@ -160,6 +166,7 @@ func TestFormerStuckLeadersSucceedALeaderWithoutMeta(t *testing.T) {
 }
 
 func TestFullFollowerGetsEntriesOnceTheQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
 	// The delays cover one period of the retransmissions to a stuck follower.
 	for _, delay := range []time.Duration{7 * time.Second, 9 * time.Second} {
 		for _, isKilled := range []bool{true, false} {

@@ -27,6 +27,7 @@ func (n *singleListenNetwork) Listen(address string) (net.Listener, error) {
 }
 
 func TestStoreThatCannotListenAgainExitsWithTheCause(t *testing.T) {
+	t.Parallel()
 	wrapNetwork := func(_ *testcluster.Node, config *node.Config) {
 		config.Network = &singleListenNetwork{Network: config.Network}
 	}

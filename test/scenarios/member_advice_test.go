@@ -12,6 +12,7 @@ import (
 
 // A member that returns on the directory of its replaced id gets no answer to its position queries while its peers wait.
 func TestWaitingMembersAdviseToDeclareOnlyAnAbsentMemberLost(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		member, store := s.ListMetaMembers()[0], s.ListStores()[0]

@@ -36,6 +36,7 @@ func waitForMembers(s *scenario.Scenario, memberCount int) {
 }
 
 func TestLostStoresAreReplicatedAgainOneAfterAnother(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 5000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
@@ -52,6 +53,7 @@ func TestLostStoresAreReplicatedAgainOneAfterAnother(t *testing.T) {
 }
 
 func TestStoreThatReturnsAfterTheRepairKeepsNoStaleReplica(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{StoreCount: 4, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 5000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
@@ -73,6 +75,7 @@ func TestStoreThatReturnsAfterTheRepairKeepsNoStaleReplica(t *testing.T) {
 }
 
 func TestRemovedStoreIsDrainedAndStaysOut(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
 		removed := s.FindLeader("a")
@@ -86,6 +89,7 @@ func TestRemovedStoreIsDrainedAndStaysOut(t *testing.T) {
 }
 
 func TestDeadStoreCanBeRemovedBeforeTheRepairDelay(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
 		dead := s.FindLeader("a")
@@ -95,6 +99,7 @@ func TestDeadStoreCanBeRemovedBeforeTheRepairDelay(t *testing.T) {
 }
 
 func TestEveryMetaMemberCanMoveToANewAddress(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
 		originals := s.ListMetaMembers()
@@ -117,6 +122,7 @@ func TestEveryMetaMemberCanMoveToANewAddress(t *testing.T) {
 }
 
 func TestEveryNodeCanLoseItsDiskInTurn(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
 		for _, n := range s.ListNodes() {
@@ -133,6 +139,7 @@ func TestEveryNodeCanLoseItsDiskInTurn(t *testing.T) {
 }
 
 func TestNewClusterSurvivesTheLossOfItsFirstLeader(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader := s.FindLeader("a")
@@ -146,6 +153,7 @@ func TestNewClusterSurvivesTheLossOfItsFirstLeader(t *testing.T) {
 }
 
 func TestStoreThatMissedTheFirstRangeIsToldAgain(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		follower := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
 		for replicaCount, isRangeExpected := range []bool{true, false} {
@@ -162,6 +170,7 @@ func TestStoreThatMissedTheFirstRangeIsToldAgain(t *testing.T) {
 }
 
 func TestMoveToAnExistingVoterRemovesNoReplica(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		followers := scenario.ExcludeNodes(s.ListReplicaStores("a"), s.FindLeader("a"))
 		err := s.MoveReplica(s.Context, []byte("a"), s.FindNodeID(followers[0]), s.FindNodeID(followers[1]))

@@ -8,10 +8,12 @@ import (
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func TestMetaRemovalBesideAFaultyDiskIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*testcluster.Node){
 		"hung": (*testcluster.Node).HangSyncs,
 		"full": func(n *testcluster.Node) { n.SetDiskFull(true) },
@@ -33,6 +35,7 @@ func TestMetaRemovalBesideAFaultyDiskIsRefused(t *testing.T) {
 
 // The disk hangs after RemoveNode has checked the members, so only the membership change itself can notice.
 func TestAcceptedMetaRemovalWaitsForAHungDisk(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		_, followers := findMetaRoles(s)
 		nodeID := s.FindNodeID(followers[1])
@@ -46,6 +49,7 @@ func TestAcceptedMetaRemovalWaitsForAHungDisk(t *testing.T) {
 }
 
 func TestInterruptedMetaRemovalBlocksNoOtherChange(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		draining := s.ListMetaMembers()[0] // It has the lowest id.
 		s.Require(draining.Stop())
@@ -84,6 +88,7 @@ func replaceMetaMembers(s *scenario.Scenario, members ...*testcluster.Node) {
 }
 
 func TestIdleClientFollowsTheReplacementOfEveryMetaMember(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		replaceMetaMembers(s, s.ListMetaMembers()...)
 		s.Require(s.WriteValues(s.WithTimeout(30*time.Second), "new", "a"))
@@ -91,6 +96,7 @@ func TestIdleClientFollowsTheReplacementOfEveryMetaMember(t *testing.T) {
 }
 
 func TestStoresFollowALeaderCrashAfterTheReplacementOfBothFollowers(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader, followers := findMetaRoles(s)
 		for _, follower := range followers {
@@ -104,6 +110,8 @@ func TestStoresFollowALeaderCrashAfterTheReplacementOfBothFollowers(t *testing.T
 }
 
 func TestStoreStartsWithAnOutdatedJoinList(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for name, hasOldDisk := range map[string]bool{"old disk": true, "removed member answers": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

@@ -15,6 +15,7 @@ import (
 
 // The stall outlasts a store's attempt to commit a batch, so the store abandons that commit.
 func TestBatchesResumeAfterAMetaLeaderCrashThatFollowsAStall(t *testing.T) {
+	t.Parallel()
 	const stallDuration, recoveryTimeout = 1500 * time.Millisecond, 2 * time.Second
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader, err := s.FindMetaLeader(s.Context)

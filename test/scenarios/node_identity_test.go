@@ -14,6 +14,7 @@ import (
 )
 
 func TestCopyOfAMetaDirectoryNeverReplacesItsOriginal(t *testing.T) {
+	t.Parallel()
 	for name, isCorrupt := range map[string]bool{"old": false, "corrupt": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -47,6 +48,7 @@ func registerEmptyStore(s *scenario.Scenario, n *testcluster.Node) error {
 
 // A store sends no heartbeats while it replays its log or waits for its peers.
 func TestRunningStoreWithoutHeartbeatsIsNotDisplaced(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		store := s.ListStores()[0]
 		nodeID := s.FindNodeID(store)
@@ -65,6 +67,7 @@ func TestRunningStoreWithoutHeartbeatsIsNotDisplaced(t *testing.T) {
 }
 
 func TestStoreThatWasReplacedDuringAPartitionResumesItsID(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
 		store := s.ListStores()[0]
 		nodeID := s.FindNodeID(store)
@@ -79,6 +82,7 @@ func TestStoreThatWasReplacedDuringAPartitionResumesItsID(t *testing.T) {
 }
 
 func TestStoreThatMissedItsRemovalDoesNotRejoin(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		removed := s.FindLeader("a")
 		s.Require(removed.Stop())
@@ -93,6 +97,7 @@ func TestStoreThatMissedItsRemovalDoesNotRejoin(t *testing.T) {
 }
 
 func TestRemovedReplacedStoreDoesNotRejoin(t *testing.T) {
+	t.Parallel()
 	for name, returnsEarly := range map[string]bool{"during the removal": true, "after the removal": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
@@ -126,6 +131,7 @@ func TestRemovedReplacedStoreDoesNotRejoin(t *testing.T) {
 }
 
 func TestDiskFaultDoesNotCancelTheRemovalOfAStore(t *testing.T) {
+	t.Parallel()
 	for name, hasOldDisk := range map[string]bool{"old disk": true, "failed mount": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
@@ -154,6 +160,7 @@ func TestDiskFaultDoesNotCancelTheRemovalOfAStore(t *testing.T) {
 }
 
 func TestDrainingStoreServesAfterARestart(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{StoreCount: 2, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
@@ -168,6 +175,7 @@ func TestDrainingStoreServesAfterARestart(t *testing.T) {
 
 // The machine of a lost store returns with its old --advertise address, which now leads to its successor's machine.
 func TestStoreThatAnswersAtItsAddressRegainsIt(t *testing.T) {
+	t.Parallel()
 	for name, isRemoved := range map[string]bool{"replaced": false, "removed": true} {
 		t.Run(name, func(t *testing.T) {
 			config := testcluster.Config{ConfigureNode: func(n *testcluster.Node, config *node.Config) {

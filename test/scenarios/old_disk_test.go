@@ -9,12 +9,14 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // TestUndetectedOldDiskElectsNoReplicaThatLacksACommit rolls a disk back by less than one report, and restarts the only
 // other holder of the lost writes, which thereby forgets that disk's position. That holder must win every election.
 func TestUndetectedOldDiskElectsNoReplicaThatLacksACommit(t *testing.T) {
+	t.Parallel()
 	for laggingIndex := range 3 {
 		t.Run(fmt.Sprint(laggingIndex), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -39,6 +41,7 @@ func TestUndetectedOldDiskElectsNoReplicaThatLacksACommit(t *testing.T) {
 // TestOldDiskOfAStoreWithoutMetaIsDetected rolls back a store that has acknowledged writes while it could not report
 // its position. The only other holder of the writes is down when it returns.
 func TestOldDiskOfAStoreWithoutMetaIsDetected(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		holder := s.FindLeader("a")
@@ -64,6 +67,8 @@ func TestOldDiskOfAStoreWithoutMetaIsDetected(t *testing.T) {
 // TestDamagedEngineMetadataLosesNothing damages the files by which Pebble finds its tables. Pebble takes a damaged
 // MANIFEST record for the end of that file, so the engine can open at an earlier state without an error.
 func TestDamagedEngineMetadataLosesNothing(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for seed, pathPart := range []string{"MANIFEST", "MANIFEST", "MANIFEST", "MANIFEST", "MANIFEST", "OPTIONS"} {
 		t.Run(fmt.Sprint(pathPart, seed), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

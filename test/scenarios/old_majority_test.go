@@ -24,6 +24,7 @@ func copyDisks(nodes ...*testcluster.Node) (restoreDisks func()) {
 }
 
 func TestOldMetaDisksResumeAndVoteOnlyForTheCompleteLog(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		members := s.ListMetaMembers()
 		restoreDisks := copyDisks(members[1:]...)
@@ -43,6 +44,7 @@ func TestOldMetaDisksResumeAndVoteOnlyForTheCompleteLog(t *testing.T) {
 }
 
 func TestOldMetaDisksDoNotResumeBesideALaggingMember(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		members := s.ListMetaMembers()
 		restoreOldDisks := copyDisks(members[1:]...)
@@ -61,6 +63,7 @@ func TestOldMetaDisksDoNotResumeBesideALaggingMember(t *testing.T) {
 
 // TestOldDisksOfTwoStoresWaitForANewestDisk shows why the third store cannot take over: it may lack a commit.
 func TestOldDisksOfTwoStoresWaitForANewestDisk(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		stores := s.ListStores()
@@ -81,6 +84,7 @@ func TestOldDisksOfTwoStoresWaitForANewestDisk(t *testing.T) {
 // TestOldMetaDisksResumeBesideAHolderThatStartedBeforeTheStores keeps one store down, so the holder needs to know that the others
 // have registered since they first answered it.
 func TestOldMetaDisksResumeBesideAHolderThatStartedBeforeTheStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		store := s.ListStores()[0]

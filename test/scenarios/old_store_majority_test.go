@@ -13,12 +13,14 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // The old disks lack writes and splits. One graceful stop suffices.
 func TestRangeSurvivesOldDisksOnTwoStores(t *testing.T) {
+	t.Parallel()
 	for _, stoppedCount := range []int{2, 1} {
 		t.Run(fmt.Sprint("stopped_count=", stoppedCount), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
@@ -44,6 +46,7 @@ func TestRangeSurvivesOldDisksOnTwoStores(t *testing.T) {
 
 // Only the newest disks of the stopped stores have the commit.
 func TestOldDisksOnTwoStoresElectNoReplicaThatLacksACommit(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader, follower, lagging := findReplicaStores(s)
@@ -64,6 +67,7 @@ func TestOldDisksOnTwoStoresElectNoReplicaThatLacksACommit(t *testing.T) {
 
 // The store resumes beside the other holder of a commit, which fails before it has sent that commit to anyone.
 func TestResumedStoreDoesNotVoteForAShorterLog(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		holder, rolledBack, lagging := findReplicaStores(s)
@@ -91,6 +95,8 @@ func TestResumedStoreDoesNotVoteForAShorterLog(t *testing.T) {
 
 // No node can tell this state from one in which the two stores committed without the third just before they crashed.
 func TestRangeSurvivesOldDisksOnTwoCrashedStores(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
@@ -113,6 +119,7 @@ func TestRangeSurvivesOldDisksOnTwoCrashedStores(t *testing.T) {
 
 // Meta has recorded the damaged frames, so logs that end before them would count as old.
 func TestRangeSurvivesDamagedLastFramesOnTwoCrashedStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		time.Sleep(2 * time.Second)
@@ -151,6 +158,7 @@ func damageLastFrame(s *scenario.Scenario, n *testcluster.Node) {
 
 // While the two stores are stopped, the repair replaces their replicas in the ranges that have a quorum.
 func TestRangeSurvivesOldDisksOnTwoStoresWhoseOtherRangesWereRepaired(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 5000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		keys := strings.Split("a b c d e f g h i j", " ")
@@ -170,6 +178,7 @@ func TestRangeSurvivesOldDisksOnTwoStoresWhoseOtherRangesWereRepaired(t *testing
 
 // A resumed old disk would make the newest one, which has the only intact copy of the commit, count as old.
 func TestOldDiskDoesNotResumeBesideAStoreThatHasLostTheEntryToo(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		damaged, rolledBack, lagging := findReplicaStores(s)
@@ -192,6 +201,7 @@ func TestOldDiskDoesNotResumeBesideAStoreThatHasLostTheEntryToo(t *testing.T) {
 
 // The store that was down during the move reports the former membership, of which a majority runs.
 func TestRangeSurvivesOldDisksOnTwoStoresBesideARemovedReplica(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		time.Sleep(10 * time.Second) // Balancing ends.

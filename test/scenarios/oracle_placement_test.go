@@ -18,6 +18,7 @@ func findMetaLeader(s *scenario.Scenario) *testcluster.Node {
 }
 
 func TestMetaLeadershipLeavesAMemberThatServesTheStoresBadly(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(s *scenario.Scenario, leader, store string){
 		"partition": func(s *scenario.Scenario, leader, store string) {
 			s.Network.PartitionHosts([]string{leader}, []string{store})
@@ -47,6 +48,7 @@ func TestMetaLeadershipLeavesAMemberThatServesTheStoresBadly(t *testing.T) {
 }
 
 func TestStoreOutageMovesNoMetaLeader(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		time.Sleep(5 * time.Second)
 		electionCount := s.SumMetric("perkv_raft_elections_total", s.ListMetaMembers()...)
@@ -63,6 +65,7 @@ func TestStoreOutageMovesNoMetaLeader(t *testing.T) {
 }
 
 func TestStoreThatIsCutOffFromOnlyTheMetaLeaderCommits(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		s.Network.PartitionHosts([]string{findMetaLeader(s).Name}, []string{s.FindLeader("a").Name})

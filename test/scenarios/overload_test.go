@@ -17,6 +17,7 @@ import (
 // TestOP5FullStoreRefusesOnlyNewWork fills a store with prewrites that wait for one lock, up to the number of pending
 // requests that its memory limit allows.
 func TestOP5FullStoreRefusesOnlyNewWork(t *testing.T) {
+	t.Parallel()
 	const pendingLimit, excessCount, waitTime = 4096, 100, 3 * time.Second
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a", "b")

@@ -13,6 +13,7 @@ import (
 
 // The checking store first reaches a voter through a proxy, which then loses that voter too. Both bulk connections stay idle.
 func TestRangeCheckPassesAfterAHealedPartition(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("b")
 		s.SetValues("old", "a", "b")

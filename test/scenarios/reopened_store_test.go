@@ -11,6 +11,7 @@ import (
 
 // The leader reads the damaged block, and reopens, before it has fenced the crashed store.
 func TestStoreThatReopensForADamagedTableWaitsForNoCrashedPeer(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		values := writeRandomValues(s)
 		damaged, crashed, _ := findReplicaStores(s)

@@ -7,9 +7,12 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestStatusNamesTheDiskAfterRepeatedTableRepairs(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		damaged := s.ListStores()[0]
 		for index := range 4 {

@@ -66,6 +66,7 @@ func addUnreachableStore(s *scenario.Scenario, peers []*testcluster.Node) *testc
 }
 
 func TestRepairAvoidsAnUnreachableEmptyStore(t *testing.T) {
+	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		added, lostID := addUnreachableStore(s, stores), s.FindNodeID(stores[0])
 		stores[0].Kill()
@@ -84,6 +85,7 @@ func TestRepairAvoidsAnUnreachableEmptyStore(t *testing.T) {
 }
 
 func TestDrainAvoidsAnUnreachableEmptyStore(t *testing.T) {
+	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		addUnreachableStore(s, stores)
 		drainedID := s.FindNodeID(stores[0])
@@ -95,6 +97,7 @@ func TestDrainAvoidsAnUnreachableEmptyStore(t *testing.T) {
 }
 
 func TestRepairPrefersATargetThatHasNotFailed(t *testing.T) {
+	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{Drop: to == "store4" && len(frame.Payload) > 32<<10} // Every snapshot is larger.
@@ -111,6 +114,7 @@ func TestRepairPrefersATargetThatHasNotFailed(t *testing.T) {
 }
 
 func TestStoreThatFailsProbesDoesNotPermitARemoval(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{Drop: to == "store3" && frame.Method == transport.MethodProbeStore}
@@ -123,6 +127,7 @@ func TestStoreThatFailsProbesDoesNotPermitARemoval(t *testing.T) {
 }
 
 func TestVoterThatReachesOnlyMetaIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		isolated, isolatedID := stores[0], s.FindNodeID(stores[0])
 		s.Network.PartitionHosts([]string{isolated.Name}, listHostNames(stores[1:]))
@@ -139,6 +144,7 @@ func TestVoterThatReachesOnlyMetaIsReportedAndRepaired(t *testing.T) {
 }
 
 func TestBrokenLinkIsReportedAndIsolatesNoStore(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stores := s.ListStores()
 		s.Network.PartitionHosts([]string{stores[0].Name}, []string{stores[1].Name})
@@ -154,6 +160,7 @@ func TestBrokenLinkIsReportedAndIsolatesNoStore(t *testing.T) {
 }
 
 func TestStoreInACrashLoopIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	for name, sendsHeartbeats := range map[string]bool{"before heartbeats": false, "after heartbeats": true} {
 		t.Run(name, func(t *testing.T) {
 			runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
@@ -176,6 +183,7 @@ func TestStoreInACrashLoopIsReportedAndRepaired(t *testing.T) {
 }
 
 func TestDrainingStoreTakesReplicasThatNoOtherCan(t *testing.T) {
+	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		drainingID, lostID := s.FindNodeID(stores[0]), s.FindNodeID(stores[1])
 		stores[1].Kill() // It counts as up for the removal.
@@ -200,6 +208,7 @@ func TestDrainingStoreTakesReplicasThatNoOtherCan(t *testing.T) {
 }
 
 func TestNoReplicaMovesToAStoreWhoseRemovalIsEnding(t *testing.T) {
+	t.Parallel()
 	for _, replicaCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("replica_count=", replicaCount), func(t *testing.T) { testMoveDuringRemoval(t, replicaCount) })
 	}
@@ -231,6 +240,7 @@ func testMoveDuringRemoval(t *testing.T, replicaCount int) {
 }
 
 func TestNoReplicaMovesToAStoreThatMissedItsRemoval(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1, StoreCount: 4}, func(s *scenario.Scenario) {
 		voters := s.ListReplicaStores("a")
 		removed := scenario.ExcludeNodes(s.ListStores(), voters...)[0]
@@ -245,6 +255,7 @@ func TestNoReplicaMovesToAStoreThatMissedItsRemoval(t *testing.T) {
 }
 
 func TestRemovalWaitsForAnEarlierMoveToTheStore(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{MetaCount: 1, StoreCount: 3, Settings: &pb.ClusterSettings{ReplicaCount: 1}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -277,6 +288,7 @@ func TestRemovalWaitsForAnEarlierMoveToTheStore(t *testing.T) {
 }
 
 func TestStoreThatKeepsCrashingAfterLongerRunsIsReported(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
 		crashing, restarted := s.ListStores()[0], s.ListStores()[1]
 		for crashCount := 1; crashCount <= 5; crashCount++ {
@@ -299,6 +311,7 @@ func TestStoreThatKeepsCrashingAfterLongerRunsIsReported(t *testing.T) {
 }
 
 func TestReplacedStoreDoesNotCountAsDown(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
 		replacedID := s.FindNodeID(s.ListStores()[0])
 		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {

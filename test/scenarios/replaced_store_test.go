@@ -15,6 +15,7 @@ import (
 // TestStoresReturnWithTheirDataAfterAStartWithoutIt starts a majority of the stores on empty directories, as after a
 // failed mount or with a wrong --data-directory, and then on their intact directories.
 func TestStoresReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, storeCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(storeCount, " stores"), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -51,6 +52,7 @@ func TestStoresReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 // TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote makes a replaced store and one other the only holders of a commit,
 // and returns the store with a disk that lacks the commit.
 func TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		holder, replaced, lagging := findReplicaStores(s)

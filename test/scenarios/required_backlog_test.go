@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // runWithRequiredBacklog leaves one store 430 KiB, and writes valueCount values of valueSize bytes, which that store misses.
@@ -40,6 +41,7 @@ func runWithRequiredBacklog(t *testing.T, isLeaderKilled bool, valueCount, value
 
 // The backlog fits on the full follower only if it may use the space reserved for GC.
 func TestFullFollowerAcceptsTheBacklogThatItsQuorumNeeds(t *testing.T) {
+	t.Parallel()
 	for name, isLeaderKilled := range map[string]bool{"leader crash": true, "follower crash": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithRequiredBacklog(t, isLeaderKilled, 16, 16<<10, func(s *scenario.Scenario, transaction *scenario.Transaction) {
@@ -54,6 +56,8 @@ func TestFullFollowerAcceptsTheBacklogThatItsQuorumNeeds(t *testing.T) {
 
 // The entry fits into the log, but not into a table beside it.
 func TestFullFollowerAcceptsARequiredEntryThatFitsOnce(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	runWithRequiredBacklog(t, true, 1, 280<<10, func(s *scenario.Scenario, _ *scenario.Transaction) {
 		_, _, violation = s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))
@@ -63,6 +67,7 @@ func TestFullFollowerAcceptsARequiredEntryThatFitsOnce(t *testing.T) {
 
 // The full store misses a write to each range and a split, and the other stores truncate their logs.
 func TestFullFollowerAcceptsTheSnapshotsThatItsQuorumNeeds(t *testing.T) {
+	t.Parallel()
 	runWithRangeSize(t, 8<<20, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		fullStore, keys := s.ListStores()[0], []string{"a", "b", "c"}
 		s.SplitRanges("b", "z")

@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // writtenPageCount pages take about twice the reserve of a small disk.
@@ -70,6 +71,7 @@ func deletePages(s *scenario.Scenario, pageCount int) {
 }
 
 func TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained(t *testing.T) {
+	t.Parallel()
 	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
 		deletePages(s, writtenPageCount)
 		s.Require(checkStoresRecover(s))
@@ -77,6 +79,7 @@ func TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained(t *testing.T) {
 }
 
 func TestDeletesFreeACriticalFollowerThatMissedTheCommit(t *testing.T) {
+	t.Parallel()
 	var transaction *scenario.Transaction
 	keys, value := strings.Split("abcdefgh", ""), make([]byte, 256<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
@@ -96,6 +99,7 @@ func TestDeletesFreeACriticalFollowerThatMissedTheCommit(t *testing.T) {
 }
 
 func TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed(t *testing.T) {
+	t.Parallel()
 	const valueCount, valueSize = 32, 64 << 10
 	runWithCriticalFollower(t, func(s *scenario.Scenario) {
 		for index := range valueCount {
@@ -112,6 +116,7 @@ func TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed(t *testing.T) {
 }
 
 func TestDeletesFreeAFullStoreWithAQuarantinedReplica(t *testing.T) {
+	t.Parallel()
 	runWithRangeSize(t, smallDiskSize, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		writePages(s)
 		damaged, row := s.ListStores()[0], make([]byte, rowSize)
@@ -131,6 +136,7 @@ func TestDeletesFreeAFullStoreWithAQuarantinedReplica(t *testing.T) {
 }
 
 func TestCriticalFollowerTakesOnlySnapshotsThatFreeSpace(t *testing.T) {
+	t.Parallel()
 	runWithCriticalFollower(t, func(s *scenario.Scenario) {
 		changePagesUntilDiskFull(s, 3, false)
 	}, func(s *scenario.Scenario) {
@@ -159,6 +165,7 @@ func (f blockedCompactionFS) Create(name string, category vfs.DiskWriteCategory)
 
 // On a full disk, a compaction may fit only after every range has deleted its garbage.
 func TestBlockedCompactionDoesNotStopGC(t *testing.T) {
+	t.Parallel()
 	var released chan struct{}
 	config := newGCConfig()
 	config.MetaCount, config.ConfigureNode = 1, func(n *testcluster.Node, nodeConfig *node.Config) {
@@ -187,6 +194,8 @@ func TestBlockedCompactionDoesNotStopGC(t *testing.T) {
 }
 
 func TestPartialDeletesOfALargeRangeFreeACriticalFollower(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
 		deletePages(s, writtenPageCount*3/4)
@@ -209,17 +218,22 @@ func writeWithOneFullAndTwoLowDisks(t *testing.T, rangeSize uint64) (violation e
 }
 
 func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
+	t.Parallel()
 	if err := writeWithOneFullAndTwoLowDisks(t, 512<<10); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestWritesToLargeRangesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	knownbug.ExpectFailure(t, "with ranges above half of the reserve, one full and two low disks stop writes",
 		writeWithOneFullAndTwoLowDisks(t, smallDiskSize/2))
 }
 
 func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		s.Require(s.Client.CreateHold(s.Context, "before the deletes", client.Timestamp(s.GetTimestamp()), time.Hour))
@@ -237,6 +251,7 @@ func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {
 
 // A burst of entries, or a flush that is repeated, can exhaust a disk for a moment.
 func TestDeleteOutlastsATransientExhaustion(t *testing.T) {
+	t.Parallel()
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		setForeignSizes := func(size uint64) {
 			for _, store := range s.ListStores() {

@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -19,6 +20,7 @@ func limitLinksTo(s *scenario.Scenario, store *testcluster.Node, bytesPerSecond 
 }
 
 func TestFollowerCatchesUpOnEntriesThatTakeSecondsToArrive(t *testing.T) {
+	t.Parallel()
 	const entryCount, entrySize, bytesPerSecond = 6, 1 << 20, 256 << 10
 	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -42,6 +44,7 @@ func TestFollowerCatchesUpOnEntriesThatTakeSecondsToArrive(t *testing.T) {
 }
 
 func TestLargeValueCommitsWhenEveryLinkBetweenStoresIsSlow(t *testing.T) {
+	t.Parallel()
 	for valueSize, bytesPerSecond := range map[int]int{1 << 20: 256 << 10, 4 << 20: 2_500_000} {
 		t.Run(fmt.Sprint("value_size=", valueSize), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -57,6 +60,7 @@ func TestLargeValueCommitsWhenEveryLinkBetweenStoresIsSlow(t *testing.T) {
 }
 
 func TestLargeValueCommitsOverASlowLinkWhileAVoterIsDown(t *testing.T) {
+	t.Parallel()
 	const valueSize, bytesPerSecond = 1 << 20, 256 << 10
 	for _, storeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint("store_count=", storeCount), func(t *testing.T) {
@@ -82,6 +86,8 @@ func TestLargeValueCommitsOverASlowLinkWhileAVoterIsDown(t *testing.T) {
 }
 
 func TestReplicasAreCopiedOverASlowLink(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	const bytesPerSecond = 250_000
 	for valueSize, rangeCount := range map[int]int{1 << 20: 6, 4 << 20: 1} {
 		t.Run(fmt.Sprint("value_size=", valueSize), func(t *testing.T) {

@@ -8,10 +8,13 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // No range has enough garbage for a compaction of its own.
 func TestDeletesInManySmallRangesFreeFullDisks(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
 		var keys []string
 		for index := range 24 {

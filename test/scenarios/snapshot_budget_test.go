@@ -9,10 +9,13 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // Each snapshot is smaller than its replica only before compression.
 func TestIncompressibleSnapshotsStayWithinTheBudget(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for rangeCount, valueSize := range map[int]int{1: 320 << 10, 6: 100 << 10} {
 		t.Run(fmt.Sprint("range_count=", rangeCount), func(t *testing.T) {
 			keys := strings.Split("abcdef", "")[:rangeCount]

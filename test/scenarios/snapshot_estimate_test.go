@@ -9,9 +9,12 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestCriticalFollowerTakesASnapshotThatCompressesBetterThanItsReplica(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	const valueCount, valueSize = 32, 64 << 10
 	var violation error
 	runWithCriticalFollower(t, func(s *scenario.Scenario) {

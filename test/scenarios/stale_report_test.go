@@ -15,6 +15,7 @@ import (
 
 // A new meta leader has only the report of a deposed range leader, while the range's stores run on empty directories.
 func TestUnconfirmedRangeReportReleasesNoStore(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		stores := s.ListStores()

@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -45,6 +46,8 @@ func healDisk(n *testcluster.Node) {
 }
 
 func TestOP3aLeadershipLeavesABadDiskAndStaysAway(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for name, breakDisk := range diskFaults {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -68,6 +71,7 @@ func TestOP3aLeadershipLeavesABadDiskAndStaysAway(t *testing.T) {
 }
 
 func TestOP3bCommitLatencyFollowsTheHealthyMajority(t *testing.T) {
+	t.Parallel()
 	for name, breakDisk := range diskFaults {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -82,6 +86,8 @@ func TestOP3bCommitLatencyFollowsTheHealthyMajority(t *testing.T) {
 }
 
 func TestOP4aFaultyLeaderIsReplacedWithinTheFailoverBound(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for name, injectFault := range map[string]func(*scenario.Scenario, *testcluster.Node){
 		"killed":     func(_ *scenario.Scenario, n *testcluster.Node) { n.Kill() },
 		"power loss": func(_ *scenario.Scenario, n *testcluster.Node) { n.CutPower(0) },
@@ -117,6 +123,7 @@ func TestOP4aFaultyLeaderIsReplacedWithinTheFailoverBound(t *testing.T) {
 }
 
 func TestOP4bLostFollowerLinkCausesNoElection(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader, term := s.FindLeader("a"), getTerm(s, "a")
@@ -132,6 +139,7 @@ func TestOP4bLostFollowerLinkCausesNoElection(t *testing.T) {
 }
 
 func TestOP4cLeaderWithoutTheOracleIsBypassed(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader := s.FindLeader("a")
@@ -144,6 +152,7 @@ func TestOP4cLeaderWithoutTheOracleIsBypassed(t *testing.T) {
 }
 
 func TestOP4cClientWithoutAnyReplicaFailsRequestsByTheirDeadline(t *testing.T) {
+	t.Parallel()
 	const timeout = 3 * time.Second
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
@@ -159,6 +168,8 @@ func TestOP4cClientWithoutAnyReplicaFailsRequestsByTheirDeadline(t *testing.T) {
 }
 
 func TestOP6aStoreThatLeadsManyRangesFailsOverWithFewLookups(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	const rangeCount, clientCount = 600, 8
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		keys := makeKeys("k", rangeCount)
@@ -202,6 +213,7 @@ func TestOP6aStoreThatLeadsManyRangesFailsOverWithFewLookups(t *testing.T) {
 }
 
 func TestOP6cCachedRoutesServeOpenSnapshotsWithoutMeta(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("m")
 		s.SetValues("old", "a", "z")
@@ -224,6 +236,7 @@ func TestOP6cCachedRoutesServeOpenSnapshotsWithoutMeta(t *testing.T) {
 }
 
 func TestRollingRestartDelaysNoCommitByAnElection(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("b", "c")
 		var restarts errgroup.Group
@@ -242,6 +255,7 @@ func TestRollingRestartDelaysNoCommitByAnElection(t *testing.T) {
 }
 
 func TestRangeWithoutAMajorityServesNothing(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader, readTS := s.FindLeader("a"), s.GetTimestamp()
@@ -259,6 +273,7 @@ func TestRangeWithoutAMajorityServesNothing(t *testing.T) {
 }
 
 func TestMetaOutageMovesNoRangeLeader(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		loadSpreadKeys(s)
 		time.Sleep(5 * time.Second) // Placement finishes.

@@ -13,6 +13,7 @@ import (
 )
 
 func TestMetaThatCannotCommitIsReported(t *testing.T) {
+	t.Parallel()
 	for _, hungCount := range []int{2, 3} {
 		t.Run(fmt.Sprint("hung_count=", hungCount), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -39,6 +40,7 @@ func TestMetaThatCannotCommitIsReported(t *testing.T) {
 }
 
 func TestStalledStoreIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		stalledID := s.FindNodeID(stores[0])
 		stores[0].HangSyncs()
@@ -55,6 +57,7 @@ func TestStalledStoreIsReportedAndRepaired(t *testing.T) {
 
 // Without a healthy peer, no store reports its disk as slow.
 func TestStatusNamesEveryStalledStore(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		for _, n := range s.ListStores() {
@@ -69,6 +72,7 @@ func TestStatusNamesEveryStalledStore(t *testing.T) {
 }
 
 func TestFollowersThatReceiveNoEntriesAreReported(t *testing.T) {
+	t.Parallel()
 	for _, followerCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("follower_count=", followerCount), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -92,6 +96,7 @@ func TestFollowersThatReceiveNoEntriesAreReported(t *testing.T) {
 }
 
 func TestBrieflyLateMemberBesideDownStoresIsNoMetaOutage(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		leader, err := s.FindMetaLeader(s.Context)

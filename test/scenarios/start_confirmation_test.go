@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -35,6 +36,7 @@ func requireUnconfirmedStart(s *scenario.Scenario) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampBesideEmptyStores(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
 		restoreStoreDisks := runMembersBesideEmptyStores(s)
@@ -79,6 +81,7 @@ func runMembersBesideLaggingStores(s *scenario.Scenario, laggingCount int, write
 
 // The lagging store keeps running, so the old disks must have given it neither a log position nor a safe point beyond the hold.
 func TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore(t *testing.T) {
+	t.Parallel()
 	config := testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 5000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -98,6 +101,8 @@ func TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore(t *testing.T) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	testcluster.RunSimulated(t, testcluster.Config{StoreCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
 		s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
@@ -111,6 +116,7 @@ func TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores(t *tes
 }
 
 func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
 		time.Sleep(time.Second) // Meta records the stores' positions.
@@ -131,6 +137,7 @@ func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
 }
 
 func TestRestartedMetaServesBesideTheQuorumOfOneRange(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		quorum := s.ListReplicaStores("a")[:2]
@@ -144,6 +151,7 @@ func TestRestartedMetaServesBesideTheQuorumOfOneRange(t *testing.T) {
 }
 
 func TestOpenSnapshotOutlivesAWaitOfMetaForTheStores(t *testing.T) {
+	t.Parallel()
 	for name, disturbMembers := range map[string]func(*scenario.Scenario){
 		"unconfirmed start": func(s *scenario.Scenario) { s.RestartNodes(s.ListMetaMembers()...) },
 		"missing witnesses": func(s *scenario.Scenario) { s.ListMetaMembers()[0].Kill() },

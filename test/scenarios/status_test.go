@@ -56,6 +56,7 @@ func waitForUnavailableRanges(s *scenario.Scenario, rangeCount uint32) (status *
 }
 
 func TestUnreportedRangesCountAsUnavailable(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("m")
 		for _, n := range s.ListStores() {
@@ -71,6 +72,7 @@ func TestUnreportedRangesCountAsUnavailable(t *testing.T) {
 }
 
 func TestRangeThatCannotCommitIsUnavailableWhileItsStoresAreUp(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*scenario.Scenario, []*testcluster.Node){
 		"partition": func(s *scenario.Scenario, stores []*testcluster.Node) {
 			s.Network.PartitionHosts(listHostNames(stores), listHostNames(stores))
@@ -101,6 +103,7 @@ func TestRangeThatCannotCommitIsUnavailableWhileItsStoresAreUp(t *testing.T) {
 }
 
 func TestStoresAreUnhealthyWhileAllDisksHang(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader := s.FindLeader("a")
 		for _, n := range s.ListStores() {
@@ -115,6 +118,7 @@ func TestStoresAreUnhealthyWhileAllDisksHang(t *testing.T) {
 }
 
 func TestRemovalOfAMetaMemberSaysWhyItCannotFinish(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader, err := s.FindMetaLeader(s.Context)
 		s.Require(err)
@@ -130,6 +134,7 @@ func TestRemovalOfAMetaMemberSaysWhyItCannotFinish(t *testing.T) {
 
 // The advice must also suit a store that is down.
 func TestBlockedRemovalOfADownStoreSaysNotToStopIt(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		holders := s.ListReplicaStores("a")
 		spare, removedID := scenario.ExcludeNodes(s.ListStores(), holders...)[0], s.FindNodeID(holders[0])
@@ -146,6 +151,7 @@ func TestBlockedRemovalOfADownStoreSaysNotToStopIt(t *testing.T) {
 }
 
 func TestRangeOfAStaleReportIsUnavailable(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stores := s.ListStores()
 		deposed, err := s.AddNode(testcluster.RoleStore)
@@ -167,6 +173,7 @@ func TestRangeOfAStaleReportIsUnavailable(t *testing.T) {
 }
 
 func TestSplitsAndLeaderTransfersCauseNoProblem(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		for index := range 20 {
 			key := fmt.Appendf(nil, "%02d", index)
@@ -184,6 +191,7 @@ func TestSplitsAndLeaderTransfersCauseNoProblem(t *testing.T) {
 }
 
 func TestStatusNamesAStoreThatIsCatchingUp(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		restarted := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))[0]
 		s.Require(restarted.Stop())
@@ -207,6 +215,7 @@ func TestStatusNamesAStoreThatIsCatchingUp(t *testing.T) {
 }
 
 func TestDeadStoresLeadNothingAndGetNoRefusedAdvice(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		for range 200 {
 			s.SetValues("value", "a")
@@ -238,6 +247,7 @@ func TestDeadStoresLeadNothingAndGetNoRefusedAdvice(t *testing.T) {
 }
 
 func TestRangeCheckFailsForADeadStoreWhoseAddressIsTaken(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		leader := s.FindLeader("a")
 		followers := scenario.ExcludeNodes(s.ListStores(), leader)
@@ -263,6 +273,7 @@ func stopAndCopyDisk(n *testcluster.Node) *vfs.MemFS {
 }
 
 func TestRangeCheckStartsBelowASplitAtTheLowestKey(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("\x00")
 		check, err := (&admin.Session{Connection: s.Admin}).CheckRange(s.Context, nil)
@@ -273,6 +284,7 @@ func TestRangeCheckStartsBelowASplitAtTheLowestKey(t *testing.T) {
 }
 
 func TestRequestWithoutAHandlerNamesTheCauses(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		err := s.CallNode(s.Context, s.ListStores()[0], transport.MethodGetStatus, &pb.Empty{}, nil)
 		if s.RequireCode(err, pb.Code_CODE_UNAVAILABLE); !strings.Contains(err.Error(), "not the kind of node") {
@@ -282,6 +294,7 @@ func TestRequestWithoutAHandlerNamesTheCauses(t *testing.T) {
 }
 
 func TestStoresThatCannotReachMetaAreNotTakenForStopped(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		storeCount  int
 		isPartition bool // Meta cannot dial the stores either.
@@ -325,6 +338,7 @@ func TestStoresThatCannotReachMetaAreNotTakenForStopped(t *testing.T) {
 }
 
 func TestStoreThatReachesNoPeerIsUnhealthy(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.Network.PartitionHosts(listHostNames(s.ListStores()), listHostNames(s.ListStores()))
 		time.Sleep(10 * time.Second)
@@ -337,6 +351,7 @@ func TestStoreThatReachesNoPeerIsUnhealthy(t *testing.T) {
 }
 
 func TestStatusListsAStoreAsSoonAsItHasStopped(t *testing.T) {
+	t.Parallel()
 	for name, interruptStore := range map[string]func(*scenario.Scenario, *testcluster.Node){
 		"killed": func(_ *scenario.Scenario, store *testcluster.Node) { store.Kill() },
 		"emptied": func(s *scenario.Scenario, store *testcluster.Node) {

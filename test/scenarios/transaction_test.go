@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -28,6 +29,7 @@ func makeKeys(prefix string, keyCount int) (keys []string) {
 }
 
 func TestTX1DelayedPrimaryPrewriteIsRefusedAfterARestart(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("m")
 		transaction := s.BeginTransaction("a", "late", shortTTL).LockKeys("z")
@@ -44,6 +46,7 @@ func TestTX1DelayedPrimaryPrewriteIsRefusedAfterARestart(t *testing.T) {
 }
 
 func TestTX3LeaderThatDiesBeforeItsCommitReplyLosesNothing(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("m")
 		leader := s.FindLeader("a")
@@ -77,6 +80,8 @@ func moveRange(s *scenario.Scenario, key string) {
 }
 
 func TestTX7LocksFollowTheirKeysThroughSplitMoveAndRestart(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	for _, movedKey := range []string{"a", "z"} {
 		for _, commitStep := range []string{"before the split", "after the move", "never"} {
 			t.Run(fmt.Sprintf("move %s, commit %s", movedKey, commitStep), func(t *testing.T) {
@@ -103,6 +108,7 @@ func TestTX7LocksFollowTheirKeysThroughSplitMoveAndRestart(t *testing.T) {
 }
 
 func TestTX8OrphansCostOneTTLAndFewLookups(t *testing.T) {
+	t.Parallel()
 	const transactionCount, keysPerRange, lockTTL, readerCount = 40, 25, 2 * time.Second, 20
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SplitRanges("b", "c")
@@ -144,6 +150,7 @@ func TestTX8OrphansCostOneTTLAndFewLookups(t *testing.T) {
 }
 
 func TestTS2OrphansExpireWhileTheOracleClockStepsBack(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.BeginTransaction("a", "orphan", shortTTL).LockKeys("a")
 		for _, member := range s.ListMetaMembers() {

@@ -48,6 +48,7 @@ func runForEachLeader(t *testing.T, script func(s *scenario.Scenario, leader *te
 }
 
 func TestRareCallsWithShortDeadlinesLeaveAnUnreachableLeader(t *testing.T) {
+	t.Parallel()
 	const timeout, interval = 200 * time.Millisecond, 7 * time.Second // Below failure detection, and above the redial time.
 	for name, cutLinks := range map[string]func(*simnet.Network, string){
 		"isolated": (*simnet.Network).IsolateHost,
@@ -69,6 +70,7 @@ func TestRareCallsWithShortDeadlinesLeaveAnUnreachableLeader(t *testing.T) {
 }
 
 func TestClientReachesALeaderThroughAFollower(t *testing.T) {
+	t.Parallel()
 	runForEachLeader(t, func(s *scenario.Scenario, leader *testcluster.Node) {
 		s.Network.PartitionHosts([]string{leader.Name}, []string{scenario.ClientHost})
 		s.RequireDuration(scenario.FailoverBound, func() { s.SetValues("new", "a") })
@@ -98,6 +100,7 @@ func TestClientReachesALeaderThroughAFollower(t *testing.T) {
 }
 
 func TestClientChangesItsProxyAfterASecondLinkFails(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		leader := s.FindLeader("a")
@@ -112,6 +115,7 @@ func TestClientChangesItsProxyAfterASecondLinkFails(t *testing.T) {
 }
 
 func TestLostLinkBetweenTwoLeadersStopsNoBatchAndNoReader(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		keys := []string{"a", "b", "c", "d", "e", "f"}
 		s.SplitRanges(keys[1:]...)
@@ -146,6 +150,7 @@ func replaceByTLSServer(s *scenario.Scenario, n *testcluster.Node) (restoreNode 
 }
 
 func TestClientLeavesAFormerLeaderThatDeniesItsHandshake(t *testing.T) {
+	t.Parallel()
 	runForEachLeader(t, func(s *scenario.Scenario, leader *testcluster.Node) {
 		restoreNode := replaceByTLSServer(s, leader)
 		s.RequireDuration(scenario.FailoverBound, func() { s.SetValues("new", "a") })
@@ -154,6 +159,7 @@ func TestClientLeavesAFormerLeaderThatDeniesItsHandshake(t *testing.T) {
 }
 
 func TestHandshakeThatEveryReplicaDeniesFailsTheCall(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		for _, store := range s.ListStores() {
@@ -167,6 +173,7 @@ func TestHandshakeThatEveryReplicaDeniesFailsTheCall(t *testing.T) {
 
 // The client and the batch's coordinator both need the silent store, and must detect that at the same time.
 func TestBatchWaitsOnceForASilentLeaderOfBothRanges(t *testing.T) {
+	t.Parallel()
 	const maxLatency = 1200 * time.Millisecond // An election, and less than a second failure detection.
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		keys := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i"}

@@ -15,6 +15,7 @@ import (
 )
 
 func TestUnreadableDirectoryRetiresNoNode(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"log", "engine"} {
 		t.Run(name, func(t *testing.T) {
 			var isUnreadable atomic.Bool

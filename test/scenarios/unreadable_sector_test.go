@@ -51,6 +51,7 @@ func (b badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func TestUnreadableSectorsOnTwoStoresCostNoRange(t *testing.T) {
+	t.Parallel()
 	for _, extension := range []string{".sst", ".wal"} {
 		t.Run(extension, func(t *testing.T) {
 			var markers sync.Map

@@ -10,6 +10,7 @@ import (
 )
 
 func TestNoTimestampIsAheadOfTheClockAfterAMetaLeaderChange(t *testing.T) {
+	t.Parallel()
 	for name, stopNode := range map[string]func(*scenario.Scenario, *testcluster.Node){
 		"crash":    func(_ *scenario.Scenario, n *testcluster.Node) { n.Kill() },
 		"handover": func(s *scenario.Scenario, n *testcluster.Node) { s.Require(n.Stop()) },

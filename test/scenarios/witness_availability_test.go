@@ -12,12 +12,14 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // TestWitnessOnAnOldDiskRegistersUnderANewID rolls back one of the last two witnesses while a meta member is down.
 func TestWitnessOnAnOldDiskRegistersUnderANewID(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		member, stores := s.ListMetaMembers()[0], s.ListStores()
@@ -36,6 +38,7 @@ func TestWitnessOnAnOldDiskRegistersUnderANewID(t *testing.T) {
 }
 
 func TestStoreOutageThatOverlapsTheLossOfAMachineStopsNoTimestamps(t *testing.T) {
+	t.Parallel()
 	for _, outageDuration := range []time.Duration{2 * time.Second, 70 * time.Second} {
 		t.Run(fmt.Sprint("outage_duration=", outageDuration), func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -56,6 +59,7 @@ func TestStoreOutageThatOverlapsTheLossOfAMachineStopsNoTimestamps(t *testing.T)
 
 // TestStoreThatReturnsAfterTheLossOfAMachineIsAWitness also restarts the meta leader while the store is down.
 func TestStoreThatReturnsAfterTheLossOfAMachineIsAWitness(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		stores := s.ListStores()
@@ -76,6 +80,7 @@ func TestStoreThatReturnsAfterTheLossOfAMachineIsAWitness(t *testing.T) {
 }
 
 func TestWitnessThatIsCutOffFromMetaIsCalledThroughAnother(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		members, stores := s.ListMetaMembers(), s.ListStores()
@@ -91,6 +96,8 @@ func TestWitnessThatIsCutOffFromMetaIsCalledThroughAnother(t *testing.T) {
 }
 
 func TestMachineOutageThatOverlapsTheLossOfAnotherStopsNoTimestamps(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
@@ -114,6 +121,7 @@ func TestMachineOutageThatOverlapsTheLossOfAnotherStopsNoTimestamps(t *testing.T
 
 // TestHungWitnessDelaysNoQuorumOfTheOthers fails the calls to one witness for a second, while those to another never end.
 func TestHungWitnessDelaysNoQuorumOfTheOthers(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		member, stores := s.ListMetaMembers()[0], s.ListStores()
@@ -132,6 +140,7 @@ func TestHungWitnessDelaysNoQuorumOfTheOthers(t *testing.T) {
 
 // TestStoreReturnsWhileWitnessRoundsExceedTheCallTimeout delays each round by as much as two syncs of 1.2 s would.
 func TestStoreReturnsWhileWitnessRoundsExceedTheCallTimeout(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		_, returned, failed := findReplicaStores(s)
 		member := s.ListMetaMembers()[0]
@@ -155,6 +164,7 @@ func TestStoreReturnsWhileWitnessRoundsExceedTheCallTimeout(t *testing.T) {
 }
 
 func TestMemberRestartsBesideAQuorumOfWitnessesThatCanWrite(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		members, hungNames := s.ListMetaMembers(), listHostNames(s.ListStores()[:2])
@@ -170,6 +180,7 @@ func TestMemberRestartsBesideAQuorumOfWitnessesThatCanWrite(t *testing.T) {
 }
 
 func TestStoreReturnsAfterTheStaggeredLossOfAMachine(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		stores := s.ListStores()
@@ -188,6 +199,7 @@ func TestStoreReturnsAfterTheStaggeredLossOfAMachine(t *testing.T) {
 }
 
 func TestStoreThatIsCutOffFromMetaStaysAWitness(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		members, stores := s.ListMetaMembers(), s.ListStores()
@@ -203,6 +215,8 @@ func TestStoreThatIsCutOffFromMetaStaysAWitness(t *testing.T) {
 }
 
 func TestMetaRecoversFromPowerLossWithoutAMemberAndADownStore(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
 	var violation error
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
@@ -222,6 +236,7 @@ func TestMetaRecoversFromPowerLossWithoutAMemberAndADownStore(t *testing.T) {
 }
 
 func TestMachineRestartsBesideAStoreThatIsCutOffFromMeta(t *testing.T) {
+	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
 		members, stores := s.ListMetaMembers(), s.ListStores()

@@ -24,11 +24,13 @@ import (
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/security"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/tikvcompat"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func TestBothClientsShareDataAndCommitTimestamps(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	for _, mode := range []string{"2pc", "async", "1pc"} {
@@ -60,6 +62,7 @@ func TestBothClientsShareDataAndCommitTimestamps(t *testing.T) {
 }
 
 func TestLargeTransactionScansAndDeleteRange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	keys, value := make([]string, 3000), strings.Repeat("v", 100) // The client sends about 20 prewrites and 2 commits.
@@ -101,6 +104,7 @@ func TestLargeTransactionScansAndDeleteRange(t *testing.T) {
 }
 
 func TestConflictsAndLimitsHaveTypedErrors(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	loser, locker := f.beginTransaction("loser", "a", "z"), f.beginTransaction("locker", "b")
@@ -141,6 +145,7 @@ func TestConflictsAndLimitsHaveTypedErrors(t *testing.T) {
 }
 
 func TestClientCannotMoveOrReadBelowSafePoint(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	first := f.beginTransaction("1", "a")
@@ -163,6 +168,7 @@ func TestClientCannotMoveOrReadBelowSafePoint(t *testing.T) {
 }
 
 func TestCertificateRolesAreEnforced(t *testing.T) {
+	testtier.RequireIntegration(t)
 	f, directory, foreignDirectory := newClusterFixture(t, testcluster.Config{}), t.TempDir(), t.TempDir()
 	f.requireSuccess(errors.Join(security.CreateCertificates(directory), security.CreateCertificates(foreignDirectory)))
 	serverTLS, err := security.LoadServerConfig(directory)
@@ -219,6 +225,7 @@ func TestCertificateRolesAreEnforced(t *testing.T) {
 }
 
 func TestEmptyValueIsNotReportedAsAbsent(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	_, err := f.native.ExecuteBatch(f.ctx, client.SetValue([]byte("empty"), nil), client.SetValue([]byte("a"), []byte("1")))

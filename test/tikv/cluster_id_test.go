@@ -11,9 +11,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestRequestsOfAnotherClusterAreRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	f.requireSuccess(f.setValues("1", "b"))

@@ -16,10 +16,12 @@ import (
 
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
 
 func TestCallsOnAnUnavailableRangeFail(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newClusterFixture(t, testcluster.Config{})
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: 500 * time.Millisecond})
@@ -41,6 +43,7 @@ func (f *fixture) requireUnlocked(key string) {
 }
 
 func TestFailedOnePhaseCommitLeavesNoLock(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	f.prewriteKeys(longLockTTLMS, "1", "z") // The request waits for this lock, and locks its other key meanwhile.
@@ -53,6 +56,7 @@ func TestFailedOnePhaseCommitLeavesNoLock(t *testing.T) {
 }
 
 func TestRollbackWithInvalidKeyLeavesNoLock(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	f.requireSuccess(f.prewriteKeys(longLockTTLMS, "1", "a").rollBackKeys("", "a", strings.Repeat("k", 5000)))
@@ -60,6 +64,7 @@ func TestRollbackWithInvalidKeyLeavesNoLock(t *testing.T) {
 }
 
 func TestUnaryCallsAreRefusedInTheirResponse(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	store, fragment := f.connectStore(), "perkv does not support"
@@ -76,6 +81,7 @@ func TestUnaryCallsAreRefusedInTheirResponse(t *testing.T) {
 }
 
 func TestTransactionAboveKeyLimitIsRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	response, err := f.connectStore().KvPrewrite(f.ctx, &kvrpcpb.PrewriteRequest{
@@ -86,6 +92,7 @@ func TestTransactionAboveKeyLimitIsRefused(t *testing.T) {
 }
 
 func TestCommandsForUnavailableRangeDoNotBlockTheirStream(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const blockedCount = 4500
 	f := newClusterFixture(t, testcluster.Config{})
@@ -110,6 +117,7 @@ func TestCommandsForUnavailableRangeDoNotBlockTheirStream(t *testing.T) {
 }
 
 func TestLockResponsesDescribeTheLock(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	m := f.prewriteKeys(longLockTTLMS, "1", "a")
@@ -133,6 +141,7 @@ func TestLockResponsesDescribeTheLock(t *testing.T) {
 }
 
 func TestCommitSucceedsAlthoughEachAttemptFollowsAReader(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const maxAttemptCount, networkDelay = 20, 100 * time.Millisecond
 	f := newFixture(t, testcluster.Config{}, "m")
@@ -160,6 +169,7 @@ func TestCommitSucceedsAlthoughEachAttemptFollowsAReader(t *testing.T) {
 }
 
 func TestGetOfTheNewestValueDoesNotPushACommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	f.requireSuccess(f.beginTransaction("old", "a", "z").Commit(f.ctx))
@@ -179,6 +189,7 @@ func TestGetOfTheNewestValueDoesNotPushACommit(t *testing.T) {
 }
 
 func TestFewCommandsWaitForAFailingRange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newClusterFixture(t, testcluster.Config{})
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: time.Hour})
@@ -202,6 +213,7 @@ func TestFewCommandsWaitForAFailingRange(t *testing.T) {
 }
 
 func TestTransactionBeyondTheLockMemoryFailsAndBlocksNoSmallWrite(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	setMemoryLimit := func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 64 << 20 }
 	f := newFixture(t, testcluster.Config{ConfigureNode: setMemoryLimit})
@@ -223,6 +235,7 @@ func TestTransactionBeyondTheLockMemoryFailsAndBlocksNoSmallWrite(t *testing.T) 
 }
 
 func TestTimestampZeroIsRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	_, err := f.tikv.GetSnapshot(0).Get(f.ctx, []byte("a"))
@@ -233,6 +246,7 @@ func TestTimestampZeroIsRefused(t *testing.T) {
 }
 
 func TestSafePointIsAnsweredWithoutMeta(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newClusterFixture(t, testcluster.Config{})
 	f.startFrontEnd(tikvcompat.Config{})

@@ -17,6 +17,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // maxRefusalCount is the number of successive refusals of a span after which a DeleteRange may keep newer rows.
@@ -49,6 +50,7 @@ func (f *fixture) setValues(value string, keys ...string) error {
 }
 
 func TestDelayedDeleteRangeKeepsLaterRows(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	recorder := &deleteRangeRecorder{Client: f.tikv.GetTiKVClient()}
@@ -64,6 +66,7 @@ func TestDelayedDeleteRangeKeepsLaterRows(t *testing.T) {
 }
 
 func TestDeleteRangeWithCachedEpochSucceedsOnlyAfterReload(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	store, driver := f.connectStore(), pdpb.NewPDClient(f.connectFrontEnd())
@@ -97,6 +100,7 @@ func TestDeleteRangeWithCachedEpochSucceedsOnlyAfterReload(t *testing.T) {
 }
 
 func TestDeleteRangeFinishesDuringSteadyWrites(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	ctx, cancel := context.WithCancel(f.ctx)
@@ -128,6 +132,7 @@ func TestDeleteRangeFinishesDuringSteadyWrites(t *testing.T) {
 
 // Nothing in such a request shows that it was sent after the row was written.
 func TestDeleteRangeWithoutEpochDeletesNothing(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	f.requireSuccess(f.setValues("new", "a"))
@@ -163,6 +168,7 @@ func deleteAfterAbandonedCall(t *testing.T, refusalCount int) (violation error) 
 }
 
 func TestDeleteRangeWithTheEpochOfAnAbandonedCallDeletesEveryRow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, refusalCount := range []int{1, maxRefusalCount - 1} {
 		if violation := deleteAfterAbandonedCall(t, refusalCount); violation != nil {
@@ -172,6 +178,7 @@ func TestDeleteRangeWithTheEpochOfAnAbandonedCallDeletesEveryRow(t *testing.T) {
 }
 
 func TestDeleteRangeWithTheEpochOfAStarvedCallDeletesEveryRow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	knownbug.ExpectFailure(t, "a DeleteRange with a cached epoch is taken for the last retry of an abandoned call",
 		deleteAfterAbandonedCall(t, maxRefusalCount))

@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/history/driver"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
 
@@ -238,6 +239,7 @@ func (o uncancelledOracle) GetTimestamp(ctx context.Context, option *oracle.Opti
 }
 
 func TestTransfersKeepEveryPromiseUnderFaults(t *testing.T) {
+	testtier.RequireIntegration(t)
 	var output bytes.Buffer
 	w := &transferWorkload{fixture: newFixture(t, testcluster.Config{}), recorder: history.NewRecorder(&output, "test")}
 	w.tikv.SetOracle(uncancelledOracle{w.tikv.GetOracle()})

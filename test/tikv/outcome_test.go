@@ -12,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // docs/tikv.md quotes commitTransaction and resolveOutcome. transferWorkload runs them under faults.
@@ -46,6 +47,7 @@ func resolveOutcome(ctx context.Context, tikv *txnkv.Client, startTS uint64, pri
 }
 
 func TestOutcomeIsResolvedIfLowestWrittenKeyIsNotPrimary(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	// The client sends only a check for a deleted key with the first flag, and nothing for one with the second.

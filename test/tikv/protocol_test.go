@@ -23,6 +23,7 @@ import (
 
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
 
@@ -80,6 +81,7 @@ func (m *manualTransaction) rollBackKeys(keys ...string) error {
 }
 
 func TestSecondariesFollowTheirPrimary(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	committed := f.prewriteKeys(longLockTTLMS, "1", "a", "b", "x", "y", "z")
@@ -100,6 +102,7 @@ func TestSecondariesFollowTheirPrimary(t *testing.T) {
 }
 
 func TestFutureTimestampsAreRefused(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	transaction := f.prewriteKeys(longLockTTLMS, "1", "a")
@@ -120,6 +123,7 @@ func TestFutureTimestampsAreRefused(t *testing.T) {
 }
 
 func TestOrphanedLocksStallNoReaderAndExpire(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	live := f.prewriteKeys(longLockTTLMS, "live", "a", "z")
@@ -160,6 +164,7 @@ func interceptCommits(transaction *txnkv.KVTxn, beforeCommit func(*kvrpcpb.Commi
 }
 
 func TestClientReplacesInvalidatedCommitTimestamp(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{}, "m")
 	transaction, readTS := f.beginTransaction("1", "a", "z"), uint64(0)
@@ -178,6 +183,7 @@ func TestClientReplacesInvalidatedCommitTimestamp(t *testing.T) {
 }
 
 func TestCommitWithoutMajorityIsUndetermined(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newClusterFixture(t, testcluster.Config{})
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: 500 * time.Millisecond})
@@ -212,6 +218,7 @@ func TestCommitWithoutMajorityIsUndetermined(t *testing.T) {
 
 // The pinned client makes these calls rarely, or never. Newer ones need them to start.
 func TestDiscoveryCallsDescribeOneRegionAtTheDialedAddress(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{})
 	const dialedAddress = "localhost:2379" // Only a header: the connection goes to f.address.

@@ -9,10 +9,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 //nolint:staticcheck // The replacement of grpc.WithCompressor is global, so it would also affect the front end.
 func TestRequestsOfEverySizeArriveIntact(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	f, key := newFixture(t, testcluster.Config{}), []byte("a")
 	for _, compression := range []grpc.DialOption{grpc.EmptyDialOption{}, grpc.WithCompressor(grpc.NewGZIPCompressor())} {

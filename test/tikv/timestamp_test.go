@@ -7,9 +7,11 @@ import (
 	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func TestLargestTimestampBatchOfThePDClientIsServed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const count = 20_000
 	f := newFixture(t, testcluster.Config{})

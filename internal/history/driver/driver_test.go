@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -77,6 +78,7 @@ func TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite(t *testing.T) {
 }
 
 func TestLoadsOverUnresolvedLocksPass(t *testing.T) {
+	testtier.RequireIntegration(t)
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, c *testcluster.Cluster) {
 		var output bytes.Buffer
 		database := c.MustNewClient(t)

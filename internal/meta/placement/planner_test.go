@@ -10,12 +10,14 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const fullRangeSize = 200 << 20
 
 func TestScatterSpreadsRangesFromThreeStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, c := range []struct{ storeCount, zoneCount, rangeCount int }{
 		{5, 1, 64}, {14, 1, 500}, {60, 3, 3000}, {60, 5, 3000}, {1000, 3, 6000},
 	} {
@@ -76,6 +78,7 @@ func TestGrowthKeepsBalanceAndPeerBound(t *testing.T) {
 }
 
 func TestAddedStoresAreFilledWithFewCopies(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, c := range []struct{ storeCount, addedCount int }{{60, 3}, {60, 60}, {999, 30}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			s := newSimulation(t, c.storeCount, 3)
@@ -91,6 +94,7 @@ func TestAddedStoresAreFilledWithFewCopies(t *testing.T) {
 }
 
 func TestDrainedStoresEndEmpty(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, c := range []struct{ storeCount, zoneCount, drainedCount int }{
 		{5, 1, 2}, {60, 3, 30}, {60, 3, 51}, {999, 3, 90},
 	} {
@@ -107,6 +111,7 @@ func TestDrainedStoresEndEmpty(t *testing.T) {
 }
 
 func TestDownStoreIsRepairedOnlyAfterDelay(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, storeCount := range []int{6, 60, 999} {
 		t.Run(fmt.Sprint("store_count=", storeCount), func(t *testing.T) {
 			s := newSimulation(t, storeCount, 3)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -59,10 +60,12 @@ func TestSimulatedClusterKeepsDataAcrossRestarts(t *testing.T) {
 }
 
 func TestLoopbackClusterKeepsDataAcrossRestarts(t *testing.T) {
+	testtier.RequireIntegration(t)
 	checkRestarts(t, StartLoopback(t, Config{MetaCount: 1}))
 }
 
 func TestLoopbackStoreListensAgainWhenItRejoins(t *testing.T) {
+	testtier.RequireIntegration(t)
 	c := StartLoopback(t, Config{MetaCount: 1})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
-	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -182,7 +182,7 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 	var result BatchResult
 	commitTS, err := c.RunTransaction(ctx, func(transaction *Transaction) error {
 		result = BatchResult{}
-		coordinator.DiscardReads(ctx) // Of an earlier attempt.
+		admission.DiscardReads(ctx) // Of an earlier attempt.
 		stored, err := transaction.GetValues(ctx, readKeys)
 		if err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -39,7 +39,7 @@ func TestRetriedBatchIsChargedForOneAttempt(t *testing.T) {
 			}
 			return action
 		})
-		budget := coordinator.ReadBudget{Limit: kv.MaxValueSize * 3 / 2}
+		budget := admission.MemoryBudget{Limit: kv.MaxValueSize * 3 / 2}
 		ctx, charge := budget.StartCharge(t.Context())
 		defer charge.Release()
 		_, err = database.ExecuteBatch(ctx, client.RequireKey(largeKey), client.AddInt64(counterKey, 1))

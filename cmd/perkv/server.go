@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/dashboard"
 	"github.com/perkv/perkv/internal/meta"
 	"github.com/perkv/perkv/internal/node"
@@ -205,6 +206,6 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 	}
 	process.AdviseHugePages(memoryLimit)
 	debug.SetMemoryLimit(process.GetRuntimeMemoryLimit(memoryLimit))
-	process.SetHeapHeadroom(min(memoryLimit/8, maxHeapHeadroom))
+	process.SetHeapHeadroom(min(admission.GetMemoryShares(memoryLimit).HeapHeadroom, maxHeapHeadroom))
 	return memoryLimit, nil
 }

@@ -1,7 +1,9 @@
-// Package limiter bounds the calls that one client has in flight while the cluster or the client's process is
+// Package admission decides whether new work may start, and divides the memory of a process.
+//
+// A Limiter bounds the calls that one client has in flight while the cluster or the client's process is
 // overloaded. New work then waits or is refused before it has used any resource. See journal/overload.md.
 //
-// Invariants:
+// Invariants of a Limiter:
 //  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call.
 //  2. Only new work and refused requests wait. Any other step of admitted work is counted and never delayed.
 //  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore

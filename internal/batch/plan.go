@@ -1,3 +1,5 @@
+// Package batch validates and evaluates lists of operations, and sends them to the store that commits them atomically.
+// Package groupcommit is the side of that store, and states the invariants of the protocol.
 package batch
 
 import (
@@ -28,7 +30,8 @@ type Value struct {
 	Found bool
 }
 
-func (v Value) isEqual(other Value) bool {
+// IsEqual reports whether both values are absent, or have the same bytes.
+func (v Value) IsEqual(other Value) bool {
 	return v.Found == other.Found && bytes.Equal(v.Bytes, other.Bytes)
 }
 
@@ -41,11 +44,11 @@ type PlanKey struct {
 
 // Plan is a validated batch.
 type Plan struct {
-	Keys []PlanKey // In the order of their first operations.
-	Size int       // Bytes of the keys and values of all operations.
+	Keys       []PlanKey // In the order of their first operations.
+	Size       int       // Bytes of the keys and values of all operations.
+	KeyIndexes []int     // For each operation, its index in Keys.
 
 	operations []*pb.BatchOperation
-	keyIndexes []int // For each operation, its index in Keys.
 }
 
 // ValidateOperations checks each operation against the limits, and returns the bytes of their keys and values.
@@ -67,18 +70,18 @@ func ValidateOperations(operations []*pb.BatchOperation) (size int, err error) {
 
 // NewPlan validates operations and lists their keys.
 func NewPlan(operations []*pb.BatchOperation) (Plan, error) {
-	return buildPlan(operations, nil, nil)
+	return BuildPlan(operations, nil, nil)
 }
 
-// buildPlan is NewPlan in the empty slices keys and keyIndexes, if their capacity suffices.
-func buildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int) (Plan, error) {
+// BuildPlan is NewPlan in the empty slices keys and keyIndexes, if their capacity suffices.
+func BuildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int) (Plan, error) {
 	size, err := ValidateOperations(operations)
 	if err != nil {
 		return Plan{}, err
 	}
 	count := len(operations)
 	plan := Plan{
-		Keys: slices.Grow(keys, count), Size: size, operations: operations, keyIndexes: slices.Grow(keyIndexes, count)[:count],
+		Keys: slices.Grow(keys, count), Size: size, operations: operations, KeyIndexes: slices.Grow(keyIndexes, count)[:count],
 	}
 	var indexByKey map[string]int
 	if len(operations) > maxUnindexedCount {
@@ -97,7 +100,7 @@ func buildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int
 				indexByKey[string(operation.Key)] = index
 			}
 		}
-		plan.keyIndexes[i] = index
+		plan.KeyIndexes[i] = index
 		plan.Keys[index].IsWritten = plan.Keys[index].IsWritten || !isCondition(operation.Kind)
 	}
 	return plan, nil
@@ -122,7 +125,7 @@ func isAddition(kind pb.OperationKind) bool {
 func (p *Plan) Evaluate(values []Value, response *pb.ExecuteBatchResponse) bool {
 	results := make([][]byte, len(p.operations))
 	for index, operation := range p.operations {
-		value := &values[p.keyIndexes[index]]
+		value := &values[p.KeyIndexes[index]]
 		if failure := applyOperation(operation, value); failure != nil {
 			response.Failure = failure
 			response.FailedOperation = &pb.FailedOperation{Index: uint32(index), Value: value.Bytes, Found: value.Found}
@@ -134,8 +137,8 @@ func (p *Plan) Evaluate(values []Value, response *pb.ExecuteBatchResponse) bool 
 	return true
 }
 
-// countKeysThrough returns the number of keys that the operations up to index use. They are a prefix of p.Keys.
-func (p *Plan) countKeysThrough(index int) int { return slices.Max(p.keyIndexes[:index+1]) + 1 }
+// CountKeysThrough returns the number of keys that the operations up to index use. They are a prefix of p.Keys.
+func (p *Plan) CountKeysThrough(index int) int { return slices.Max(p.KeyIndexes[:index+1]) + 1 }
 
 // applyOperation changes value, or returns the reason why operation fails.
 func applyOperation(operation *pb.BatchOperation, value *Value) *pb.Error {
@@ -214,4 +217,22 @@ func (p *Plan) CheckTransactionLimits() error {
 			p.Size, kv.MaxTransactionSize)
 	}
 	return nil
+}
+
+// ListDryRunMutations returns, for each of p.Keys, a mutation with the kind and the size that a successful batch has.
+func (p *Plan) ListDryRunMutations() []*pb.Mutation {
+	mutations := make([]*pb.Mutation, len(p.Keys))
+	for index, key := range p.Keys {
+		mutations[index] = &pb.Mutation{Key: key.Key, Kind: pb.MutationKind_MUTATION_KIND_LOCK}
+	}
+	for index, operation := range p.operations {
+		value := Value{operation.Value, operation.Kind != pb.OperationKind_OPERATION_KIND_DELETE}
+		if isAddition(operation.Kind) {
+			value.Bytes = binary.BigEndian.AppendUint64(nil, 0)
+		}
+		if mutation := mutations[p.KeyIndexes[index]]; !isCondition(operation.Kind) {
+			mutation.Kind, mutation.Value = GetMutationKind(true, value), value.Bytes
+		}
+	}
+	return mutations
 }

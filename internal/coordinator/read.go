@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/transport"
@@ -114,7 +115,7 @@ type Scan struct {
 	Limit            int // 0 means no limit.
 	IsReverse        bool
 	IsKeyOnly        bool
-	KeepsPages       bool          // Otherwise a ReadCharge covers only the last two pages.
+	KeepsPages       bool          // Otherwise a admission.MemoryCharge covers only the last two pages.
 	MaxCommitTS      kv.Timestamp  // See pb.ScanRequest.
 	PageTimeout      time.Duration // If positive, it limits the retries of each page.
 }
@@ -135,8 +136,8 @@ func (s *scanCursor) isLong() bool {
 // page ahead, so at most two pages are in memory.
 func (c *Coordinator) ScanPages(ctx context.Context, scan Scan) iter.Seq2[*pb.ScanResponse, error] {
 	return func(yield func(*pb.ScanResponse, error) bool) {
-		if charge := GetReadCharge(ctx); charge != nil && !scan.KeepsPages {
-			yield = charge.releasePassedPages(yield)
+		if charge := admission.GetMemoryCharge(ctx); charge != nil && !scan.KeepsPages {
+			yield = releasePassedPages(charge, yield)
 		}
 		cursor := scanCursor{Scan: scan, isFinished: !kv.IsBeforeEnd(scan.StartKey, scan.EndKey)}
 		for !cursor.isFinished && !cursor.isLong() {

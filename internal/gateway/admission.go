@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/grpcrequest"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
@@ -38,7 +38,7 @@ var errRequestTooLarge = fmt.Errorf("%w: the request exceeds %d bytes", client.E
 type requestCharge struct {
 	inFlightSize *atomic.Int64
 	chargedSize  int64
-	readCharges  []*coordinator.ReadCharge
+	readCharges  []*admission.MemoryCharge
 
 	isExecuteCalls bool
 	callOverhead   int64 // The part of chargedSize that admitCalls adds.

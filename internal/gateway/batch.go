@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
-	"github.com/perkv/perkv/internal/coordinator"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -38,7 +38,7 @@ func (s *service) ExecuteBatch(ctx context.Context, request *pb.ExecuteBatchRequ
 	if size > maxResponseSize || getExcessSize(ctx, response) > 0 { // The batch has committed, so the call must succeed.
 		response.Values = nil
 	} else {
-		_ = coordinator.GetReadCharge(ctx).AddBytes(size) // Later reads get the refusal.
+		_ = admission.GetMemoryCharge(ctx).AddBytes(size) // Later reads get the refusal.
 	}
 	return response, nil
 }

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/decodedsize"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -89,7 +89,7 @@ func (b *messageBody) estimateOverhead(data []byte) int64 {
 }
 
 // startReads charges the reads under the returned context until the request ends.
-func (s *service) startReads(ctx context.Context) (context.Context, *coordinator.ReadCharge) {
+func (s *service) startReads(ctx context.Context) (context.Context, *admission.MemoryCharge) {
 	request := ctx.Value(requestChargeKey{}).(*requestCharge)
 	ctx, charge := s.readBudget.StartCharge(ctx)
 	request.readCharges = append(request.readCharges, charge)

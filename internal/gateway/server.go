@@ -23,7 +23,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/security"
 )
 
@@ -54,7 +54,7 @@ type service struct {
 	config       Config
 	transactions *transactionTable
 	inFlightSize atomic.Int64 // The sum of every requestCharge.
-	readBudget   coordinator.ReadBudget
+	readBudget   admission.MemoryBudget
 	client       atomic.Pointer[client.Client]
 	drainCount   atomic.Int64  // See drainConnections.
 	connectSlot  chan struct{} // Serializes config.Connect.

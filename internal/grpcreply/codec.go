@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 )
 
 // markerCapacity exceeds the size below which package mem ignores a buffer's pool.
@@ -16,7 +16,7 @@ const markerCapacity = 2 << 10
 // Codec is an encoding.CodecV2. A large *Reply counts against Budget until it is written or discarded.
 type Codec struct {
 	encoding.CodecV2
-	Budget *coordinator.ReadBudget
+	Budget *admission.MemoryBudget
 }
 
 // Marshal appends an empty buffer, which grpc-go frees after the others.
@@ -26,12 +26,12 @@ func (c Codec) Marshal(message any) (mem.BufferSlice, error) {
 		return c.CodecV2.Marshal(message)
 	}
 	data, err := c.CodecV2.Marshal(reply.message)
-	if err != nil || data.Len() <= coordinator.UnchargedReplySize {
+	if err != nil || data.Len() <= admission.UnchargedReplySize {
 		return data, err
 	}
 	pool := releasingPool{connection: reply.connection, charge: reply.connection.addCharge(c.Budget, data.Len())}
 	marker := make([]byte, 0, markerCapacity)
-	runtime.AddCleanup(&marker, (*coordinator.ReadCharge).Release, pool.charge) // A stream that was just reset may not free it.
+	runtime.AddCleanup(&marker, (*admission.MemoryCharge).Release, pool.charge) // A stream that was just reset may not free it.
 	return append(data, mem.NewBuffer(&marker, pool)), nil
 }
 
@@ -39,7 +39,7 @@ func (c Codec) Marshal(message any) (mem.BufferSlice, error) {
 type releasingPool struct {
 	mem.NopBufferPool
 	connection *Connection
-	charge     *coordinator.ReadCharge
+	charge     *admission.MemoryCharge
 }
 
 func (p releasingPool) Put(*[]byte) { p.connection.releaseCharge(p.charge) }

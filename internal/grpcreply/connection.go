@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc/peer"
 
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 )
 
 // unreadTimeout is the age at which a queued reply closes its connection, if over half of the budget is in use. grpc-go
@@ -20,7 +20,7 @@ type Connection struct {
 	net.Conn
 
 	mutex    sync.Mutex
-	timers   map[*coordinator.ReadCharge]*time.Timer
+	timers   map[*admission.MemoryCharge]*time.Timer
 	isClosed bool
 }
 
@@ -45,7 +45,7 @@ func (c *Connection) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *Connection) addCharge(budget *coordinator.ReadBudget, size int) *coordinator.ReadCharge {
+func (c *Connection) addCharge(budget *admission.MemoryBudget, size int) *admission.MemoryCharge {
 	_, charge := budget.StartCharge(context.Background())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -53,7 +53,7 @@ func (c *Connection) addCharge(budget *coordinator.ReadBudget, size int) *coordi
 		return charge
 	}
 	if c.timers == nil {
-		c.timers = map[*coordinator.ReadCharge]*time.Timer{}
+		c.timers = map[*admission.MemoryCharge]*time.Timer{}
 	}
 	_ = charge.AddBytes(size) // Later reads get the refusal.
 	c.timers[charge] = time.AfterFunc(unreadTimeout, func() {
@@ -64,7 +64,7 @@ func (c *Connection) addCharge(budget *coordinator.ReadBudget, size int) *coordi
 	return charge
 }
 
-func (c *Connection) restartTimer(charge *coordinator.ReadCharge) (isQueued bool) {
+func (c *Connection) restartTimer(charge *admission.MemoryCharge) (isQueued bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if charge.IsReleased() {
@@ -77,7 +77,7 @@ func (c *Connection) restartTimer(charge *coordinator.ReadCharge) (isQueued bool
 	return isQueued
 }
 
-func (c *Connection) releaseCharge(charge *coordinator.ReadCharge) {
+func (c *Connection) releaseCharge(charge *admission.MemoryCharge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if timer, isQueued := c.timers[charge]; isQueued {

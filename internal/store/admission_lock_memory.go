@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
@@ -80,7 +81,7 @@ func (q *lockReservationQueue) isGranted(startTS kv.Timestamp) bool {
 }
 
 func (s *store) getLockLimit() (limit, slack int64) {
-	limit = min(s.config.MemoryLimit/4, mvcc.MaxLockSize/(lockSlackDivisor+2)*lockSlackDivisor)
+	limit = min(admission.GetMemoryShares(s.config.MemoryLimit).Locks, mvcc.MaxLockSize/(lockSlackDivisor+2)*lockSlackDivisor)
 	return limit, limit / lockSlackDivisor
 }
 

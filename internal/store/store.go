@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/store/groupcommit"
 	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
@@ -72,7 +73,7 @@ type store struct {
 	checksums     checksumTable
 	reservations  reservation.Table
 	ranks         reservation.RankTable
-	executor      *batch.Executor
+	executor      *groupcommit.Executor
 	statistics    *statistics
 	metrics       *node.ScopedRegisterer
 
@@ -128,7 +129,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	engineFS := &fsutil.ReadMonitor{FS: s.directory.GetFS()}
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		FS: engineFS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
-		MemoryLimit: memoryLimit / 2, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
+		MemoryLimit: admission.GetMemoryShares(memoryLimit).Engine, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
 		WasOverloaded: s.listener.WasOverloaded, IsDiskFull: s.isDiskFull.Load, ReserveSize: s.directory.GetReserveSize(), MaxOpenTableCount: s.config.MaxOpenTableCount,
 	})
 	if err != nil {
@@ -187,7 +188,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace, FreesSpace: s.freesSpace,
 		AdmitSnapshot: s.admitSnapshot,
 		MinVoterCount: int(s.settings.ReplicaCount),
-		LogCacheSize:  min(memoryLimit/16, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		LogCacheSize:  min(admission.GetMemoryShares(memoryLimit).LogCache, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,
 		Resumption:        resumption,

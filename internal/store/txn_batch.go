@@ -7,13 +7,14 @@ import (
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/store/groupcommit"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // startBatches begins to serve batches and reservations.
 func (s *store) startBatches() {
-	s.executor = batch.NewExecutor(batch.Config{Host: s, Meta: s.meta, Router: s.router, Ranks: &s.ranks})
+	s.executor = groupcommit.NewExecutor(groupcommit.Config{Host: s, Meta: s.meta, Router: s.router, Ranks: &s.ranks})
 	transport.Handle(s.listener, transport.MethodExecuteBatch,
 		transport.Handler[pb.ExecuteBatchRequest, pb.ExecuteBatchResponse]{
 			Serve: s.executor.ExecuteBatch, ServeInline: s.refuseBatch,
@@ -30,34 +31,34 @@ func (s *store) startBatches() {
 	})
 }
 
-// CheckLeader implements batch.Host.
+// CheckLeader implements groupcommit.Host.
 func (s *store) CheckLeader(ctx context.Context, key []byte) error {
 	_, err := s.findLeader(ctx, key)
 	return err
 }
 
-// IsLeader implements batch.Host.
+// IsLeader implements groupcommit.Host.
 func (s *store) IsLeader(key []byte) bool {
 	view := s.replicas.findByKey(key)
 	return view != nil && view.leadership.IsServing
 }
 
-// IsBatchRolledBack implements batch.Host.
+// IsBatchRolledBack implements groupcommit.Host.
 func (s *store) IsBatchRolledBack(homeKey []byte, batchID kv.Timestamp) bool {
 	view := s.replicas.findByKey(homeKey)
 	return view != nil && view.leadership.IsServing && view.columns.IsBatchRolledBack(homeKey, batchID)
 }
 
-// GetCallContext implements batch.Host.
+// GetCallContext implements groupcommit.Host.
 func (s *store) GetCallContext() context.Context { return s.getCallContext() }
 
-// GetExpectedLockTime implements batch.Host.
+// GetExpectedLockTime implements groupcommit.Host.
 func (s *store) GetExpectedLockTime() time.Duration { return s.statistics.getExpectedLockTime() }
 
-// AddQueuedBatches implements batch.Host.
+// AddQueuedBatches implements groupcommit.Host.
 func (s *store) AddQueuedBatches(delta int) { s.listener.AddExemptRequests(delta) }
 
-// RecordGroup implements batch.Host. The group's prewrite and commit have already accounted for one batch.
+// RecordGroup implements groupcommit.Host. The group's prewrite and commit have already accounted for one batch.
 func (s *store) RecordGroup(homeKey []byte, batchCount int) {
 	if batchCount == 1 {
 		return

@@ -32,7 +32,7 @@ type reserveCall struct {
 	deadline time.Time // Set by the first wait.
 }
 
-// ReserveKeys implements batch.Host and serves MethodReserveKeys. The keys may lie in several ranges that the store
+// ReserveKeys implements groupcommit.Host and serves MethodReserveKeys. The keys may lie in several ranges that the store
 // leads. The answer needs no confirmation, because reservations are advisory and prewrite validates the values.
 func (s *store) ReserveKeys(ctx context.Context, request *pb.ReserveKeysRequest, response *pb.ReserveKeysResponse) error {
 	if err := validateReserveRequest(request); err != nil {
@@ -219,14 +219,14 @@ func (v *rangeView) readUnlockedKey(key []byte, read *pb.ReservedKey, isContende
 	return true, v.store.checkEngineError(err)
 }
 
-// ReleaseKeys implements batch.Host and serves MethodReleaseKeys.
+// ReleaseKeys implements groupcommit.Host and serves MethodReleaseKeys.
 func (s *store) ReleaseKeys(_ context.Context, request *pb.ReleaseKeysRequest, _ *pb.Empty) error {
 	s.reservations.EndLease(request.Owner)
 	s.releaseReservations(request.Keys, request.Owner)
 	return nil
 }
 
-// UpdatePriority implements batch.Host and serves MethodUpdatePriority.
+// UpdatePriority implements groupcommit.Host and serves MethodUpdatePriority.
 func (s *store) UpdatePriority(ctx context.Context, request *pb.UpdatePriorityRequest, response *pb.UpdatePriorityResponse) error {
 	if err := s.CheckLeader(ctx, request.Key); err != nil {
 		return err

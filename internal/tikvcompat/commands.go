@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 )
 
 type (
@@ -26,8 +26,8 @@ type storeService struct {
 	Config
 	epochRefusals  epochRefusalTable
 	deletionTurns  [deletionTurnCount]deletionTurn // By the hash of the span.
-	readBudget     coordinator.ReadBudget
-	unaryBudget    coordinator.ReadBudget // Of the requests that are read from callers.
+	readBudget     admission.MemoryBudget
+	unaryBudget    admission.MemoryBudget // Of the requests that are read from callers.
 	streamBudget   streamBudget           // Without an allowance.
 	inspectionSlot *semaphore.Weighted
 	probes         probeLimiter

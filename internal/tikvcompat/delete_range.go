@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
@@ -35,7 +36,7 @@ func (s *storeService) deleteRange(
 ) *kvrpcpb.DeleteRangeResponse {
 	err := s.admitWrite(ctx, request.Context, 0)
 	if err == nil && !request.NotifyOnly {
-		err = s.deleteSpan(coordinator.WithoutReadCharge(ctx), request)
+		err = s.deleteSpan(admission.WithoutMemoryCharge(ctx), request)
 	}
 	if errors.Is(err, errStaleEpoch) {
 		return &kvrpcpb.DeleteRangeResponse{

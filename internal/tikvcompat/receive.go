@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/grpcrequest"
 )
 
@@ -72,7 +72,7 @@ func (s *storeService) inspectRequest(ctx context.Context, data []byte, request 
 func decompressRequest(ctx context.Context, compressed io.Reader, charge requestCharge) ([]byte, error) {
 	content, err := gzip.NewReader(compressed)
 	var chunks mem.BufferSlice
-	for size, chunkSize := 0, coordinator.UnchargedReplySize; err == nil; chunkSize = receiveChunkSize {
+	for size, chunkSize := 0, admission.UnchargedReplySize; err == nil; chunkSize = receiveChunkSize {
 		if err := charge.chargeContent(ctx, chunkSize, true); err != nil {
 			return nil, err
 		}

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 )
 
 const (
@@ -27,7 +27,7 @@ type requestCharge interface {
 }
 
 // unaryCharge refuses instead of waiting, because each waiting call would buffer windowSize bytes.
-type unaryCharge struct{ *coordinator.ReadCharge }
+type unaryCharge struct{ *admission.MemoryCharge }
 
 func (c unaryCharge) chargeContent(ctx context.Context, size int, _ bool) error {
 	return c.chargeDecoding(ctx, size)

@@ -29,8 +29,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/connection"
-	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/security"
 )
@@ -59,7 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
 	store := &storeService{
 		Config: config, epochRefusals: epochRefusalTable{seed: maphash.MakeSeed()}, inspectionSlot: semaphore.NewWeighted(1),
-		readBudget: coordinator.ReadBudget{Limit: maxReadSize}, unaryBudget: coordinator.ReadBudget{Limit: maxUnarySize},
+		readBudget: admission.MemoryBudget{Limit: maxReadSize}, unaryBudget: admission.MemoryBudget{Limit: maxUnarySize},
 		streamBudget: newStreamBudget(),
 	}
 	options := []grpc.ServerOption{

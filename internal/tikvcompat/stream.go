@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/grpcreply"
 	"github.com/perkv/perkv/internal/grpcrequest"
 )
@@ -43,7 +43,7 @@ type streamCommand struct {
 
 	startTime time.Time
 	cancel    context.CancelFunc
-	charge    *coordinator.ReadCharge // Released once the response is sent or discarded.
+	charge    *admission.MemoryCharge // Released once the response is sent or discarded.
 }
 
 // commandStream runs the commands of one stream concurrently, and answers them in the order in which they finish.
@@ -194,7 +194,7 @@ func (c *commandStream) sendResponses() error {
 			Responses: make([]*commandResponse, 0, count), RequestIds: make([]uint64, 0, count),
 		}
 		responseSize, releasedSize := 0, int64(0)
-		charges := make([]*coordinator.ReadCharge, 0, maxResponseCount)
+		charges := make([]*admission.MemoryCharge, 0, maxResponseCount)
 		for ; ; command = <-c.finished {
 			charges = append(charges, command.charge)
 			message.Responses = append(message.Responses, command.response)

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/perkv/perkv/internal/admission"
+)
 
 // Memory bounds. A send queue counts both the queued bytes and those of the write in progress.
 const (
@@ -34,7 +38,7 @@ const (
 func computeHandlerBudget(memoryLimit int64) handlerBudget {
 	return handlerBudget{
 		handlerCount: int(min(max(memoryLimit/memoryPerHandler, minHandlers), maxHandlers)),
-		requestBytes: int(min(max(memoryLimit/16, minHandlerBytes), maxHandlerBytes)),
+		requestBytes: int(min(max(admission.GetMemoryShares(memoryLimit).Requests, minHandlerBytes), maxHandlerBytes)),
 	}
 }
 

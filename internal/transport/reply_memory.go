@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -112,7 +113,9 @@ func (m *ReplyMemory) releaseAfterReply() {
 	m.releaseConnectionBytes()
 }
 
-func (s *Server) getReplyMemorySize() int64 { return max(s.config.MemoryLimit/8, 2*MaxMessageSize) }
+func (s *Server) getReplyMemorySize() int64 {
+	return max(admission.GetMemoryShares(s.config.MemoryLimit).Replies, 2*MaxMessageSize)
+}
 
 func (s *Server) newConnectionReplyMemory() *replyMemoryQueue {
 	return newReplyMemoryQueue(min(s.getReplyMemorySize()/4, replyPauseBytes/2))

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected failures. README.md lists the bugs under "Known issues".
+// Package knownbug marks the tests of open bugs as expected failures. docs/known-issues.md lists the bugs.
 package knownbug
 
 import "testing"
@@ -11,5 +11,5 @@ func ExpectFailure(t testing.TB, description string, violation error) {
 	if violation != nil {
 		t.Skipf("EXPECTED FAILURE (%s): %v", description, violation)
 	}
-	t.Logf("UNEXPECTED PASS (%s): if the bug is fixed, assert the promise and update README.md", description)
+	t.Logf("UNEXPECTED PASS (%s): if the bug is fixed, assert the promise and update docs/known-issues.md", description)
 }

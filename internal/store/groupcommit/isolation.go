@@ -1,11 +1,11 @@
-package batch
+package groupcommit
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
@@ -28,7 +28,7 @@ func (e *Executor) checkFailingRanges(m *member) (mayJoinHome bool) {
 	}
 	e.Host.AddQueuedBatches(1)
 	defer e.Host.AddQueuedBatches(-1)
-	err := e.coordinator.WaitForAdmission(e.Host.GetCallContext(), m.listDryRunMutations())
+	err := e.coordinator.WaitForAdmission(e.Host.GetCallContext(), m.ListDryRunMutations())
 	switch expired, isExpired := errors.AsType[*retry.Error](err); {
 	case !isExpired:
 		m.spaceError = err
@@ -42,28 +42,10 @@ func (e *Executor) checkFailingRanges(m *member) (mayJoinHome bool) {
 }
 
 func (m *member) hasFailingRange(router *routing.Router) bool {
-	return slices.ContainsFunc(m.Keys, func(key PlanKey) bool {
+	return slices.ContainsFunc(m.Keys, func(key batch.PlanKey) bool {
 		route := router.GetCachedRoute(key.Key)
 		return route != nil && route.MayRefusePrewrite()
 	})
-}
-
-// listDryRunMutations returns, for each of p.Keys, a mutation with the kind and the size that a successful batch has.
-func (p *Plan) listDryRunMutations() []*pb.Mutation {
-	mutations := make([]*pb.Mutation, len(p.Keys))
-	for index, key := range p.Keys {
-		mutations[index] = &pb.Mutation{Key: key.Key, Kind: pb.MutationKind_MUTATION_KIND_LOCK}
-	}
-	for index, operation := range p.operations {
-		value := Value{operation.Value, operation.Kind != pb.OperationKind_OPERATION_KIND_DELETE}
-		if isAddition(operation.Kind) {
-			value.Bytes = binary.BigEndian.AppendUint64(nil, 0)
-		}
-		if mutation := mutations[p.keyIndexes[index]]; !isCondition(operation.Kind) {
-			mutation.Kind, mutation.Value = GetMutationKind(true, value), value.Bytes
-		}
-	}
-	return mutations
 }
 
 // failMembers ends the attempts of all members with err. A refusal may be due to one member, so it is final only for a
@@ -80,7 +62,7 @@ func (g *group) failMembers(err error) {
 // mustReserveBlindWrites reports whether a blind write of m may abort a group. With a reservation, a locked or
 // unreachable key keeps m out of groups instead.
 func (h *home) mustReserveBlindWrites(m *member) bool {
-	return slices.ContainsFunc(m.Keys, func(key PlanKey) bool { return !key.IsRead }) &&
+	return slices.ContainsFunc(m.Keys, func(key batch.PlanKey) bool { return !key.IsRead }) &&
 		(m.abortCount > 0 || time.Since(h.shard.failureTime) < blindReservationDuration)
 }
 

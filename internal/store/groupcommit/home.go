@@ -1,4 +1,4 @@
-package batch
+package groupcommit
 
 import (
 	"slices"
@@ -90,7 +90,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 			} else if c.isRequested() && (m.priority < c.priority || c.memberCount == 1) {
 				h.setPriority(c, m.priority)
 			}
-			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.keyIndexes[m.request.HomeIndex] {
+			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.KeyIndexes[m.request.HomeIndex] {
 				e.Ranks.RecordContention(reservation.HashKey(c.key)) // A hot key stays hot while it shares a home.
 			}
 		}

@@ -1,4 +1,4 @@
-package batch
+package groupcommit
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -28,7 +29,7 @@ type cell struct {
 	mutation  pb.Mutation
 	claim     *claim          // Nil for the home key.
 	read      *pb.ReservedKey // Nil if the key is not reserved.
-	value     Value           // After the members that have been evaluated.
+	value     batch.Value     // After the members that have been evaluated.
 	isUsed    bool            // By a member that succeeded or, after a failure of the group, that retries.
 	isWritten bool
 }
@@ -84,7 +85,9 @@ func (h *home) reserveHomeKey(leader *member) (*pb.ReservedKey, error) {
 	}
 }
 
-func (c *cell) setRead(read *pb.ReservedKey) { c.read, c.value = read, Value{read.Value, read.Found} }
+func (c *cell) setRead(read *pb.ReservedKey) {
+	c.read, c.value = read, batch.Value{Bytes: read.Value, Found: read.Found}
+}
 
 // collectGroup takes the ready members, in order, up to the limits.
 func (h *home) collectGroup() *group {
@@ -108,7 +111,7 @@ func (h *home) collectGroup() *group {
 			continue
 		}
 		limit, size = min(limit, m.getGroupLimit()), size+m.Size
-		if count := len(g.members) - expiredCount; count > 0 && (count >= limit || size > MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
+		if count := len(g.members) - expiredCount; count > 0 && (count >= limit || size > batch.MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
 			break
 		}
 		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)
@@ -144,7 +147,7 @@ func (g *group) getCell(m *member, keyIndex int) *cell {
 // evaluateMembers applies the members to the cells in order, and lists the ids of those that succeed.
 func (g *group) evaluateMembers() {
 	g.transaction.BatchIDs = make([]kv.Timestamp, 0, len(g.members))
-	values := make([]Value, 0, 8)
+	values := make([]batch.Value, 0, 8)
 	for _, m := range g.members {
 		if m.isExpired(g.startTime) {
 			m.response.Failure = m.newTimeoutError(errQueueDelay)
@@ -166,9 +169,9 @@ func (g *group) evaluateMembers() {
 			m.setFailure(m.spaceError)
 			continue
 		}
-		if size := measureValues(m.response.Values); size > MaxSize {
+		if size := measureValues(m.response.Values); size > batch.MaxSize {
 			m.setFailure(kv.NewError(pb.Code_CODE_TOO_LARGE, "results have %d bytes: the limit of one reply is %d bytes",
-				size, MaxSize))
+				size, batch.MaxSize))
 			continue
 		}
 		for index, value := range values {
@@ -205,7 +208,7 @@ func (g *group) commitMembers(ctx context.Context) (err error) {
 			m.response.CommitTs = ts
 		} else if failed := m.response.FailedOperation; failed != nil {
 			m.failureTS = ts
-			for index, key := range m.Keys[:m.countKeysThrough(int(failed.Index))] {
+			for index, key := range m.Keys[:m.CountKeysThrough(int(failed.Index))] {
 				if c := g.getCell(m, index); key.IsRead && !c.isUsed { // Prewrite has validated the used cells.
 					m.unvalidated = append(m.unvalidated, keyValue{key.Key, c.value})
 				}
@@ -229,7 +232,7 @@ func (g *group) commitTransaction(ctx context.Context) (commitTS kv.Timestamp, e
 		if !c.isUsed {
 			continue
 		}
-		if c.mutation.Kind = GetMutationKind(c.isWritten, c.value); c.isWritten {
+		if c.mutation.Kind = batch.GetMutationKind(c.isWritten, c.value); c.isWritten {
 			c.mutation.Value = c.value.Bytes
 		}
 		if c.read != nil {
@@ -311,7 +314,7 @@ func (g *group) finishGroup(err error) {
 		c := g.cells[index].claim
 		switch c.cellIndex = 0; {
 		case c.state != claimInGroup:
-		case c.readerCount > 0 && IsSharedHomeKey(g.key) && g.Host.IsLeader(c.key):
+		case c.readerCount > 0 && batch.IsSharedHomeKey(g.key) && g.Host.IsLeader(c.key):
 			c.state, c.priority = claimFetching, g.getOldestPriority(c)
 			renewals = append(renewals, renewal{c, c.priority})
 		case c.readerCount > 0 && g.hasOnlyBulkMembers(c):

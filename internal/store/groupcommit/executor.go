@@ -1,4 +1,4 @@
-// Package batch executes lists of operations atomically. The leader of a batch's home key coordinates it: it reserves
+// Package groupcommit executes batches atomically. The leader of a batch's home key coordinates it: it reserves
 // and reads the batch's other keys, then commits the batches that are ready at that home as one Percolator
 // transaction, a group. A hot key thus takes one lock and one version for each group.
 //
@@ -14,7 +14,7 @@
 //     A batch of over maxQueuedKeyCount keys relies on timers instead, and continues as a transaction if it keeps losing.
 //  6. A batch that cannot write a key stays outside the groups once its store has met that failure, and a refusal of a
 //     group is not the result of its other batches.
-package batch
+package groupcommit
 
 import (
 	"context"
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
@@ -180,18 +181,18 @@ func (e *Executor) validateFailure(m *member) error {
 	if len(m.unvalidated) == 0 {
 		return nil
 	}
-	keys, values := make([][]byte, len(m.unvalidated)), make(map[string]Value)
+	keys, values := make([][]byte, len(m.unvalidated)), make(map[string]batch.Value)
 	for i, read := range m.unvalidated {
 		keys[i] = read.key
 	}
 	err := e.coordinator.GetValues(e.Host.GetCallContext(), m.failureTS, keys, func(key, value []byte) {
-		values[string(key)] = Value{value, true}
+		values[string(key)] = batch.Value{Bytes: value, Found: true}
 	})
 	if err != nil {
 		return err
 	}
 	for _, read := range m.unvalidated {
-		if !values[string(read.key)].isEqual(read.value) {
+		if !values[string(read.key)].IsEqual(read.value) {
 			m.abortCount++
 			return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q changed before timestamp %d", read.key, m.failureTS)
 		}

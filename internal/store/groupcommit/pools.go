@@ -1,4 +1,4 @@
-package batch
+package groupcommit
 
 import (
 	"github.com/perkv/perkv/internal/coordinator"

@@ -1,8 +1,9 @@
-package batch
+package groupcommit
 
 import (
 	"testing"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -40,26 +41,13 @@ func TestMalformedRequestIsRefused(t *testing.T) {
 		},
 		"size": {
 			&pb.ExecuteBatchRequest{
-				BatchId: 1, Operations: []*pb.BatchOperation{{Key: valid.Key, Value: make([]byte, MaxSize)}},
+				BatchId: 1, Operations: []*pb.BatchOperation{{Key: valid.Key, Value: make([]byte, batch.MaxSize)}},
 			},
 			pb.Code_CODE_TOO_LARGE,
 		},
 	} {
 		if err := new(member).initialize(test.request, nil); !kv.HasCode(err, test.expected) {
 			t.Errorf("%s: err=%v: expected %s", name, err, test.expected)
-		}
-	}
-}
-
-func TestHotKeyChangesHomeOnlyOutsideTheGap(t *testing.T) {
-	var load hotKeyLoad
-	for step, test := range []struct {
-		keyCount, rangeCount int32
-		expected             bool
-	}{{1, 15, false}, {1, 16, true}, {1, 8, true}, {1, 7, false}, {11, 160, false}, {10, 160, true}, {40, 160, true}, {41, 160, false}} {
-		load.inFlightCount.Store(test.keyCount - 1)
-		if isSharing := load.startBatch(test.rangeCount); isSharing != test.expected {
-			t.Errorf("step %d, %+v: is_sharing=%t", step, test, isSharing)
 		}
 	}
 }

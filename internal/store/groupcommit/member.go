@@ -1,10 +1,11 @@
-package batch
+package groupcommit
 
 import (
 	"bytes"
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -21,13 +22,13 @@ const (
 // keyValue is a key with the value that was read for it.
 type keyValue struct {
 	key   []byte
-	value Value
+	value batch.Value
 }
 
 // member is a batch at its home. While it is queued, its fields belong to the home's mutex; while it is in a group, to
 // the goroutine that runs the group.
 type member struct {
-	Plan
+	batch.Plan
 	request      *pb.ExecuteBatchRequest
 	response     *pb.ExecuteBatchResponse
 	homeKeyIndex int // In Keys, or -1 for a shared home that no operation uses.
@@ -52,7 +53,7 @@ type member struct {
 	failureTS   kv.Timestamp
 	unvalidated []keyValue
 
-	inlineKeys                 [inlineKeyCount]PlanKey
+	inlineKeys                 [inlineKeyCount]batch.PlanKey
 	inlineKeyIndexes           [inlineKeyCount]int
 	inlineClaims, inlineUnread [inlineKeyCount]*claim
 }
@@ -68,18 +69,18 @@ func (m *member) initialize(request *pb.ExecuteBatchRequest, response *pb.Execut
 			"batch has batch_id=%d and home_index=%d: expected an oracle timestamp and an index below %d",
 			request.BatchId, request.HomeIndex, operationCount)
 	}
-	plan, err := buildPlan(request.Operations, m.inlineKeys[:0], m.inlineKeyIndexes[:0])
+	plan, err := batch.BuildPlan(request.Operations, m.inlineKeys[:0], m.inlineKeyIndexes[:0])
 	if err != nil {
 		return err
 	}
-	if operationCount > MaxOperationCount || plan.Size > MaxSize {
+	if operationCount > batch.MaxOperationCount || plan.Size > batch.MaxSize {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE,
 			"batch has %d operations and %d bytes: the limits of one request are %d operations and %d bytes",
-			operationCount, plan.Size, MaxOperationCount, MaxSize)
+			operationCount, plan.Size, batch.MaxOperationCount, batch.MaxSize)
 	}
-	m.Plan, m.request, m.response, m.homeKeyIndex = plan, request, response, plan.keyIndexes[request.HomeIndex]
+	m.Plan, m.request, m.response, m.homeKeyIndex = plan, request, response, plan.KeyIndexes[request.HomeIndex]
 	if m.hasSharedHome() {
-		m.homeKeyIndex = slices.IndexFunc(plan.Keys, func(key PlanKey) bool {
+		m.homeKeyIndex = slices.IndexFunc(plan.Keys, func(key batch.PlanKey) bool {
 			return bytes.Equal(key.Key, request.SharedHomeKey)
 		})
 		return kv.ValidateKey(request.SharedHomeKey)
@@ -178,8 +179,8 @@ func (m *member) setRanks(homeRank uint32) {
 	if !hasRank {
 		return
 	}
-	m.response.Ranks = make([]uint32, len(m.keyIndexes))
-	for i, keyIndex := range m.keyIndexes {
+	m.response.Ranks = make([]uint32, len(m.KeyIndexes))
+	for i, keyIndex := range m.KeyIndexes {
 		if c := m.claims[keyIndex]; c == nil {
 			m.response.Ranks[i] = 1 + homeRank
 		} else if c.hasRank {

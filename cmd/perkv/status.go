@@ -34,9 +34,10 @@ func printStatus(writer io.Writer, status *admin.Status) {
 		status.RangeCount, status.UnderReplicatedRangeCount, status.UnavailableRangeCount)
 	fmt.Fprintf(writer, "Locks:\t%d\nSafe point:\t%s\n", status.LockCount, formatTimestamp(status.ReadSafePoint))
 	settings := status.Settings
-	fmt.Fprintf(writer, "Settings:\treplica count %d, range size %s, GC retention %s, store repair delay %s\n",
+	fmt.Fprintf(writer, "Settings:\treplica count %d, range size %s, GC retention %s, outcome retention %s, store repair delay %s\n",
 		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),
-		formatMilliseconds(settings.GCRetentionMS), formatMilliseconds(settings.StoreRepairDelayMS))
+		formatMilliseconds(settings.GCRetentionMS), formatMilliseconds(settings.OutcomeRetentionMS),
+		formatMilliseconds(settings.StoreRepairDelayMS))
 
 	fmt.Fprintln(writer, "\nMETA\tADDRESS\tHTTP\tSTATE")
 	for _, node := range status.MetaMembers {

@@ -45,6 +45,7 @@ type Settings struct {
 	ReplicaCount       uint32 `json:"replica_count"`
 	RangeSizeBytes     uint64 `json:"range_size_bytes"`
 	GCRetentionMS      uint64 `json:"gc_retention_ms"`
+	OutcomeRetentionMS uint64 `json:"outcome_retention_ms"`
 	StoreRepairDelayMS uint64 `json:"store_repair_delay_ms"`
 }
 
@@ -101,6 +102,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		Settings: Settings{
 			ReplicaCount: settings.GetReplicaCount(), RangeSizeBytes: settings.GetRangeSizeBytes(),
 			GCRetentionMS: settings.GetGcRetentionMs(), StoreRepairDelayMS: settings.GetStoreRepairDelayMs(),
+			OutcomeRetentionMS: kv.GetOutcomeRetentionMs(settings),
 		},
 		MetaMembers: convertSlice(response.MetaMembers, convertNode), Stores: convertSlice(response.Stores, convertNode),
 		Holds: convertSlice(response.Holds, func(hold *pb.Hold) Hold {

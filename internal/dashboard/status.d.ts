@@ -28,6 +28,7 @@ export interface Status {
 export interface Settings {
   replica_count: number;
   gc_retention_ms: number;
+  outcome_retention_ms: number;
 }
 
 export interface ClusterNode {

@@ -120,15 +120,16 @@ func resolveSettings(settings *pb.ClusterSettings) (*pb.ClusterSettings, error) 
 		ReplicaCount:       cmp.Or(settings.GetReplicaCount(), defaultReplicaCount),
 		RangeSizeBytes:     cmp.Or(settings.GetRangeSizeBytes(), defaultRangeSizeBytes),
 		GcRetentionMs:      cmp.Or(settings.GetGcRetentionMs(), defaultGCRetentionMs),
+		OutcomeRetentionMs: kv.GetOutcomeRetentionMs(settings),
 		StoreRepairDelayMs: cmp.Or(settings.GetStoreRepairDelayMs(), defaultStoreRepairDelayMs),
 	}
 	if resolved.ReplicaCount > placement.MaxReplicaCount {
 		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "replica_count=%d: expected 1 to %d",
 			resolved.ReplicaCount, placement.MaxReplicaCount)
 	}
-	if max(resolved.GcRetentionMs, resolved.StoreRepairDelayMs) > maxDurationMs {
-		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "gc_retention_ms=%d, store_repair_delay_ms=%d: "+
-			"expected at most %d each", resolved.GcRetentionMs, resolved.StoreRepairDelayMs, maxDurationMs)
+	if max(resolved.GcRetentionMs, resolved.OutcomeRetentionMs, resolved.StoreRepairDelayMs) > maxDurationMs {
+		return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "gc_retention_ms=%d, outcome_retention_ms=%d, store_repair_delay_ms=%d: "+
+			"expected at most %d each", resolved.GcRetentionMs, resolved.OutcomeRetentionMs, resolved.StoreRepairDelayMs, maxDurationMs)
 	}
 	return resolved, nil
 }

@@ -580,6 +580,8 @@ type ClusterSettings struct {
 	RangeSizeBytes     uint64                 `protobuf:"varint,2,opt,name=range_size_bytes,json=rangeSizeBytes,proto3" json:"range_size_bytes,omitempty"`
 	GcRetentionMs      uint64                 `protobuf:"varint,3,opt,name=gc_retention_ms,json=gcRetentionMs,proto3" json:"gc_retention_ms,omitempty"`
 	StoreRepairDelayMs uint64                 `protobuf:"varint,4,opt,name=store_repair_delay_ms,json=storeRepairDelayMs,proto3" json:"store_repair_delay_ms,omitempty"` // Time after which the replicas of a silent store are rebuilt elsewhere.
+	// Time for which a commit token resolves. It is 0 in a cluster of an earlier release: read it with kv.GetOutcomeRetentionMs.
+	OutcomeRetentionMs uint64 `protobuf:"varint,150,opt,name=outcome_retention_ms,json=outcomeRetentionMs,proto3" json:"outcome_retention_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -638,6 +640,13 @@ func (x *ClusterSettings) GetGcRetentionMs() uint64 {
 func (x *ClusterSettings) GetStoreRepairDelayMs() uint64 {
 	if x != nil {
 		return x.StoreRepairDelayMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetOutcomeRetentionMs() uint64 {
+	if x != nil {
+		return x.OutcomeRetentionMs
 	}
 	return 0
 }
@@ -1172,12 +1181,13 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xbb\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xee\x01\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12(\n" +
 	"\x10range_size_bytes\x18\x02 \x01(\x04R\x0erangeSizeBytes\x12&\n" +
 	"\x0fgc_retention_ms\x18\x03 \x01(\x04R\rgcRetentionMs\x121\n" +
-	"\x15store_repair_delay_ms\x18\x04 \x01(\x04R\x12storeRepairDelayMs\"\xa4\x02\n" +
+	"\x15store_repair_delay_ms\x18\x04 \x01(\x04R\x12storeRepairDelayMs\x121\n" +
+	"\x14outcome_retention_ms\x18\x96\x01 \x01(\x04R\x12outcomeRetentionMs\"\xa4\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.perkv.cluster.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +

@@ -202,6 +202,7 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.RangeSizeBytes = m.RangeSizeBytes
 	r.GcRetentionMs = m.GcRetentionMs
 	r.StoreRepairDelayMs = m.StoreRepairDelayMs
+	r.OutcomeRetentionMs = m.OutcomeRetentionMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -621,6 +622,9 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		return false
 	}
 	if this.StoreRepairDelayMs != that.StoreRepairDelayMs {
+		return false
+	}
+	if this.OutcomeRetentionMs != that.OutcomeRetentionMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1351,6 +1355,13 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomeRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeRetentionMs))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.StoreRepairDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreRepairDelayMs))
 		i--
@@ -2005,6 +2016,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	}
 	if m.StoreRepairDelayMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreRepairDelayMs))
+	}
+	if m.OutcomeRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeRetentionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3432,6 +3446,25 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoreRepairDelayMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeRetentionMs", wireType)
+			}
+			m.OutcomeRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeRetentionMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5790,6 +5823,25 @@ func (m *ClusterSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoreRepairDelayMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeRetentionMs", wireType)
+			}
+			m.OutcomeRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeRetentionMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

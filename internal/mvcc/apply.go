@@ -205,6 +205,6 @@ func (r *Range) commitPendingBatch() error {
 	s.maxCommitTS, s.maxRollbackTS = max(s.maxCommitTS, a.maxCommitTS), max(s.maxRollbackTS, a.maxRollbackTS)
 	s.oldestGarbageTS = min(s.oldestGarbageTS, a.oldestGarbageTS)
 	r.garbage.recordWrites(a, s.versions.count)
-	r.engine.health.applyCount.Add(1)
+	r.engine.db.CountAppliedBatch()
 	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
 }

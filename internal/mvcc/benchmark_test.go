@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -36,7 +37,7 @@ func (w *walletBenchmark) newMutations(wallet int) (balance, entry *pb.Mutation)
 }
 
 func newWalletBenchmark(b *testing.B) *walletBenchmark {
-	config := Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30}
+	config := Config{Config: engine.Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30}}
 	w := &walletBenchmark{fixture: newFixtureWithConfig(b, config)}
 	for wallet := range benchmarkWalletCount {
 		w.balanceKeys = append(w.balanceKeys, fmt.Appendf(nil, "w/%010d/b", wallet))
@@ -184,7 +185,7 @@ func BenchmarkWallets(b *testing.B) {
 func BenchmarkLargeTransaction(b *testing.B) {
 	for _, keyCount := range []int{50_000, kv.MaxTransactionKeyCount} {
 		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
-			f := newFixtureWithConfig(b, Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30})
+			f := newFixtureWithConfig(b, Config{Config: engine.Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30}})
 			mutations, startTS := newPuts(keyCount, "value"), kv.Timestamp(0)
 			for b.Loop() {
 				startTS += 2
@@ -201,7 +202,7 @@ func BenchmarkLargeTransaction(b *testing.B) {
 // a forward scan and a reverse scan.
 func BenchmarkManyVersions(b *testing.B) {
 	for _, versionCount := range []uint64{100_000, 1_000_000} {
-		f := newFixtureWithConfig(b, Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30})
+		f := newFixtureWithConfig(b, Config{Config: engine.Config{FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: 2 << 30}})
 		for version := range versionCount {
 			f.write(2*version+2, newPut("key", fmt.Sprint(version)))
 		}

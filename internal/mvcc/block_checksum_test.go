@@ -9,10 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// The test runs in real time, because the delay is CPU time: over a minute for each read without verifyLargeBlock.
+// The test runs in real time, because the delay is CPU time: over a minute for each read without engine.VerifyLargeBlock.
 func TestBitFlipInALargeValueIsDetectedAndRepairedQuickly(t *testing.T) {
 	const timeout = 20 * time.Second
 	value := make([]byte, 4<<20)
@@ -26,9 +27,9 @@ func TestBitFlipInALargeValueIsDetectedAndRepairedQuickly(t *testing.T) {
 	intact.expectValue("large", 1000, string(value))
 	config := newConfig(r.disk)
 	config.setDefaults()
-	_, tables, err := listLiveTables(config)
+	live, err := engine.ListLiveTables(config.Config)
 	requireNoError(t, err)
-	for _, table := range tables {
+	for _, table := range live.Tables {
 		if table.Size < uint64(len(value)) {
 			continue
 		}
@@ -37,25 +38,25 @@ func TestBitFlipInALargeValueIsDetectedAndRepairedQuickly(t *testing.T) {
 			return content
 		})
 		startTime := time.Now()
-		engine, ranges, err := OpenEngine(newConfig(image))
+		opened, ranges, err := OpenEngine(newConfig(image))
 		requireNoError(t, err)
 		_, readError := ranges[0].GetValues([][]byte{[]byte("large")}, ReadOptions{ReadTS: 1000}, new(pb.GetResponse))
-		cause := engine.health.getFailure()
-		_ = engine.Close() // It repeats cause.
-		if _, namesTable := errors.AsType[*tableError](cause); !namesTable || !errors.Is(readError, ErrCorrupt) {
-			t.Fatalf("read_error=%v engine_failure=%v: expected ErrCorrupt and a tableError", readError, cause)
+		cause := opened.db.GetFailure()
+		_ = opened.Close() // It repeats cause.
+		if _, namesTable := errors.AsType[*engine.TableError](cause); !namesTable || !errors.Is(readError, ErrCorrupt) {
+			t.Fatalf("read_error=%v engine_failure=%v: expected ErrCorrupt and a engine.TableError", readError, cause)
 		}
 		requireNoError(t, RepairTables(newConfig(image), cause, 0))
 		if duration := time.Since(startTime); duration > timeout {
 			t.Fatalf("duration=%v: expected at most %v", duration, timeout)
 		}
-		engine, ranges, err = OpenEngine(newConfig(image))
+		opened, ranges, err = OpenEngine(newConfig(image))
 		requireNoError(t, err)
-		if len(ranges) != 0 || !engine.HasQuarantine() {
-			t.Errorf("range_count=%d has_quarantine=%t: expected 0 and true", len(ranges), engine.HasQuarantine())
+		if len(ranges) != 0 || !opened.HasQuarantine() {
+			t.Errorf("range_count=%d has_quarantine=%t: expected 0 and true", len(ranges), opened.HasQuarantine())
 		}
-		requireNoError(t, engine.Close())
+		requireNoError(t, opened.Close())
 		return
 	}
-	t.Fatalf("table_count=%d: expected a table of at least %d bytes", len(tables), len(value))
+	t.Fatalf("table_count=%d: expected a table of at least %d bytes", len(live.Tables), len(value))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -177,7 +178,7 @@ func (e *Engine) loadRanges() (ranges []*Range, err error) {
 		LowerBound: []byte{columnCheckpoint}, UpperBound: []byte{columnCheckpoint + 1},
 	})
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, engine.ClassifyError(err)
 	}
 	defer closeIterator(iterator, &err)
 	var current *Range
@@ -208,6 +209,6 @@ func (e *Engine) loadRanges() (ranges []*Range, err error) {
 // closeIterator closes iterator and adds its error to *err. An iterator that failed looks exhausted until then.
 func closeIterator(iterator *pebble.Iterator, err *error) {
 	if closeErr := iterator.Close(); closeErr != nil {
-		*err = errors.Join(classifyError(closeErr), *err)
+		*err = errors.Join(engine.ClassifyError(closeErr), *err)
 	}
 }

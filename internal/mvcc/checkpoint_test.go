@@ -20,9 +20,9 @@ func TestInterleavedLocksWithLongPrimaryKeysTakeNoMoreSpaceThanTheirMemory(t *te
 		}
 		f.prewrite(request)
 	}
-	lockSize, admittedSize := f.engine.GetLockSize(), f.engine.health.stall.admittedSize.Load()
+	lockSize, admittedSize := f.engine.GetLockSize(), f.engine.db.GetAdmittedSize()
 	f.flushCheckpoint()
-	checkpointSize := f.engine.health.stall.admittedSize.Load() - admittedSize
+	checkpointSize := f.engine.db.GetAdmittedSize() - admittedSize
 	header, chunks := readSnapshot(t, f.Range, f.getState())
 	if snapshotSize := int64(len(slices.Concat(chunks...))); max(checkpointSize, snapshotSize) > lockSize {
 		t.Fatalf("checkpoint_size=%d snapshot_size=%d: expected at most lock_size=%d", checkpointSize, snapshotSize, lockSize)

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -29,7 +30,7 @@ func (r *Range) OpenChecksum(safePoint kv.Timestamp) func(context.Context) (uint
 		defer hasher.reader.release()
 		hasher.reader.iterator, err = captured.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}})
 		if err != nil {
-			return 0, classifyError(err)
+			return 0, engine.ClassifyError(err)
 		}
 		if err := hasher.addLocks(locks); err != nil {
 			return 0, err

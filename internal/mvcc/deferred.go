@@ -66,12 +66,12 @@ func (r *Range) deferWrites(effects [][]byte, ingestion []byte) error {
 	if isBehind {
 		return r.FinishDeferredEffects()
 	}
-	return e.health.getFailure()
+	return e.db.GetFailure()
 }
 
 // FinishDeferredEffects returns once all deferred effects are applied. It must not run concurrently with DeferEffects.
 func (r *Range) FinishDeferredEffects() error {
-	d, health := &r.deferred, r.engine.health
+	d, e := &r.deferred, r.engine
 	d.mutex.Lock()
 	done := d.done
 	d.sealWindow()
@@ -82,10 +82,10 @@ func (r *Range) FinishDeferredEffects() error {
 	select {
 	case <-done:
 		return nil
-	case <-health.failed:
-		return health.getFailure()
-	case <-health.lifetime.Done():
-		return health.lifetime.Err()
+	case <-e.db.GetFailureSignal():
+		return e.db.GetFailure()
+	case <-e.lifetime.Done():
+		return e.lifetime.Err()
 	}
 }
 
@@ -111,7 +111,7 @@ func (e *Engine) awaitDeferredCheckpoints() error {
 		pending = append(pending, done.(chan struct{}))
 	}
 	for _, done := range pending {
-		if err := e.health.waitForFlush(done); err != nil {
+		if err := e.db.WaitForWrite(done); err != nil {
 			return err
 		}
 	}
@@ -147,7 +147,7 @@ func (r *Range) applyWindows() {
 			}
 		}
 		if err != nil {
-			e.health.reportFailure(err)
+			e.db.ReportFailure(err)
 			return
 		}
 		e.deferredSize.Add(-int64(len(window.data) + len(window.ingestion)))

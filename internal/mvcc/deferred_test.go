@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/engine"
 )
 
 // newLeaderLog returns a leader that has overwritten keys with a long common prefix, and holds one lock.
@@ -30,8 +32,8 @@ func TestDeferredEffectsBeyondTheMemoryBoundMatchTheLeader(t *testing.T) {
 	leader, follower := newLeaderLog(t, 5000), newFixture(t)
 	for _, encoded := range leader.log {
 		requireNoError(t, follower.DeferEffects([][]byte{encoded}))
-		if size := follower.engine.deferredSize.Load(); size > minMemoryLimit/deferredMemoryDivisor {
-			t.Fatalf("deferred_size=%d: expected at most %d", size, minMemoryLimit/deferredMemoryDivisor)
+		if size := follower.engine.deferredSize.Load(); size > engine.MinMemoryLimit/deferredMemoryDivisor {
+			t.Fatalf("deferred_size=%d: expected at most %d", size, engine.MinMemoryLimit/deferredMemoryDivisor)
 		}
 	}
 	if getChecksum(t, follower.Range, 0) != getChecksum(t, leader.Range, 0) {

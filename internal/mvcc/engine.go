@@ -11,40 +11,31 @@
 package mvcc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
+// The errors of the local disk that callers tell apart.
 var (
-	// ErrCorrupt reports damaged files.
-	ErrCorrupt = errors.New("storage engine is corrupt")
-	// ErrDiskFull reports that an operation found no disk space. The engine stays usable, and the caller may retry.
-	// It satisfies fsutil.IsOutOfSpace, by which package multiraft tells it from a fatal error.
-	ErrDiskFull = fmt.Errorf("storage engine: %w", syscall.ENOSPC)
+	ErrCorrupt  = engine.ErrCorrupt
+	ErrDiskFull = engine.ErrDiskFull
 )
 
 const (
 	// FormatVersion covers the commands in a store's log too. Each version is a superset of the previous one: 2 adds
 	// leader-timed locks and ingestions, and 3 the command that raises the safe point.
-	FormatVersion  = 3
-	minMemoryLimit = 8 << 20
+	FormatVersion = 3
 	// MaxLockSize is the GetLockSize from which the caller must refuse prewrites, whatever its memory. The checkpoint of a
 	// range is one Pebble batch, and Pebble panics at 4 GiB.
 	MaxLockSize = 2 << 30
@@ -53,47 +44,23 @@ const (
 	safePointKey = string(rune(columnEngine)) + "safe_point\x00"
 )
 
-// Config configures an Engine.
+// Config configures an Engine. MemoryLimit also covers the version cache and the recent-write tables, and OpenEngine
+// sets Comparer and OnFlushEnd.
 type Config struct {
-	FS          vfs.FS
-	Directory   string
-	ClusterID   uint64
-	MemoryLimit int64 // Budget for memtables, block cache, version cache and recent-write tables; at least 8 MiB.
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
-	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.
-	// The engine never exits the process.
-	OnFailure func(error)
-	// IsBusy reports whether requests wait for the CPUs. Background work is paced then, and while writes are applied.
-	// If IsBusy is nil, flushes and compactions are never paced.
-	IsBusy func() bool
-	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
-	WasOverloaded func() bool
-	// IsDiskFull, if not nil, reports that garbage must be collected and compacted whatever that costs.
-	IsDiskFull func() bool
-	// ReserveSize is the space that a full disk still has for compactions. 0 selects defaultReserveSize.
-	ReserveSize int64
-	// MaxOpenTableCount bounds the file descriptors of the tables that no read or compaction uses. 0 selects a default.
-	MaxOpenTableCount int
+	engine.Config
+	ClusterID uint64
+	Metrics   prometheus.Registerer
 }
 
 func (c *Config) setDefaults() {
-	if c.Logger == nil {
-		c.Logger = slog.New(slog.DiscardHandler)
-	}
-	c.ReserveSize = cmp.Or(c.ReserveSize, defaultReserveSize)
-	if c.IsDiskFull == nil {
-		c.IsDiskFull = func() bool { return false }
-	}
+	c.SetDefaults()
+	c.Comparer = newComparer()
 }
 
 // Engine is the storage of one store. It is safe for concurrent use.
 type Engine struct {
-	config  Config
-	options *pebble.Options
-	tableFS *bufferedFS
-	db      *pebble.DB
-	health  *healthMonitor
+	config Config
+	db     *engine.DB
 
 	cache                                              *versionCache
 	recentVersions, recentLockRecords, recentRollbacks recentTable
@@ -108,10 +75,6 @@ type Engine struct {
 	safePoint          atomic.Uint64
 	safePointMutex     syncutil.IOMutex
 	persistedSafePoint kv.Timestamp // Guarded by safePointMutex.
-
-	flushMutex sync.Mutex
-	lastFlush  *<-chan struct{} // Guarded by flushMutex.
-	flushCount atomic.Uint64    // The number of lastFlush. Written under flushMutex.
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
@@ -128,9 +91,9 @@ type Engine struct {
 
 // OpenEngine opens or creates the engine and returns its ranges, as of their checkpoints.
 func OpenEngine(config Config) (*Engine, []*Range, error) {
-	if config.MemoryLimit < minMemoryLimit {
+	if config.MemoryLimit < engine.MinMemoryLimit {
 		return nil, nil, fmt.Errorf("storage memory limit is %d bytes: expected at least %d",
-			config.MemoryLimit, minMemoryLimit)
+			config.MemoryLimit, engine.MinMemoryLimit)
 	}
 	config.setDefaults()
 	if err := config.checkTables(); err != nil {
@@ -147,38 +110,16 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	}
 	e.lockFilter.counts = make([]atomic.Int32, min(slotCount, 1<<16))
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
-	e.health = newHealthMonitor(e.lifetime, config)
-	e.tableFS = newBufferedFS(config.FS)
-	e.options = newPebbleOptions(config.MemoryLimit, e.tableFS, e.health)
-	e.options.MaxOpenFiles = cmp.Or(config.MaxOpenTableCount, e.options.MaxOpenFiles)
-	config.limitCompactions(e.options)
-	e.memTableFilter.initialize(int64(e.options.MemTableSize))
-	e.options.AddEventListener(pebble.EventListener{FlushEnd: e.memTableFilter.handleFlushEnd})
-	blocks := newBlockCache(e.options.CacheSize, int64(e.options.MemTableSize))
-	defer blocks.Unref() // Pebble holds its own reference.
-	e.options.Cache = blocks.Cache
-	scheduler := newCompactionScheduler()
-	e.options.Experimental.CompactionScheduler = scheduler
+	e.memTableFilter.initialize(config.GetMemTableSize())
+	config.OnFlushEnd = e.memTableFilter.handleFlushEnd
 
 	var err error
-	if e.db, err = pebble.Open(config.Directory, e.options); err != nil {
+	if e.db, err = engine.Open(e.lifetime, config.Config); err != nil {
 		e.cancel()
-		if failure := e.health.getFailure(); failure != nil {
-			err = classifyError(failure) // Pebble's error is a consequence.
-		} else {
-			err = classifyOpenError(err)
-		}
-		if errors.Is(err, ErrDiskFull) {
-			_ = config.deleteLeftovers() // The caller's next attempt reports any other fault.
-		}
 		return nil, nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
-	e.background.Go(func() { scheduler.run(e.lifetime) })
-	e.health.sampleMetrics(e.db)
-	e.background.Go(func() { e.health.runSampler(e.db, blocks.limitEntryCount) })
-	e.background.Go(e.compactTableChains)
 	ranges, err := e.recoverState()
-	if err = errors.Join(err, e.health.getFailure()); err != nil {
+	if err = errors.Join(err, e.db.GetFailure()); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
 	}
 	e.registerMetrics()
@@ -215,7 +156,7 @@ func (e *Engine) readUint64s(key string, count int) ([]uint64, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, classifyError(err)
+		return nil, engine.ClassifyError(err)
 	}
 	defer closer.Close()
 	d := decoder{data: value}
@@ -257,10 +198,8 @@ func (e *Engine) compareIdentity(version, clusterID uint64) error {
 	return nil
 }
 
-// BeginClose makes the engine fail at the next flush or compaction that finds no space. That ends the writes and
-// ingestions that wait for one, which would otherwise keep the caller from calling Close. It also shortens the
-// delay of each read of a failed engine.
-func (e *Engine) BeginClose() { e.health.isClosing.Store(true) }
+// BeginClose calls engine.DB.BeginClose.
+func (e *Engine) BeginClose() { e.db.BeginClose() }
 
 // Close closes the engine without flushing. No other call may be running. It does not repeat a reported failure.
 func (e *Engine) Close() error {
@@ -269,11 +208,7 @@ func (e *Engine) Close() error {
 	}
 	e.cancel()
 	e.background.Wait()
-	hasFailed := e.health.getFailure() != nil
-	if err := e.db.Close(); !hasFailed {
-		return classifyError(err)
-	}
-	return nil
+	return e.db.Close()
 }
 
 // Flush makes every earlier write durable. It returns ErrDiskFull instead of waiting for disk space.
@@ -281,75 +216,25 @@ func (e *Engine) Flush() error {
 	if err := e.awaitDeferredCheckpoints(); err != nil {
 		return err
 	}
-	// While an earlier flush is slow or failing, another would only add a memtable to the queue, and stall writes.
-	e.flushMutex.Lock()
-	previous := e.lastFlush
-	e.flushMutex.Unlock()
-	running := e.health.getRunningFlush()
-	if previous != nil {
-		if err := e.health.waitForFlush(*previous); err != nil {
-			return err
-		}
-	}
-	// Pebble keeps one spare memtable, which a running flush occupies. Every write would wait for the allocation of another.
-	if running != nil {
-		if err := e.health.waitForFlush(running); err != nil {
-			return err
-		}
-	}
-	flushed, err := e.startFlushAfter(previous)
-	if err != nil {
-		return err
-	}
-	return e.health.waitForFlush(flushed)
+	return e.db.FlushWrites()
 }
 
-// WaitForSpareMemTable precedes a Flush that is not urgent. If a large memtable has filled up by itself, it waits until
-// Pebble can probably reuse that one. Every write would otherwise wait while a new one is zeroed, which takes up to a
-// second in a virtual machine. See journal/garbage-collector.md.
-func (e *Engine) WaitForSpareMemTable() {
-	if running := e.health.getRunningFlush(); running != nil {
-		_ = e.health.waitForFlush(running) // Flush reports a failure.
-	}
-	if delay := time.Until(e.health.getSpareTime()); delay > 0 {
-		_ = retry.Sleep(e.lifetime, delay)
-	}
-}
-
-// startFlushAfter returns the end of a flush that began after previous. Concurrent callers share one.
-func (e *Engine) startFlushAfter(previous *<-chan struct{}) (<-chan struct{}, error) {
-	e.flushMutex.Lock()
-	defer e.flushMutex.Unlock()
-	if e.lastFlush == previous {
-		e.flushCount.Add(1)
-		flushed, err := e.db.AsyncFlush()
-		if err != nil {
-			return nil, classifyError(err)
-		}
-		e.lastFlush = &flushed
-	}
-	return *e.lastFlush, nil
-}
+// WaitForSpareMemTable calls engine.DB.WaitForSpareMemTable.
+func (e *Engine) WaitForSpareMemTable() { e.db.WaitForSpareMemTable() }
 
 // commitTrackedBatch is commitBatch, and raises flushNumber to the first flush that is certain to cover batch.
 func (e *Engine) commitTrackedBatch(batch *pebble.Batch, flushNumber *atomic.Uint64) error {
 	err := e.commitBatch(batch)
-	raiseAtomic(flushNumber, e.flushCount.Load()+1)
+	raiseAtomic(flushNumber, e.db.GetFlushCount()+1)
 	return err
 }
 
 // completeFlush returns once the flush with flushNumber has ended, and starts it if necessary.
 func (e *Engine) completeFlush(flushNumber uint64) error {
-	e.flushMutex.Lock()
-	lastFlush, flushCount := e.lastFlush, e.flushCount.Load()
-	e.flushMutex.Unlock()
-	switch {
-	case flushNumber > flushCount:
-		return e.Flush()
-	case flushNumber == flushCount && lastFlush != nil:
-		return e.health.waitForFlush(*lastFlush)
+	if hasStarted, err := e.db.WaitForFlush(flushNumber); hasStarted {
+		return err
 	}
-	return nil
+	return e.Flush()
 }
 
 // writeRecord sets a key of columnEngine.
@@ -361,13 +246,13 @@ func (e *Engine) writeRecord(key string, value []byte) error {
 
 // commitBatch applies and closes batch.
 func (e *Engine) commitBatch(batch *pebble.Batch) error {
-	if err := e.health.admitBatch(batch); err != nil {
+	if err := e.db.AdmitBatch(batch); err != nil {
 		return errors.Join(err, batch.Close())
 	}
 	if err := errors.Join(e.memTableFilter.commitBatch(batch), batch.Close()); err != nil {
-		return classifyError(err)
+		return engine.ClassifyError(err)
 	}
-	return e.health.getFailure()
+	return e.db.GetFailure()
 }
 
 // GetSafePoint returns the highest safe point at which data of this engine, received snapshots included, may have
@@ -393,33 +278,19 @@ func (e *Engine) RaiseSafePoint(safePoint kv.Timestamp) error {
 func (e *Engine) GetLockSize() int64 { return e.lockFilter.memorySize.Load() }
 
 // GetDiskSize returns the size of the engine's files, as of the last flush, compaction or second.
-func (e *Engine) GetDiskSize() uint64 { return e.health.metrics.Load().DiskSpaceUsage() }
+func (e *Engine) GetDiskSize() uint64 { return e.db.GetSampledMetrics().DiskSpaceUsage() }
 
 // GetUnflushedSize estimates the uncompressed bytes of the writes that are not in tables yet.
 func (e *Engine) GetUnflushedSize() int64 {
-	flushedSize := e.health.flushedSize.Load()
-	return e.health.stall.admittedSize.Load() - flushedSize + e.deferredSize.Load()
+	return e.db.GetUnflushedSize() + e.deferredSize.Load()
 }
 
 // GetUnwrittenSize is GetUnflushedSize without the bytes that the running flush has written, which already take disk space.
 func (e *Engine) GetUnwrittenSize() int64 {
-	outputSize := e.health.flushOutputSize.Load()
+	outputSize := e.db.GetFlushOutputSize()
 	return max(e.GetUnflushedSize()-outputSize, 0)
 }
 
 // IsBacklogged reports whether flushes or compactions lag so much that new transactions should be refused.
 // It is cheap.
-func (e *Engine) IsBacklogged() bool { return e.health.isBacklogged() }
-
-// classifyError marks Pebble's reports of damaged files with ErrCorrupt, and of a full disk with ErrDiskFull.
-func classifyError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case pebble.IsCorruptionError(err):
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case fsutil.IsOutOfSpace(err):
-		return fmt.Errorf("%w: %w", ErrDiskFull, err)
-	}
-	return err
-}
+func (e *Engine) IsBacklogged() bool { return e.db.IsBacklogged() }

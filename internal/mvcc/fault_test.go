@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/fsutil"
 
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -440,7 +441,7 @@ func TestWaitForAFlushEndsAfterTheEngineHasFailed(t *testing.T) {
 		requireNoError(t, f.WriteCheckpoint(f.getState()))
 		filesBefore, err := f.memory.List("engine")
 		requireNoError(t, err)
-		f.engine.health.reportFailure(ErrCorrupt)
+		f.engine.db.ReportFailure(ErrCorrupt)
 		flushed, err := f.engine.db.AsyncFlush()
 		requireNoError(t, err)
 		select {
@@ -517,7 +518,7 @@ func TestFailedEngineDoesNotRereadADamagedTable(t *testing.T) {
 			close(isOpen)
 			time.Sleep(10 * time.Second)
 			requireNoError(t, engine.Close())
-			if err := engine.health.getFailure(); !errors.Is(err, syscall.EIO) || operationCount.Load() >= maxOperationCount {
+			if err := engine.db.GetFailure(); !errors.Is(err, syscall.EIO) || operationCount.Load() >= maxOperationCount {
 				t.Fatalf("failure=%v operation_count=%d: expected EIO and fewer than %d", err, operationCount.Load(), maxOperationCount)
 			}
 		})
@@ -532,7 +533,7 @@ func TestReadersOfAFailedEngineDoNotDelayItsClose(t *testing.T) {
 		f.write(10, newPut("a", "1"))
 		f.flushCheckpoint()
 		f = f.crashAndReplay()
-		f.engine.health.reportFailure(ErrCorrupt)
+		f.engine.db.ReportFailure(ErrCorrupt)
 		f.engine.BeginClose()
 		startTime := time.Now()
 		for range readerCount {
@@ -540,8 +541,8 @@ func TestReadersOfAFailedEngineDoNotDelayItsClose(t *testing.T) {
 				t.Fatalf("read returned %v: expected ErrCorrupt", err)
 			}
 		}
-		if duration := time.Since(startTime); duration > retryDelay {
-			t.Errorf("reader_count=%d took duration=%v: expected at most %v", readerCount, duration, retryDelay)
+		if duration := time.Since(startTime); duration > engine.RetryDelay {
+			t.Errorf("reader_count=%d took duration=%v: expected at most %v", readerCount, duration, engine.RetryDelay)
 		}
 	})
 }

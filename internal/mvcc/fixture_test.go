@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -31,7 +32,7 @@ func requireNoError(t failer, err error) {
 }
 
 func newConfig(fs vfs.FS) Config {
-	return Config{FS: fs, Directory: "engine", ClusterID: testClusterID, MemoryLimit: minMemoryLimit}
+	return Config{Config: engine.Config{FS: fs, Directory: "engine", MemoryLimit: engine.MinMemoryLimit}, ClusterID: testClusterID}
 }
 
 func newState(rangeID kv.RangeID, startKey, endKey string, appliedIndex uint64) *pb.RangeState {

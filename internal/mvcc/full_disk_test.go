@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/fsutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -107,18 +108,18 @@ func TestFailedCompactionDelaysOnlyTheStartOfTheNext(t *testing.T) {
 		disk.capacity.Store(1)
 		f.writeRandomRows(0)
 		f.engine.startCompaction(f.span)
-		if synctest.Wait(); f.engine.health.lastDiskFull.Load() == nil {
+		if synctest.Wait(); !f.engine.db.HasFoundNoSpace() {
 			t.Fatal("no compaction failed at capacity=1")
 		}
 		f.writeRandomRows(rowsPerFlush)
 		startTime := time.Now()
-		if requireNoError(t, f.engine.Flush()); time.Since(startTime) >= retryDelay {
+		if requireNoError(t, f.engine.Flush()); time.Since(startTime) >= engine.RetryDelay {
 			t.Errorf("flush_duration=%v: expected no delay", time.Since(startTime))
 		}
 		disk.capacity.Store(0)
 		startTime = time.Now()
-		if requireNoError(t, f.CompactGarbage(t.Context())); time.Since(startTime) > retryDelay {
-			t.Errorf("compaction_duration=%v: expected at most %v", time.Since(startTime), retryDelay)
+		if requireNoError(t, f.CompactGarbage(t.Context())); time.Since(startTime) > engine.RetryDelay {
+			t.Errorf("compaction_duration=%v: expected at most %v", time.Since(startTime), engine.RetryDelay)
 		}
 	})
 }
@@ -129,7 +130,7 @@ func TestUnflushedWritesFitIntoTheBallast(t *testing.T) {
 		var isBlocked atomic.Bool
 		resumed := make(chan struct{})
 		config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isBlocked.Load() && operation.Kind == errorfs.OpCreate && isTableFile(operation.Path) {
+			if isBlocked.Load() && operation.Kind == errorfs.OpCreate && engine.IsTableFile(operation.Path) {
 				<-resumed
 			}
 			return nil
@@ -159,7 +160,7 @@ func TestOutputOfARunningFlushDoesNotCountAsUnwritten(t *testing.T) {
 		var isBlocked atomic.Bool
 		resumed := make(chan struct{})
 		config := newConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isBlocked.Load() && operation.Kind == errorfs.OpFileSyncData && isTableFile(operation.Path) {
+			if isBlocked.Load() && operation.Kind == errorfs.OpFileSyncData && engine.IsTableFile(operation.Path) {
 				<-resumed
 			}
 			return nil
@@ -186,20 +187,20 @@ func TestRepairOfManyTablesFitsIntoTheReserve(t *testing.T) {
 	disk := &limitedFS{FS: vfs.NewMem()}
 	config := newConfig(disk)
 	config.ReserveSize, config.IsDiskFull = testReserveSize, func() bool { return disk.capacity.Load() > 0 }
-	engine, _, err := OpenEngine(config)
+	opened, _, err := OpenEngine(config)
 	requireNoError(t, err)
 	value, random := make([]byte, testRowSize), rand.NewChaCha8([32]byte{})
 	for index := range 2 * testReserveSize / testRowSize {
 		_, _ = random.Read(value)
-		requireNoError(t, engine.writeRecord(fmt.Sprintf("a%06d\x00", index), value))
+		requireNoError(t, opened.writeRecord(fmt.Sprintf("a%06d\x00", index), value))
 	}
-	requireNoError(t, errors.Join(engine.Flush(), engine.Close()))
+	requireNoError(t, errors.Join(opened.Flush(), opened.Close()))
 	config.setDefaults()
-	_, tables, err := listLiveTables(config)
+	live, err := engine.ListLiveTables(config.Config)
 	requireNoError(t, err)
-	for _, table := range tables {
-		path := disk.PathJoin(config.Directory, getTableName(&table))
-		content, err := readOptionalFile(disk, path)
+	for _, table := range live.Tables {
+		path := disk.PathJoin(config.Directory, engine.GetTableName(&table))
+		content, err := fsutil.ReadOptionalFile(disk, path)
 		requireNoError(t, err)
 		content[0] ^= 1
 		requireNoError(t, config.replaceFile(path, content))
@@ -213,14 +214,14 @@ func TestRepairOnAFullDiskKeepsEveryDamagedBlock(t *testing.T) {
 	intactImage, image := r.disk, r.copyWithDamagedRange2()
 	config := newConfig(image)
 	config.IsDiskFull = func() bool { return true }
-	name := getTableName(new(slices.MaxFunc(r.tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })))
-	intact, intactError := readOptionalFile(intactImage, "engine/"+name)
-	damaged, damagedError := readOptionalFile(image, "engine/"+name)
+	name := engine.GetTableName(new(slices.MaxFunc(r.tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })))
+	intact, intactError := fsutil.ReadOptionalFile(intactImage, "engine/"+name)
+	damaged, damagedError := fsutil.ReadOptionalFile(image, "engine/"+name)
 	requireNoError(t, errors.Join(intactError, damagedError, RepairTables(config, ErrCorrupt, repairSafePoint)))
 	image = image.CrashClone(vfs.CrashCloneCfg{})
-	blocks, err := readOptionalFile(image, config.getRepairPath(name+blocksSuffix))
+	blocks, err := fsutil.ReadOptionalFile(image, config.getRepairPath(name+blocksSuffix))
 	requireNoError(t, err)
-	if !bytes.Contains(damaged, blocks) || bytes.Contains(intact, blocks) || len(blocks) > 2*dataBlockSize {
+	if !bytes.Contains(damaged, blocks) || bytes.Contains(intact, blocks) || len(blocks) > 2*engine.DataBlockSize {
 		t.Fatalf("kept_size=%d of table_size=%d: expected exactly the damaged block", len(blocks), len(damaged))
 	}
 	payloadOffset := bytes.Index(damaged, blocks)

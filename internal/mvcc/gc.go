@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -176,7 +177,7 @@ type garbagePass struct {
 	rangeCapture
 	r         *Range
 	safePoint kv.Timestamp
-	pacer     *garbagePacer // Nil if the garbage is overdue.
+	pacer     *engine.GarbagePacer // Nil if the garbage is overdue.
 
 	batch           *pebble.Batch
 	batchVersions   versionTotals
@@ -202,7 +203,7 @@ func (r *Range) beginPass(safePoint kv.Timestamp) (*garbagePass, error) {
 	r.garbage.isRunning, r.garbage.oldestVersionTS, r.garbage.oldestGarbageTS = true, maxTimestamp, maxTimestamp
 	pass := &garbagePass{rangeCapture: captured, r: r, safePoint: safePoint, oldestGarbageTS: maxTimestamp}
 	if safePoint-r.statistics.oldestGarbageTS < 2*maxGarbageAge {
-		pass.pacer = &garbagePacer{pacer: r.engine.health.newPacer()}
+		pass.pacer = r.engine.db.NewGarbagePacer()
 	}
 	return pass, nil
 }
@@ -299,7 +300,7 @@ func (p *garbagePass) deleteRecord(recordKey []byte) {
 // finishRecord follows the visit of each record.
 func (p *garbagePass) finishRecord() error {
 	if p.pacer != nil {
-		p.pacer.countRecord()
+		p.pacer.CountRecord()
 	}
 	return p.commitBatch(garbageBatchSize)
 }
@@ -329,12 +330,12 @@ func (e *Engine) compactSpan(ctx context.Context, span *pb.KeySpan) error {
 	}
 	var spaceError error
 	for _, column := range []byte(recordColumns) {
-		bounds, err := e.listCompactionBounds(getColumnBounds(column, span.StartKey, span.EndKey))
+		bounds, err := e.db.ListCompactionBounds(getColumnBounds(column, span.StartKey, span.EndKey))
 		if err != nil {
 			return err
 		}
 		for index, upper := range bounds[1:] {
-			switch err := classifyError(e.db.Compact(ctx, bounds[index], upper, false)); {
+			switch err := engine.ClassifyError(e.db.Compact(ctx, bounds[index], upper, false)); {
 			case errors.Is(err, ErrDiskFull): // A later part may free the space for the next attempt.
 				spaceError = err
 			case err != nil && !errors.Is(err, pebble.ErrCancelledCompaction):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -333,4 +335,31 @@ func (r *Range) CollectGarbage(ctx context.Context, safePoint uint64) error {
 		return err
 	}
 	return r.CompactGarbage(ctx)
+}
+
+func TestGarbageCollectionPausesOnlyBesideWritesAndUntilItIsOverdue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.writeVersions("a", 2, 10, getIndexValue)
+		measurePause := func(safePoint, writeTS uint64) time.Duration {
+			pass, err := f.beginPass(safePoint)
+			requireNoError(t, err)
+			defer f.endPass(pass, false)
+			defer pass.iterator.Close()
+			if writeTS != 0 {
+				f.write(writeTS, newPut("b", "value"))
+			}
+			time.Sleep(engine.PacingInterval)
+			startTime := time.Now()
+			for range engine.RecordsPerCheck {
+				requireNoError(t, pass.finishRecord())
+			}
+			return time.Since(startTime)
+		}
+		idle, busy, overdue := measurePause(20, 0), measurePause(20, 30), measurePause(3*maxGarbageAge, 4*maxGarbageAge)
+		if idle != 0 || busy != 7*engine.PacingInterval || overdue != 0 {
+			t.Fatalf("pauses are idle=%v busy=%v overdue=%v: expected 0, 7 ms and 0", idle, busy, overdue)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 )
@@ -155,18 +156,18 @@ func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
 		}
 	}
 	if err == nil {
-		err = e.ingestFiles(paths)
+		err = e.db.IngestFiles(paths)
 	}
 	if err == nil {
-		return true, e.health.getFailure()
+		return true, e.db.GetFailure()
 	}
 	for _, path := range paths {
 		_ = e.config.FS.Remove(path) // OpenEngine deletes any that remain.
 	}
 	if fsutil.IsOutOfSpace(err) {
-		return false, e.health.getFailure()
+		return false, e.db.GetFailure()
 	}
-	return false, classifyError(err)
+	return false, engine.ClassifyError(err)
 }
 
 func (e *Engine) hasVersionsInSpan(decoded *ingestion) (_ bool, err error) {
@@ -180,7 +181,7 @@ func (e *Engine) hasVersionsInSpan(decoded *ingestion) (_ bool, err error) {
 	}
 	iterator, err := e.db.NewIter(&options)
 	if err != nil {
-		return false, classifyError(err)
+		return false, engine.ClassifyError(err)
 	}
 	defer closeIterator(iterator, &err)
 	return iterator.First(), nil
@@ -199,16 +200,16 @@ func writeTableFile(fs vfs.FS, path string, table []byte) error {
 
 // visitTable calls visit with each record of table, until that returns an error.
 func (e *Engine) visitTable(table []byte, visit func(recordKey, value []byte) error) (err error) {
-	reader, err := sstable.NewReader(e.lifetime, &tableReader{table}, e.options.MakeReaderOptions())
+	reader, err := sstable.NewReader(e.lifetime, &tableReader{table}, e.db.Options.MakeReaderOptions())
 	if err != nil {
-		return classifyError(err)
+		return engine.ClassifyError(err)
 	}
 	defer reader.Close()
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
-		return classifyError(err)
+		return engine.ClassifyError(err)
 	}
-	defer func() { err = errors.Join(err, classifyError(iterator.Close())) }()
+	defer func() { err = errors.Join(err, engine.ClassifyError(iterator.Close())) }()
 	for record := iterator.First(); record != nil; record = iterator.Next() {
 		if err := visit(record.K.UserKey, record.InPlaceValue()); err != nil {
 			return err
@@ -226,7 +227,7 @@ func (t *tableReader) ReadAt(_ context.Context, buffer []byte, offset int64) err
 			ErrCorrupt, len(buffer), offset, t.Size())
 	}
 	copy(buffer, t.data[offset:])
-	return verifyLargeBlock(buffer, offset)
+	return engine.VerifyLargeBlock(buffer, offset)
 }
 
 func (t *tableReader) Close() error { return nil }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/percolator"
 )
@@ -35,7 +36,7 @@ func (r *Range) EvaluateIngestion(effects *Effects, rows []byte, options Ingesti
 	lower, upper := getColumnBounds(columnWrite, firstKey, nil)
 	iterator, err := r.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return nil, nil, classifyError(err)
+		return nil, nil, engine.ClassifyError(err)
 	}
 	defer closeIterator(iterator, &err)
 	iterator.First()
@@ -74,7 +75,7 @@ func hasValueOrLaterVersion(iterator *pebble.Iterator, prefix []byte, readTS kv.
 		iterator.SeekGE(prefix)
 	}
 	if !iterator.Valid() || !bytes.HasPrefix(iterator.Key(), prefix) {
-		return false, classifyError(iterator.Error())
+		return false, engine.ClassifyError(iterator.Error())
 	}
 	_, commitTS := splitRecordKey(iterator.Key())
 	var newest commitRecord
@@ -84,8 +85,8 @@ func hasValueOrLaterVersion(iterator *pebble.Iterator, prefix []byte, readTS kv.
 
 // newTableWriter returns a writer of a table for Pebble's lowest level.
 func (e *Engine) newTableWriter(output objstorage.Writable) *sstable.Writer {
-	options := e.options.MakeWriterOptions(len(e.options.Levels)-1, e.db.TableFormat())
-	options.DisableValueBlocks = true // As in newPebbleOptions.
+	options := e.db.Options.MakeWriterOptions(len(e.db.Options.Levels)-1, e.db.TableFormat())
+	options.DisableValueBlocks = true // As in engine.NewPebbleOptions.
 	return sstable.NewWriter(output, options)
 }
 

@@ -34,7 +34,7 @@ func TestMemTableFilterHoldsKeysUntilTheyAreFlushed(t *testing.T) {
 	f.expectFiltered("written", true)
 
 	var mutations []*pb.Mutation // Pebble queues a batch above half a memtable as a memtable of its own.
-	for index := range getMemTableSize(minMemoryLimit) / 64 {
+	for index := range f.engine.config.GetMemTableSize() / 64 {
 		mutations = append(mutations, newPut(fmt.Sprintf("large/%032d", index), "value"))
 	}
 	f.write(20, mutations...)

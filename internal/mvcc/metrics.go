@@ -24,9 +24,9 @@ func (e *Engine) registerMetrics() {
 	addGauge("disk_bytes", "Size of the storage engine's files.", func() float64 { return float64(e.GetDiskSize()) })
 	addGauge("lock_bytes", "Memory that locks use.", func() float64 { return float64(e.GetLockSize()) })
 	addGauge("read_amplification", "Sorted runs that a read may have to search.",
-		func() float64 { return float64(e.health.metrics.Load().ReadAmp()) })
+		func() float64 { return float64(e.db.GetSampledMetrics().ReadAmp()) })
 	addGauge("compaction_debt_bytes", "Estimated bytes that compactions still have to rewrite.",
-		func() float64 { return float64(e.health.metrics.Load().Compact.EstimatedDebt) })
+		func() float64 { return float64(e.db.GetSampledMetrics().Compact.EstimatedDebt) })
 	addGauge("version_cache_bytes", "Memory that the version cache has allocated.",
 		func() float64 { return float64(e.cache.getStatistics().allocatedSize) })
 	addCounter("version_cache_hits_total", "Lookups that the version cache answered.",
@@ -34,9 +34,9 @@ func (e *Engine) registerMetrics() {
 	addCounter("version_cache_misses_total", "Lookups that the version cache did not answer.",
 		func() float64 { return float64(e.cache.getStatistics().missCount) })
 	addCounter("block_cache_hits_total", "Block reads that the block cache answered.",
-		func() float64 { return float64(e.health.metrics.Load().BlockCache.Hits) })
+		func() float64 { return float64(e.db.GetSampledMetrics().BlockCache.Hits) })
 	addCounter("block_cache_misses_total", "Block reads that went to a file.",
-		func() float64 { return float64(e.health.metrics.Load().BlockCache.Misses) })
+		func() float64 { return float64(e.db.GetSampledMetrics().BlockCache.Misses) })
 	addCounter("collected_records_total", "Records that garbage collection deleted.",
 		func() float64 { return float64(e.collectedCount.Load()) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/process"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -57,8 +58,8 @@ type walletTree struct {
 }
 
 func newWalletTree(b *testing.B, adjustOptions optionsVariant) *walletTree {
-	options := newPebbleOptions(treeMemoryLimit, nil, nil)
-	options.FS, options.Logger, options.EventListener = newBufferedFS(vfs.Default), pebble.DefaultLogger, nil
+	options := engine.NewPebbleOptions(treeMemoryLimit, newComparer())
+	options.FS = engine.NewBufferedFS(vfs.Default)
 	adjustOptions(options)
 	options.CacheSize /= treeScale
 	options.MemTableSize /= treeScale
@@ -70,7 +71,7 @@ func newWalletTree(b *testing.B, adjustOptions optionsVariant) *walletTree {
 	db, err := pebble.Open(b.TempDir(), options)
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, db.Close()) })
-	w := &walletTree{Engine: &Engine{db: db}, b: b, random: rand.New(rand.NewPCG(1, 2)), now: 1 << 58}
+	w := &walletTree{Engine: &Engine{db: &engine.DB{DB: db}}, b: b, random: rand.New(rand.NewPCG(1, 2)), now: 1 << 58}
 	for wallet := 0; wallet < treeWalletCount; {
 		batch := db.NewBatch()
 		for range 1000 {

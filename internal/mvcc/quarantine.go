@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -31,7 +32,7 @@ func (e *Engine) listCheckpoints(isSelected func(rangeID kv.RangeID, key, value 
 		LowerBound: []byte{columnCheckpoint}, UpperBound: []byte{columnCheckpoint + 1},
 	})
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, engine.ClassifyError(err)
 	}
 	defer closeIterator(iterator, &err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
@@ -136,5 +137,5 @@ func (e *Engine) ReleaseQuarantine(unusedSpans []*pb.RangeDescriptor) error {
 			c.renameFile(c.getRepairPath(name+quarantinedSuffix), c.getRepairPath(name+repairedSuffix)))
 	}
 	e.hasQuarantine.Store(err != nil)
-	return classifyError(err)
+	return engine.ClassifyError(err)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -58,12 +59,12 @@ func (p *pointReader) seekRecord(column byte, key []byte, timestamp kv.Timestamp
 		// Without a write-ahead log, the durable state is exactly that of the tables.
 		options := pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: p.skipsMemTables}
 		if p.iterator, err = p.engine.db.NewIter(&options); err != nil {
-			return 0, false, classifyError(err)
+			return 0, false, engine.ClassifyError(err)
 		}
 	}
 	p.key = appendRecordKey(p.key[:0], column, key, timestamp)
 	if !p.iterator.SeekPrefixGE(p.key) {
-		return 0, false, classifyError(p.iterator.Error())
+		return 0, false, engine.ClassifyError(p.iterator.Error())
 	}
 	_, recordTS := splitRecordKey(p.iterator.Key())
 	return recordTS, true, nil
@@ -114,7 +115,7 @@ func (p *pointReader) readLongValue(key []byte, record *commitRecord, arena *byt
 		return nil, err
 	case found:
 		value, err := p.iterator.ValueAndErr()
-		return arena.copyBytes(value), classifyError(err)
+		return arena.copyBytes(value), engine.ClassifyError(err)
 	case record.commitTS < safePoint: // Replay rewrote a commit record that was collected with its value.
 		return nil, newTooOldError(safePoint)
 	}
@@ -142,7 +143,7 @@ func (p *pointReader) visitRecordsAfter(column byte, key []byte, timestamp kv.Ti
 			return err
 		}
 	}
-	return classifyError(p.iterator.Error())
+	return engine.ClassifyError(p.iterator.Error())
 }
 
 // findOwnCommit returns the commit timestamp of the transaction that started at startTS, or 0. p.record is key's

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -115,7 +116,7 @@ type scanner struct {
 func (s *scanner) scanSpan(startKey, endKey []byte) (err error) {
 	lower, upper := getColumnBounds(columnWrite, startKey, endKey)
 	if s.iterator, err = s.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
-		return classifyError(err)
+		return engine.ClassifyError(err)
 	}
 	defer closeIterator(s.iterator, &err)
 	s.reader = s.engine.acquireReader()
@@ -234,7 +235,7 @@ func (s *scanner) readValue(key []byte, record *commitRecord) ([]byte, error) {
 	if s.reader.iterator == nil {
 		var err error
 		if s.reader.iterator, err = s.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}}); err != nil {
-			return nil, classifyError(err)
+			return nil, engine.ClassifyError(err)
 		}
 	}
 	return s.reader.readLongValue(key, record, &s.response.arena)

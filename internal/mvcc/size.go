@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -109,7 +110,7 @@ func (r *Range) captureLocked() (rangeCapture, error) {
 	}
 	lower, upper := getColumnBounds(columnWrite, r.span.StartKey, r.span.EndKey)
 	iterator, err := r.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	return rangeCapture{iterator, r.span, r.statistics}, classifyError(err)
+	return rangeCapture{iterator, r.span, r.statistics}, engine.ClassifyError(err)
 }
 
 // selectColumn positions the iterator at the first record of column.
@@ -137,7 +138,7 @@ func (c *rangeCapture) visitColumn(ctx context.Context, column byte,
 			return err
 		}
 	}
-	return classifyError(c.iterator.Error())
+	return engine.ClassifyError(c.iterator.Error())
 }
 
 func (r *Range) hasSeveralKeys() (_ bool, err error) {

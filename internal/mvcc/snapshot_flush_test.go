@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/engine"
 )
 
 func TestSnapshotIsNotIngestedBeforeItsSpanIsFlushed(t *testing.T) {
@@ -31,7 +33,7 @@ func checkSnapshotWaitsForFlush(t *testing.T, isDestroyed, isFlushRunning bool) 
 		replaced = nil
 	}
 	receiver.setHook(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData && isTableFile(operation.Path) && !strings.Contains(operation.Path, "staging") {
+		if operation.Kind == errorfs.OpFileSyncData && engine.IsTableFile(operation.Path) && !strings.Contains(operation.Path, "staging") {
 			<-syncsResumed
 		}
 		return nil
@@ -47,8 +49,8 @@ func checkSnapshotWaitsForFlush(t *testing.T, isDestroyed, isFlushRunning bool) 
 		return err
 	})
 	synctest.Wait()
-	if ingestionCount := receiver.engine.health.ingestionCount.Load(); ingestionCount != 0 {
-		t.Errorf("ingestion_count=%d while the flush is blocked: expected 0", ingestionCount)
+	if receiver.engine.db.IsIngesting() {
+		t.Error("an ingestion is running while the flush is blocked: expected none")
 	}
 	close(syncsResumed)
 	requireNoError(t, calls.Wait())

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -20,8 +21,6 @@ import (
 
 // stagedTableSize is the size at which a staged table ends, at the next user key.
 const stagedTableSize = 32 << 20
-
-const stagingName = "staging"
 
 // SnapshotSink stages a received range in table files. Each table deletes the previous contents of its bounds.
 // An error of WriteChunk or Finish concerns the snapshot, not the engine: the caller closes the sink.
@@ -46,7 +45,7 @@ type SnapshotSink struct {
 }
 
 func (e *Engine) getStagingDirectory() string {
-	return e.config.FS.PathJoin(e.config.Directory, stagingName)
+	return e.config.FS.PathJoin(e.config.Directory, engine.StagingName)
 }
 
 // ReceiveSnapshot starts to stage the snapshot that has header.
@@ -106,7 +105,7 @@ func (s *SnapshotSink) WriteChunk(chunk []byte) error {
 				return s.newDamageError("malformed record")
 			}
 			if err := s.addRecord(recordKey, value); err != nil {
-				return classifyError(err)
+				return engine.ClassifyError(err)
 			}
 		}
 		return nil
@@ -137,7 +136,7 @@ func (s *SnapshotSink) addRecord(recordKey, value []byte) error {
 		return s.newDamageError("a record is outside the range")
 	}
 	if prefix, _ := splitRecordKey(recordKey); !bytes.Equal(prefix, s.lastPrefix) {
-		if s.writer.Raw().EstimatedSize() >= uint64(min(stagedTableSize, s.engine.config.ReserveSize/reserveTableCount)) {
+		if s.writer.Raw().EstimatedSize() >= uint64(min(stagedTableSize, s.engine.config.GetMaxTableSize())) {
 			if err := s.endTable(prefix); err != nil {
 				return err
 			}
@@ -163,12 +162,12 @@ func (s *SnapshotSink) beginNextColumn() error {
 func (s *SnapshotSink) beginTable(lower []byte) error {
 	e := s.engine
 	path := e.config.FS.PathJoin(e.getStagingDirectory(), fmt.Sprintf("%d-%d.sst", s.number, len(s.paths)))
-	file, err := e.tableFS.Create(path, s.category)
+	file, err := e.db.TableFS.Create(path, s.category)
 	if err != nil {
 		return err
 	}
 	// Syncing in steps keeps one large sync from delaying those of the Raft log.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.db.Options.BytesPerSync})
 	s.paths, s.tableLower = append(s.paths, path), lower
 	s.writer = e.newTableWriter(objstorageprovider.NewFileWritable(file))
 	return nil
@@ -217,15 +216,15 @@ func (s *SnapshotSink) Finish(replaced *Range) error {
 	}
 	for s.columns != "" {
 		if err := s.beginNextColumn(); err != nil {
-			return classifyError(err)
+			return engine.ClassifyError(err)
 		}
 	}
 	if err := s.endTable(s.columnUpper); err != nil {
-		return classifyError(err)
+		return engine.ClassifyError(err)
 	}
 	pages := append([][]byte{s.header.appendTo(nil)}, s.lockPages...)
 	if err := s.stageCheckpoint(s.header.state.Range.RangeId, pages); err != nil {
-		return classifyError(err)
+		return engine.ClassifyError(err)
 	}
 	s.isFinished = true
 	flushNumber := s.engine.layoutFlushNumber.Load()
@@ -253,7 +252,7 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 		if replacedSpan != nil {
 			replaced.swapSpan(replacedSpan.CloneVT())
 		}
-		return nil, classifyError(err)
+		return nil, engine.ClassifyError(err)
 	}
 	r := s.engine.newRange(s.header.state, s.header.statistics)
 	if replaced != nil {
@@ -279,11 +278,11 @@ func (s *SnapshotSink) ingestTables(replaced *Range, replacedSpan *pb.KeySpan) e
 	raiseAtomic(&e.safePoint, s.header.safePoint)
 	// Pebble first flushes the memtables that overlap the tables, so no earlier write to their bounds can be lost
 	// while the ingestion survives.
-	if err := e.ingestFiles(s.paths); err != nil {
+	if err := e.db.IngestFiles(s.paths); err != nil {
 		return err
 	}
 	s.paths = nil
-	return e.health.getFailure()
+	return e.db.GetFailure()
 }
 
 // stageRemoval stages the deletion of what a replaced range has outside the snapshot.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/perkv/perkv/internal/engine"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -82,7 +83,7 @@ func (s *SnapshotSource) readRecords() error {
 			continue
 		}
 		if err := iterator.Error(); err != nil || s.columns == "" {
-			return classifyError(err)
+			return engine.ClassifyError(err)
 		}
 		s.captured.selectColumn(s.columns[0])
 		s.columns = s.columns[1:]

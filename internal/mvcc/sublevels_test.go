@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/perkv/perkv/internal/engine"
 )
 
 func TestChainOfOverlappingFlushesCausesNoBacklog(t *testing.T) {
@@ -12,7 +14,7 @@ func TestChainOfOverlappingFlushesCausesNoBacklog(t *testing.T) {
 	for _, flushInterval := range []time.Duration{0, 200 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
-			for index := range backlogSublevelCount + 10 {
+			for index := range engine.BacklogSublevelCount + 10 {
 				for _, keyIndex := range []int{2 * index, 2*index + 3} {
 					requireNoError(t, f.engine.writeRecord(fmt.Sprintf("a%04d\x00", keyIndex), []byte("value")))
 				}

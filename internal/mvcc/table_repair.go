@@ -2,10 +2,8 @@ package mvcc
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 )
@@ -31,18 +30,6 @@ const (
 	originalSuffix = ".original" // Of the damaged file, which is kept until ReleaseQuarantine.
 	blocksSuffix   = ".blocks"   // Of its damaged data blocks, which a full disk keeps instead.
 )
-
-// tableError is corruption that a read has found in the table at path.
-type tableError struct {
-	path  string
-	cause error
-}
-
-func (e *tableError) Error() string {
-	return fmt.Sprintf("%v: file %s: %v", ErrCorrupt, e.path, e.cause)
-}
-
-func (e *tableError) Unwrap() error { return ErrCorrupt }
 
 // lossRecord describes what a repaired table lacks.
 type lossRecord struct {
@@ -64,7 +51,7 @@ func (r *lossRecord) encode() []byte {
 
 // readLossRecord returns an empty record if path is absent.
 func readLossRecord(fs vfs.FS, path string) (record lossRecord, err error) {
-	content, err := readOptionalFile(fs, path)
+	content, err := fsutil.ReadOptionalFile(fs, path)
 	if content == nil || err != nil {
 		return record, err
 	}
@@ -76,18 +63,6 @@ func readLossRecord(fs vfs.FS, path string) (record lossRecord, err error) {
 		record.spans = append(record.spans, lostSpan{d.readBytes(), d.readBytes()})
 	}
 	return record, d.getError(path)
-}
-
-// readOptionalFile returns nil if path is absent.
-func readOptionalFile(fs vfs.FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
 }
 
 // readTable returns the content of the table name, with zeros for its bad sectors, or nil if it is absent.
@@ -141,12 +116,10 @@ func (c *Config) replaceFile(path string, content []byte) error {
 	return c.renameFile(temporaryPath, path)
 }
 
-func getTableName(table *pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
-
-// checkTableSize returns a *tableError if table has another size than in the manifest and was not repaired. It
+// checkTableSize returns a *engine.TableError if table has another size than in the manifest and was not repaired. It
 // replaces Pebble's consistency check.
 func (c *Config) checkTableSize(table *pebble.SSTableInfo) error {
-	name := getTableName(table)
+	name := engine.GetTableName(table)
 	path := c.FS.PathJoin(c.Directory, name)
 	info, err := c.FS.Stat(path)
 	if err != nil || uint64(info.Size()) == table.Size {
@@ -157,17 +130,17 @@ func (c *Config) checkTableSize(table *pebble.SSTableInfo) error {
 			return err
 		}
 	}
-	return &tableError{path, fmt.Errorf("size=%d: expected %d", info.Size(), table.Size)}
+	return &engine.TableError{Path: path, Cause: fmt.Errorf("size=%d: expected %d", info.Size(), table.Size)}
 }
 
 // checkTables compares the tables with the manifest. It precedes pebble.Open, which deletes the tables that the
 // manifest does not list.
 func (c *Config) checkTables() error {
-	_, tables, err := listLiveTables(*c)
+	live, err := engine.ListLiveTables(c.Config)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return nil
 	}
-	for _, table := range tables {
+	for _, table := range live.Tables {
 		if err == nil {
 			err = c.checkTableSize(&table)
 		}
@@ -183,15 +156,16 @@ func (c *Config) checkTables() error {
 // cannot be decoded is probably the same on every replica.
 func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
 	config.setDefaults()
-	salvager, tables, err := listLiveTables(config)
+	live, err := engine.ListLiveTables(config.Config)
 	if err != nil {
 		return fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
-	reported, hasReport := errors.AsType[*tableError](cause)
+	salvager := &tableSalvager{options: live.Options, format: live.Format}
+	reported, hasReport := errors.AsType[*engine.TableError](cause)
 	repairedCount := 0
-	for _, table := range tables {
-		name := getTableName(&table)
-		if hasReport && config.FS.PathBase(reported.path) != name && config.checkTableSize(&table) == nil {
+	for _, table := range live.Tables {
+		name := engine.GetTableName(&table)
+		if hasReport && config.FS.PathBase(reported.Path) != name && config.checkTableSize(&table) == nil {
 			continue
 		}
 		salvager.bounds = lostSpan{table.Smallest.UserKey, table.Largest.UserKey}
@@ -214,30 +188,6 @@ func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
 		return fmt.Errorf("no damaged block in %s explains this error, so every file is kept: %v", config.Directory, cause)
 	}
 	return nil
-}
-
-// listLiveTables reads the manifest. The salvager lacks only a table.
-func listLiveTables(config Config) (*tableSalvager, []pebble.SSTableInfo, error) {
-	if err := checkManifest(config.FS, config.Directory); err != nil {
-		return nil, nil, err
-	}
-	if _, err := config.FS.Stat(config.Directory); errors.Is(err, os.ErrNotExist) {
-		return nil, nil, classifyOpenError(pebble.ErrDBDoesNotExist)
-	}
-	config.OnFailure = nil
-	options := newPebbleOptions(minMemoryLimit, config.FS, newHealthMonitor(context.Background(), config))
-	options.ReadOnly, options.DisableTableStats = true, true
-	options.Experimental.CompactionScheduler = newCompactionScheduler()
-	db, err := pebble.Open(config.Directory, options)
-	if err != nil {
-		return nil, nil, classifyOpenError(err)
-	}
-	levels, err := db.SSTables()
-	if err != nil {
-		err = classifyOpenError(err)
-	}
-	salvager := &tableSalvager{options: options, format: db.TableFormat()}
-	return salvager, slices.Concat(levels...), errors.Join(err, db.Close())
 }
 
 // replaceTable replaces the damaged table name by salvaged. It deletes no data: unsalvaged holds the rest of its records.
@@ -270,7 +220,7 @@ func (c *Config) keepDamagedData(name string, unsalvaged []byte) (string, error)
 	info, err := c.FS.Stat(path)
 	if err == nil && int64(len(unsalvaged)) < info.Size() && c.IsDiskFull() {
 		blocksPath := c.getRepairPath(name + blocksSuffix)
-		earlier, err := readOptionalFile(c.FS, blocksPath)
+		earlier, err := fsutil.ReadOptionalFile(c.FS, blocksPath)
 		if err != nil || bytes.Contains(earlier, unsalvaged) { // A repair that found no space is repeated.
 			return blocksPath, err
 		}

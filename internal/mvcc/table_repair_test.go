@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perkv/perkv/internal/engine"
+	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -47,15 +49,16 @@ func newRepairFixture(t *testing.T) *repairFixture {
 	}
 	config := newConfig(r.disk)
 	config.setDefaults()
-	_, r.tables, err = listLiveTables(config)
+	live, err := engine.ListLiveTables(config.Config)
 	requireNoError(t, err)
+	r.tables = live.Tables
 	return r
 }
 
 // copyWithDamage returns a copy of the disk in which damage has changed the content of table.
 func (r *repairFixture) copyWithDamage(table *pebble.SSTableInfo, damage func(content []byte) []byte) *vfs.MemFS {
-	image, path := r.disk.CrashClone(vfs.CrashCloneCfg{}), "engine/"+getTableName(table)
-	content, err := readOptionalFile(image, path)
+	image, path := r.disk.CrashClone(vfs.CrashCloneCfg{}), "engine/"+engine.GetTableName(table)
+	content, err := fsutil.ReadOptionalFile(image, path)
 	requireNoError(r.t, err)
 	if content = damage(content); content == nil {
 		requireNoError(r.t, image.Remove(path))
@@ -80,7 +83,7 @@ func (r *repairFixture) openAndVerify(image vfs.FS) (rangeIDs []kv.RangeID, err 
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(engine.health.getFailure(), err, engine.Close()) }()
+	defer func() { err = errors.Join(engine.db.GetFailure(), err, engine.Close()) }()
 	for _, columns := range ranges {
 		checksum, err := columns.OpenChecksum(repairSafePoint)(r.t.Context())
 		if err != nil {

@@ -55,7 +55,7 @@ func (s *tableSalvager) salvageTable() (salvaged []byte, lostSpans []lostSpan, e
 
 func (s *tableSalvager) newTable() *memoryTable {
 	table, options := new(memoryTable), s.options.MakeWriterOptions(0, s.format)
-	options.DisableValueBlocks = true // As in newPebbleOptions.
+	options.DisableValueBlocks = true // As in engine.NewPebbleOptions.
 	table.writer = sstable.NewWriter(table, options)
 	return table
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/perkv/perkv/internal/engine"
 )
 
 // A wait for Pebble's commit mutex would stop virtual time, and the test would time out.
@@ -19,7 +21,7 @@ func TestHungFlushStallsWritesOutsidePebble(t *testing.T) {
 			const writerCount, writeCount = 4, 500
 			f, resumed := newHookedFixture(t), make(chan struct{})
 			f.setHook(func(operation errorfs.Op) error {
-				if operation.Kind == errorfs.OpCreate && isTableFile(operation.Path) {
+				if operation.Kind == errorfs.OpCreate && engine.IsTableFile(operation.Path) {
 					<-resumed
 				}
 				return nil
@@ -40,7 +42,7 @@ func TestHungFlushStallsWritesOutsidePebble(t *testing.T) {
 					}
 				})
 			}
-			for range 4 * maxMemTableCount {
+			for range 4 * engine.MaxMemTableCount {
 				flushers.Go(func() {
 					if err := f.engine.Flush(); (err != nil) != isFailing {
 						t.Errorf("Flush returned %v with is_failing=%v", err, isFailing)
@@ -48,14 +50,14 @@ func TestHungFlushStallsWritesOutsidePebble(t *testing.T) {
 				})
 			}
 			time.Sleep(time.Minute)
-			size, maxSize := int64(f.engine.db.Metrics().MemTable.Size), (maxMemTableCount+2)*getMemTableSize(minMemoryLimit)
+			size, maxSize := int64(f.engine.db.Metrics().MemTable.Size), (engine.MaxMemTableCount+2)*f.engine.config.GetMemTableSize()
 			if !f.engine.IsBacklogged() || size > maxSize {
 				t.Errorf("is_backlogged=%v memtable_size=%d: expected true and at most %d", f.engine.IsBacklogged(), size, maxSize)
 			}
 			expectedFailureCount := int32(0)
 			if isFailing {
 				expectedFailureCount = writerCount
-				f.engine.health.reportFailure(ErrCorrupt)
+				f.engine.db.ReportFailure(ErrCorrupt)
 				writers.Wait()
 				flushers.Wait()
 			}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/mvcc"
@@ -25,12 +26,12 @@ const recoveryInterval = time.Second
 // repairEngine precedes startComponents after a run that ended with cause, an mvcc.ErrCorrupt. If the whole engine is
 // unusable, it changes none of its files and returns multiraft.ErrStaleDisk, but only once no range needs this node id.
 func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Timestamp) error {
-	config := mvcc.Config{FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
+	config := engine.Config{FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
 	config.IsDiskFull = func() bool {
 		_, isFull := s.directory.CheckSpace() // Each repaired table changes the space, and no periodic check runs yet.
 		return isFull
 	}
-	damage := mvcc.RepairTables(config, cause, safePoint)
+	damage := mvcc.RepairTables(mvcc.Config{Config: config}, cause, safePoint)
 	if !errors.Is(damage, mvcc.ErrCorrupt) {
 		return damage
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
@@ -127,11 +128,11 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	}
 	var ranges []*mvcc.Range
 	engineFS := &fsutil.ReadMonitor{FS: s.directory.GetFS()}
-	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
-		FS: engineFS, Directory: s.directory.GetNodePath("engine"), ClusterID: clusterID,
-		MemoryLimit: admission.GetMemoryShares(memoryLimit).Engine, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop, IsBusy: s.listener.IsBusy,
-		WasOverloaded: s.listener.WasOverloaded, IsDiskFull: s.isDiskFull.Load, ReserveSize: s.directory.GetReserveSize(), MaxOpenTableCount: s.config.MaxOpenTableCount,
-	})
+	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{ClusterID: clusterID, Metrics: s.metrics, Config: engine.Config{
+		FS: engineFS, Directory: s.directory.GetNodePath("engine"), MemoryLimit: admission.GetMemoryShares(memoryLimit).Engine,
+		Logger: s.logger, OnFailure: s.stop, IsBusy: s.listener.IsBusy, WasOverloaded: s.listener.WasOverloaded,
+		IsDiskFull: s.isDiskFull.Load, ReserveSize: s.directory.GetReserveSize(), MaxOpenTableCount: s.config.MaxOpenTableCount,
+	}})
 	if err != nil {
 		return err
 	}

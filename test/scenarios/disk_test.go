@@ -11,6 +11,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
@@ -43,8 +44,8 @@ func addLock(s *scenario.Scenario, n *testcluster.Node, key string) {
 	directory, err := datadir.Open(disk, "/data", "store")
 	s.Require(err)
 	engine, ranges, err := mvcc.OpenEngine(mvcc.Config{
-		FS: disk, Directory: directory.GetNodePath("engine"), ClusterID: directory.GetIdentity().ClusterID,
-		MemoryLimit: 16 << 20,
+		Config:    engine.Config{FS: disk, Directory: directory.GetNodePath("engine"), MemoryLimit: 16 << 20},
+		ClusterID: directory.GetIdentity().ClusterID,
 	})
 	s.Require(err)
 	request := &pb.PrewriteRequest{

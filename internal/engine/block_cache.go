@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"runtime"
@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	dataBlockSize = 4 << 10
+	// DataBlockSize is the target size of a data block.
+	DataBlockSize = 4 << 10
 	// minCacheSizePerProcessor gives each of Pebble's 4 shards for a processor room for several filters of full tables.
 	minCacheSizePerProcessor = 64 << 20
 	minCacheProcessorCount   = 8
@@ -34,7 +35,7 @@ func newBlockCache(maxSize, memTableSize int64) *blockCache {
 // call. It leaves room for a new memtable, for which Pebble would otherwise evict blocks while every write waits.
 func (c *blockCache) limitEntryCount(metrics *pebble.Metrics) {
 	// Pebble keeps an entry for about as many evicted blocks as cached ones, and counts both.
-	const sizePerEntry = dataBlockSize / 2
+	const sizePerEntry = DataBlockSize / 2
 	blockSize := max(c.minSize, metrics.BlockCache.Size+c.minSize-metrics.BlockCache.Count*sizePerEntry)
 	// Pebble has reserved the memtables itself.
 	excessSize := c.MaxSize() - int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize) - blockSize

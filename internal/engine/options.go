@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"runtime"
@@ -7,15 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	maxMemTableSize  = 256 << 20
-	maxMemTableCount = 6 // Writes stall at this many memtables.
+	maxMemTableSize = 256 << 20
+	// MaxMemTableCount is the number of memtables at which writes stall.
+	MaxMemTableCount = 6
 
-	// New transactions are refused long before level 0 stalls the writes of the running ones.
-	backlogSublevelCount = 40
+	// BacklogSublevelCount is the size of level 0 at which new transactions are rejected, long before it stalls the writes of the running ones.
+	BacklogSublevelCount = 40
 	stallSublevelCount   = 400
 
 	// pebbleStallThreshold is never reached, because writeStall delays writes first.
@@ -27,19 +27,16 @@ func getMemTableSize(memoryLimit int64) int64 {
 	return min(max(memoryLimit/16, 512<<10), maxMemTableSize)
 }
 
-// newPebbleOptions trades read time for fewer compactions: every replica writes, and only the leader reads.
+// NewPebbleOptions trades read time for fewer compactions: every replica writes, and only the leader reads.
 // journal/wide-workloads.md has the measurements.
-func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebble.Options {
+func NewPebbleOptions(memoryLimit int64, comparer *pebble.Comparer) *pebble.Options {
 	memTableSize := getMemTableSize(memoryLimit)
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
 	options := &pebble.Options{
-		FS:                          &guardedFS{fs, health},
-		Logger:                      health,
-		EventListener:               health.newEventListener(),
-		Comparer:                    newComparer(),
+		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		DisableWAL:                  true,
-		DisableConsistencyCheck:     true,                  // See checkTableSize.
+		DisableConsistencyCheck:     true,                  // It would reject a repaired table.
 		CacheSize:                   memoryLimit / 20 * 11, // Pebble charges the memtables to it.
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: pebbleStallThreshold,
@@ -52,7 +49,7 @@ func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebb
 	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize:      dataBlockSize,
+			BlockSize:      DataBlockSize,
 			IndexBlockSize: 256 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			// Pebble supports MinLZ only with columnar blocks.
@@ -64,7 +61,7 @@ func newPebbleOptions(memoryLimit int64, fs vfs.FS, health *healthMonitor) *pebb
 	options.Experimental.L0CompactionConcurrency = 6
 	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableSize)
 	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
-	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(memoryLimit/minMemoryLimit))
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(memoryLimit/MinMemoryLimit))
 	// Old versions are short, so moving their values to separate blocks would save nothing and cost a block read.
 	// A table ends with its column: one that spanned a bulk load in another column would make a compaction rewrite it.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"encoding/binary"
@@ -9,12 +9,12 @@ import (
 )
 
 // minLargeBlockSize exceeds a table's footer and an ordinary data block, whose checksums are thus not computed twice.
-const minLargeBlockSize = 2 * dataBlockSize
+const minLargeBlockSize = 2 * DataBlockSize
 
-// verifyLargeBlock returns pebble.ErrCorruption if data, which Pebble has read at offset, is a large block with a wrong
+// VerifyLargeBlock returns pebble.ErrCorruption if data, which Pebble has read at offset, is a large block with a wrong
 // checksum. On a mismatch, Pebble would search for a flipped bit by computing the checksum up to 327,680 times, which
 // takes over a minute for 4 MiB. Each read of a local table is either the footer or one block with its trailer.
-func verifyLargeBlock(data []byte, offset int64) error {
+func VerifyLargeBlock(data []byte, offset int64) error {
 	if len(data) < minLargeBlockSize {
 		return nil
 	}

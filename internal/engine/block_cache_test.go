@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"encoding/binary"
@@ -45,8 +45,8 @@ func readThroughBlockCache(t *testing.T, minSize int64, valueSize int) pebble.Ca
 
 func TestBlockCacheHoldsFewSmallBlocksButFillsWithLargeOnes(t *testing.T) {
 	const minSize = 8 << 20
-	const maxEntryCount = 2 * minSize / dataBlockSize * 5 / 4
-	if metrics := readThroughBlockCache(t, minSize, dataBlockSize); metrics.Count > maxEntryCount || metrics.Size < minSize/2 {
+	const maxEntryCount = 2 * minSize / DataBlockSize * 5 / 4
+	if metrics := readThroughBlockCache(t, minSize, DataBlockSize); metrics.Count > maxEntryCount || metrics.Size < minSize/2 {
 		t.Errorf("cache has %d entries and %d bytes of small blocks: expected at most %d entries and at least %d bytes",
 			metrics.Count, metrics.Size, maxEntryCount, minSize/2)
 	}

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"cmp"
@@ -39,7 +39,7 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 	} {
 		runtime.GOMAXPROCS(cmp.Or(test.processorCount, 2))
 		synctest.Test(t, func(t *testing.T) {
-			config := newConfig(vfs.NewMem())
+			config := newTestConfig()
 			config.IsBusy = func() bool { return test.isBusy }
 			config.WasOverloaded = func() bool { return test.wasOverloaded }
 			health, metrics := newHealthMonitor(t.Context(), config), new(pebble.Metrics)
@@ -58,7 +58,7 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 				if !test.isIdle {
 					health.applyCount.Add(1)
 				}
-				if time.Sleep(pacingInterval); test.isSlow {
+				if time.Sleep(PacingInterval); test.isSlow {
 					time.Sleep(time.Second)
 				}
 				startTime := time.Now()
@@ -70,31 +70,4 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestGarbageCollectionPausesOnlyBesideWritesAndUntilItIsOverdue(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.writeVersions("a", 2, 10, getIndexValue)
-		measurePause := func(safePoint, writeTS uint64) time.Duration {
-			pass, err := f.beginPass(safePoint)
-			requireNoError(t, err)
-			defer f.endPass(pass, false)
-			defer pass.iterator.Close()
-			if writeTS != 0 {
-				f.write(writeTS, newPut("b", "value"))
-			}
-			time.Sleep(pacingInterval)
-			startTime := time.Now()
-			for range recordsPerCheck {
-				requireNoError(t, pass.finishRecord())
-			}
-			return time.Since(startTime)
-		}
-		idle, busy, overdue := measurePause(20, 0), measurePause(20, 30), measurePause(3*maxGarbageAge, 4*maxGarbageAge)
-		if idle != 0 || busy != 7*pacingInterval || overdue != 0 {
-			t.Fatalf("pauses are idle=%v busy=%v overdue=%v: expected 0, 7 ms and 0", idle, busy, overdue)
-		}
-	})
 }

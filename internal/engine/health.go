@@ -1,16 +1,12 @@
-package mvcc
+package engine
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,13 +18,13 @@ import (
 )
 
 const (
-	// retryDelay spaces Pebble's retries of a failed flush, compaction or read of table statistics, which have no backoff.
-	retryDelay = 500 * time.Millisecond
-	// closingRetryDelay replaces retryDelay once a failed engine is closing. Pebble serializes the readers of a block, and
+	// RetryDelay spaces Pebble's retries of a failed flush, compaction or read of table statistics, which have no backoff.
+	RetryDelay = 500 * time.Millisecond
+	// closingRetryDelay replaces RetryDelay once a failed engine is closing. Pebble serializes the readers of a block, and
 	// the caller waits for all of them.
 	closingRetryDelay = time.Millisecond
 	// diskFullDuration is how long after a write that found no space another is not logged.
-	diskFullDuration = 3 * retryDelay
+	diskFullDuration = 3 * RetryDelay
 	// iteratorLifetime is the usual duration of a garbage collection pass, whose iterator keeps a flushed memtable in use.
 	iteratorLifetime = 3 * time.Second
 	// fullMemTableSize is above the size that a checkpoint flushes, and of a memtable that is slow to allocate.
@@ -45,9 +41,9 @@ type healthMonitor struct {
 
 	failure   atomic.Pointer[error]
 	failed    chan struct{} // Closed once failure is set.
-	isClosing atomic.Bool   // See Engine.BeginClose.
+	isClosing atomic.Bool   // See DB.BeginClose.
 
-	// A flush or a compaction has found no space, so the next one of its kind waits for retryDelay.
+	// A flush or a compaction has found no space, so the next one of its kind waits for RetryDelay.
 	isFlushDelayDue, isCompactionDelayDue atomic.Bool
 
 	lastDiskFull    atomic.Pointer[time.Time] // Reset to nil after diskFullDuration.
@@ -70,7 +66,7 @@ func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
 		wasOverloaded: config.WasOverloaded,
 		failed:        make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
-		stall: writeStall{maxMemTableSize: maxMemTableCount * config.getLimitedMemTableSize()},
+		stall: writeStall{maxMemTableSize: MaxMemTableCount * config.GetMemTableSize()},
 	}
 }
 
@@ -106,11 +102,17 @@ func (h *healthMonitor) getFailure() error {
 	return nil
 }
 
+// attachOptions makes h receive the events of the database with options, and guard its files on fs.
+func (h *healthMonitor) attachOptions(options *pebble.Options, fs vfs.FS) {
+	options.FS, options.Logger, options.EventListener = &guardedFS{fs, h}, h, h.newEventListener()
+	options.EnsureDefaults()
+}
+
 func (h *healthMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		BackgroundError: h.handleBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			h.reportFailure(&tableError{info.Path, info.Details})
+			h.reportFailure(&TableError{info.Path, info.Details})
 		},
 		FlushBegin:    h.handleFlushBegin,
 		FlushEnd:      h.handleFlushEnd,
@@ -127,7 +129,7 @@ func (h *healthMonitor) handleBackgroundError(err error) {
 			h.logger.Warn("flush or compaction found no disk space and will be retried", "error", err)
 		}
 	default:
-		h.reportFailure(classifyError(err))
+		h.reportFailure(ClassifyError(err))
 	}
 }
 
@@ -198,7 +200,7 @@ func (h *healthMonitor) waitForFlush(flushed <-chan struct{}) error {
 }
 
 func (h *healthMonitor) isBacklogged() bool {
-	return h.stall.isStalled.Load() || h.metrics.Load().Levels[0].Sublevels >= backlogSublevelCount
+	return h.stall.isStalled.Load() || h.metrics.Load().Levels[0].Sublevels >= BacklogSublevelCount
 }
 
 func (h *healthMonitor) sampleMetrics(db *pebble.DB) {
@@ -234,7 +236,7 @@ func (h *healthMonitor) delayRetry(isRetry bool) error {
 	case hasFailed && h.isClosing.Load():
 		_ = retry.Sleep(h.lifetime, closingRetryDelay)
 	case hasFailed || isRetry:
-		_ = retry.Sleep(h.lifetime, retryDelay)
+		_ = retry.Sleep(h.lifetime, RetryDelay)
 	}
 	return h.getFailure()
 }
@@ -249,149 +251,4 @@ func (h *healthMonitor) admitTableWrite(category vfs.DiskWriteCategory) error {
 		return h.delayRetry(h.isFlushDelayDue.Swap(false))
 	}
 	return h.delayRetry(h.isCompactionDelayDue.Swap(false))
-}
-
-// guardedFS delays Pebble's retries, and freezes its files after a failure. A manifest record whose sync failed may
-// be on disk or not, so neither a further record nor the deletion of a table that it names is safe.
-//
-// An error on a directory or on any file but a table fails the engine and is hidden from Pebble, which would panic or
-// retry forever, even inside Open. So Pebble's success proves nothing: callers check getFailure afterwards.
-type guardedFS struct {
-	vfs.FS
-	health *healthMonitor
-}
-
-// runUnlessFailed runs operation unless the engine has failed, and fails the engine on its error.
-func (h *healthMonitor) runUnlessFailed(operation func() error) {
-	if h.getFailure() == nil {
-		if err := operation(); err != nil {
-			h.reportFailure(err)
-		}
-	}
-}
-
-func isTableFile(name string) bool { return strings.HasSuffix(name, ".sst") }
-
-func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
-	if isTableFile(name) {
-		switch err := g.health.admitTableWrite(category); {
-		case err == nil:
-			if file, err = g.FS.Create(name, category); err == nil && g.health.isBusy != nil {
-				file = &pacedFile{file, g.health.newPacer(), category == fsutil.FlushCategory}
-			}
-			return file, err
-		case category == fsutil.FlushCategory:
-			// An ingestion waits for a flush and cannot be interrupted, so the flush ends without writing.
-			return &guardedFile{vfs.NewMemFile(nil), g.health}, nil
-		default:
-			return nil, err
-		}
-	}
-	if strings.HasPrefix(g.PathBase(name), "marker.") {
-		// Pebble syncs the directory only after it has created both a manifest and the marker that names it. A power
-		// loss in between could keep the marker alone, and the engine would not open again.
-		g.health.runUnlessFailed(func() error { return fsutil.SyncDirectory(g.FS, g.PathDir(name)) })
-	}
-	g.health.runUnlessFailed(func() (err error) {
-		file, err = g.FS.Create(name, category)
-		return err
-	})
-	if file == nil {
-		file = vfs.NewMemFile(nil)
-	} else if strings.HasPrefix(g.PathBase(name), "MANIFEST-") {
-		file = newManifestFile(file, g.FS, name)
-	}
-	return &guardedFile{file, g.health}, nil
-}
-
-// Open presents Pebble's options file as empty, so that damage to it cannot prevent a start. Pebble replaces it on each
-// start, and the manifest names the comparer too.
-func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(g.PathBase(name), "OPTIONS-") {
-		return vfs.NewMemFile(nil), nil
-	}
-	if !isTableFile(name) {
-		return g.FS.Open(name, options...)
-	}
-	if err := g.health.admitTableRead(); err != nil {
-		return nil, err
-	}
-	file, err := g.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
-	}
-	return &guardedTable{file, g.health, name}, nil
-}
-
-func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
-	directory, err := g.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return &guardedFile{directory, g.health}, nil
-}
-
-func (g *guardedFS) Remove(name string) error {
-	if err := g.health.getFailure(); err != nil {
-		return err
-	}
-	return g.FS.Remove(name)
-}
-
-func (g *guardedFS) Rename(oldName, newName string) error {
-	if err := g.health.getFailure(); err != nil {
-		return err
-	}
-	return g.FS.Rename(oldName, newName)
-}
-
-func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
-
-type guardedFile struct {
-	vfs.File
-	health *healthMonitor
-}
-
-func (g *guardedFile) Write(data []byte) (int, error) {
-	g.health.runUnlessFailed(func() error {
-		_, err := g.File.Write(data)
-		return err
-	})
-	return len(data), nil
-}
-
-func (g *guardedFile) Sync() error {
-	g.health.runUnlessFailed(g.File.Sync)
-	return nil
-}
-
-// guardedTable is a table that is open for reading.
-type guardedTable struct {
-	vfs.File
-	health *healthMonitor
-	path   string
-}
-
-func (g *guardedTable) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := g.health.admitTableRead(); err != nil {
-		return 0, err
-	}
-	size, err := g.File.ReadAt(buffer, offset)
-	// Pebble marks neither a block past the end of its file nor a bad sector as corruption. RepairTables verifies both.
-	if size < len(buffer) && errors.Is(err, io.EOF) {
-		g.health.reportFailure(&tableError{g.path, err})
-	} else if errors.Is(err, syscall.EIO) {
-		g.health.reportFailure(fmt.Errorf("%w: %w", &tableError{g.path, fmt.Errorf("read at offset=%d", offset)}, err))
-	} else if err == nil {
-		err = verifyLargeBlock(buffer, offset)
-	}
-	return size, err
-}
-
-// classifyOpenError also counts a missing file as corruption, which Pebble does not mark as such.
-func classifyOpenError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return classifyError(err)
 }

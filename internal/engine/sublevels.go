@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"slices"
@@ -15,18 +15,18 @@ import (
 const chainCheckInterval = time.Second
 
 // compactTableChains runs until the engine closes.
-func (e *Engine) compactTableChains() {
-	for retry.Sleep(e.lifetime, chainCheckInterval) == nil && e.health.getFailure() == nil {
-		if level := &e.health.metrics.Load().Levels[0]; level.Sublevels < backlogSublevelCount/2 || level.FillFactor >= 1 {
+func (d *DB) compactTableChains() {
+	for retry.Sleep(d.lifetime, chainCheckInterval) == nil && d.health.getFailure() == nil {
+		if level := &d.health.metrics.Load().Levels[0]; level.Sublevels < BacklogSublevelCount/2 || level.FillFactor >= 1 {
 			continue
 		}
-		levels, err := e.db.SSTables()
+		levels, err := d.SSTables()
 		if err != nil {
 			continue
 		}
 		// The compaction takes the whole chain from level 0, and from each lower level only the table at this key.
-		if key := findLongestChain(levels[0], e.options.Comparer.Compare); key != nil {
-			_ = e.db.Compact(e.lifetime, key, append(slices.Clip(key), 0), false) // handleBackgroundError receives a failure.
+		if key := findLongestChain(levels[0], d.Options.Comparer.Compare); key != nil {
+			_ = d.Compact(d.lifetime, key, append(slices.Clip(key), 0), false) // handleBackgroundError receives a failure.
 		}
 	}
 }

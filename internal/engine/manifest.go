@@ -1,6 +1,7 @@
-package mvcc
+package engine
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/internal/fsutil"
 )
 
 // Pebble takes a directory without a manifest marker for a new database, and any damage to its manifest for a torn last
@@ -51,20 +54,23 @@ func (m *manifestFile) Sync() error {
 	if err != nil {
 		return err
 	}
-	content := appendUint64s(nil, xxhash.Sum64String(m.fs.PathBase(m.path)), m.size, m.digest.Sum64())
-	_, err = file.WriteAt(appendUint64s(content, xxhash.Sum64(content)), 0)
+	var content []byte
+	for _, field := range []uint64{xxhash.Sum64String(m.fs.PathBase(m.path)), m.size, m.digest.Sum64()} {
+		content = binary.LittleEndian.AppendUint64(content, field)
+	}
+	_, err = file.WriteAt(binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)), 0)
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // readManifestExtent returns the zero extent if the file is absent or torn.
 func readManifestExtent(fs vfs.FS, directory string) (manifestExtent, error) {
-	content, err := readOptionalFile(fs, fs.PathJoin(directory, manifestExtentName))
+	content, err := fsutil.ReadOptionalFile(fs, fs.PathJoin(directory, manifestExtentName))
 	if err != nil || len(content) < manifestExtentSize {
 		return manifestExtent{}, err
 	}
-	d := decoder{data: content}
-	extent := manifestExtent{d.readUint64(), d.readUint64(), d.readUint64()}
-	if d.readUint64() != xxhash.Sum64(content[:manifestExtentSize-8]) {
+	readField := func(index int) uint64 { return binary.LittleEndian.Uint64(content[8*index:]) }
+	extent := manifestExtent{readField(0), readField(1), readField(2)}
+	if readField(3) != xxhash.Sum64(content[:manifestExtentSize-8]) {
 		return manifestExtent{}, nil
 	}
 	return extent, nil
@@ -76,7 +82,7 @@ func checkManifest(fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
-	} else if err != nil || !slices.ContainsFunc(names, isTableFile) {
+	} else if err != nil || !slices.ContainsFunc(names, IsTableFile) {
 		return err
 	}
 	database, err := pebble.Peek(directory, fs)

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"bytes"
@@ -17,7 +17,7 @@ func TestBufferedTableReadsBackWhatWasSynced(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	random := rand.New(rand.NewPCG(1, 2))
 	drawSize := func(offset int) int { return min(1+random.IntN(1<<random.IntN(19)), len(content)-offset) }
-	writer, err := newBufferedFS(memory).Create("1.sst", vfs.WriteCategoryUnspecified)
+	writer, err := NewBufferedFS(memory).Create("1.sst", vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
 	for offset := 0; offset < len(content); {
 		size, err := writer.Write(content[offset : offset+drawSize(offset)])
@@ -27,7 +27,7 @@ func TestBufferedTableReadsBackWhatWasSynced(t *testing.T) {
 	directory, err := memory.OpenDir("")
 	requireNoError(t, errors.Join(err, writer.SyncData(), directory.Sync()))
 
-	reader, err := newBufferedFS(memory.CrashClone(vfs.CrashCloneCfg{})).Open("1.sst", vfs.SequentialReadsOption)
+	reader, err := NewBufferedFS(memory.CrashClone(vfs.CrashCloneCfg{})).Open("1.sst", vfs.SequentialReadsOption)
 	requireNoError(t, err)
 	offset := 0
 	for range 2000 {
@@ -62,7 +62,7 @@ func (f *fullFile) Close() error {
 
 func TestFailedTableWriteFailsTheSyncAndClosesTheFile(t *testing.T) {
 	file := &fullFile{File: vfs.NewMemFile(nil)}
-	writer := &bufferedWriter{bufferedFile: newBufferedFS(nil).wrapFile(file)}
+	writer := &bufferedWriter{bufferedFile: new(bufferedFS).wrapFile(file)}
 	_, err := writer.Write([]byte("buffered"))
 	requireNoError(t, err)
 	for _, operation := range []func() error{writer.SyncData, writer.Sync, writer.Close} {

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"sync/atomic"
@@ -41,12 +41,12 @@ func (s *writeStall) hasRoom() bool { return s.admittedSize.Load() < s.sizeLimit
 // estimateMemTableCount returns the sampled size of the memtables plus the writes since, in units of a full memtable.
 func (s *writeStall) estimateMemTableCount() float64 {
 	freeSize := s.sizeLimit.Load() - s.admittedSize.Load()
-	return maxMemTableCount * (1 - float64(freeSize)/float64(s.maxMemTableSize))
+	return MaxMemTableCount * (1 - float64(freeSize)/float64(s.maxMemTableSize))
 }
 
-// admitBatch waits until batch may be committed, or returns the error of an engine that has failed or is closed.
-func (h *healthMonitor) admitBatch(batch *pebble.Batch) error {
-	s := &h.stall
+// AdmitBatch waits until batch may be committed, or returns the error of an engine that has failed or is closed.
+func (d *DB) AdmitBatch(batch *pebble.Batch) error {
+	h, s := d.health, &d.health.stall
 	for limitChanged := s.limitChanged.Load(); !s.hasRoom(); limitChanged = s.limitChanged.Load() {
 		if !s.isStalled.Load() {
 			syncutil.SendSignal(h.metricsChanged) // Otherwise the end of a flush or compaction causes the next sample.

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"bytes"
@@ -18,9 +18,9 @@ const (
 	reservePartCount = 8
 )
 
-// getLimitedMemTableSize keeps all memtables within 3/8 of a reserve below the default. Their flush then fits into the
+// GetMemTableSize keeps all memtables within 3/8 of a reserve below the default. Their flush then fits into the
 // ballast, even if another program has taken the reserve.
-func (c *Config) getLimitedMemTableSize() int64 {
+func (c *Config) GetMemTableSize() int64 {
 	if c.ReserveSize == 0 || c.ReserveSize >= defaultReserveSize {
 		return getMemTableSize(c.MemoryLimit)
 	}
@@ -40,11 +40,11 @@ func (c *Config) limitCompactions(options *pebble.Options) {
 	if c.ReserveSize >= defaultReserveSize {
 		return
 	}
-	options.MemTableSize = uint64(c.getLimitedMemTableSize())
+	options.MemTableSize = uint64(c.GetMemTableSize())
 	for level, size := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = min(size, max(c.ReserveSize/reserveTableCount, minTableSize))
+		options.TargetFileSizes[level] = min(size, max(c.GetMaxTableSize(), minTableSize))
 	}
-	options.MaxManifestFileSize = max(c.ReserveSize/reserveTableCount, minTableSize)
+	options.MaxManifestFileSize = max(c.GetMaxTableSize(), minTableSize)
 	options.FlushSplitBytes = 2 * options.TargetFileSizes[0]
 	options.LBaseMaxBytes = min(options.LBaseMaxBytes, max(c.ReserveSize/reserveBaseLevelCount, minTableSize))
 	// Pebble does not limit the size of level 0, and tables of ascending keys add no sublevel. Once tombstones overlap them,
@@ -53,22 +53,25 @@ func (c *Config) limitCompactions(options *pebble.Options) {
 	options.L0CompactionFileThreshold = min(options.L0CompactionFileThreshold, int(tableCount))
 }
 
-// listCompactionBounds returns the ascending bounds of the parts in which to compact [lower, upper]. There is one part
+// GetMaxTableSize returns the size up to which the compaction of a table fits into the reserve.
+func (c *Config) GetMaxTableSize() int64 { return c.ReserveSize / reserveTableCount }
+
+// ListCompactionBounds returns the ascending bounds of the parts in which to compact [lower, upper]. There is one part
 // unless the disk is full.
-func (e *Engine) listCompactionBounds(lower, upper []byte) ([][]byte, error) {
+func (d *DB) ListCompactionBounds(lower, upper []byte) ([][]byte, error) {
 	bounds := [][]byte{lower}
-	if !e.config.IsDiskFull() {
+	if !d.config.IsDiskFull() {
 		return append(bounds, upper), nil
 	}
-	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	levels, err := d.SSTables(pebble.WithKeyRangeFilter(lower, upper))
 	tables := slices.Concat(levels...)
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	var size int64
 	for _, table := range tables {
-		if key := table.Smallest.UserKey; size >= e.config.ReserveSize/reservePartCount && bytes.Compare(key, bounds[len(bounds)-1]) > 0 {
+		if key := table.Smallest.UserKey; size >= d.config.ReserveSize/reservePartCount && bytes.Compare(key, bounds[len(bounds)-1]) > 0 {
 			bounds, size = append(bounds, key), 0
 		}
 		size += int64(table.Size)
 	}
-	return append(bounds, upper), classifyError(err)
+	return append(bounds, upper), ClassifyError(err)
 }

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"testing"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestCheckpointWaitsForTheIteratorsOfAFullMemTable(t *testing.T) {
@@ -16,11 +15,11 @@ func TestCheckpointWaitsForTheIteratorsOfAFullMemTable(t *testing.T) {
 		maxMemTableSize / 10 * 9: flushTime,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			health, info := newHealthMonitor(t.Context(), newConfig(vfs.NewMem())), pebble.FlushInfo{InputBytes: inputSize}
+			health, info := newHealthMonitor(t.Context(), newTestConfig()), pebble.FlushInfo{InputBytes: inputSize}
 			health.handleFlushBegin(info)
 			time.AfterFunc(flushTime, func() { health.handleFlushEnd(info) })
 			startTime := time.Now()
-			(&Engine{lifetime: t.Context(), health: health}).WaitForSpareMemTable()
+			(&DB{lifetime: t.Context(), health: health}).WaitForSpareMemTable()
 			if delay := time.Since(startTime); delay != expectedDelay {
 				t.Errorf("delay is %s for a flush of %d bytes: expected %s", delay, inputSize, expectedDelay)
 			}

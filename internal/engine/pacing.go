@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"time"
@@ -11,10 +11,12 @@ import (
 // A flush, a compaction or a garbage collection pass occupies a processor for up to seconds. While the store has other
 // work, each is spread over a longer time. See journal/overload.md.
 const (
-	pacingInterval = time.Millisecond // Of work between two checks.
+	// PacingInterval is the work time between two checks.
+	PacingInterval = time.Millisecond
 	// maxCountedWorkTime bounds a pause. A longer time between two checks was spent waiting for the disk or a CPU.
-	maxCountedWorkTime = 2 * pacingInterval
-	recordsPerCheck    = 256
+	maxCountedWorkTime = 2 * PacingInterval
+	// RecordsPerCheck is the number of records that garbage collection visits between two readings of the clock.
+	RecordsPerCheck = 256
 
 	// The pauses of table writes shrink linearly to zero between these backlogs, so that their rate follows the writes.
 	minBacklogMemTableCount, maxBacklogMemTableCount = 2.5, 4
@@ -40,7 +42,7 @@ func (h *healthMonitor) newPacer() pacer {
 // returns the fraction of the pause to omit, from 0 to 1.
 func (p *pacer) pauseIfDue(getUrgency func() float64) {
 	workTime := time.Since(p.checkTime)
-	if workTime < pacingInterval {
+	if workTime < PacingInterval {
 		return
 	}
 	h, previousCount := p.health, p.applyCount
@@ -86,23 +88,32 @@ func normalizeBacklog(backlog, minBacklog, maxBacklog float64) float64 {
 	return min(max((backlog-minBacklog)/(maxBacklog-minBacklog), 0), 1)
 }
 
-// garbagePacer paces garbage collection. All ranges become due together, and a later pass costs no more than an early
+// GarbagePacer paces garbage collection. All ranges become due together, and a later pass costs no more than an early
 // one. See journal/single-machine.md.
-type garbagePacer struct {
+type GarbagePacer struct {
 	pacer
 	recordCount uint64
 }
 
-// countRecord follows the visit of each record.
-func (p *garbagePacer) countRecord() {
-	if p.recordCount++; p.recordCount%recordsPerCheck == 0 {
+// NewGarbagePacer returns the pacer of one pass.
+func (d *DB) NewGarbagePacer() *GarbagePacer { return &GarbagePacer{pacer: d.health.newPacer()} }
+
+// CountAppliedBatch records foreground work, beside which background work pauses.
+func (d *DB) CountAppliedBatch() { d.health.applyCount.Add(1) }
+
+// IsIngesting reports whether IngestFiles is running.
+func (d *DB) IsIngesting() bool { return d.health.ingestionCount.Load() > 0 }
+
+// CountRecord follows the visit of each record.
+func (p *GarbagePacer) CountRecord() {
+	if p.recordCount++; p.recordCount%RecordsPerCheck == 0 {
 		p.pauseIfDue(func() float64 { return 0 })
 	}
 }
 
-// ingestFiles adds tables to Pebble. It may wait for a flush and runs on an event loop, so it suspends the pacing.
-func (e *Engine) ingestFiles(paths []string) error {
-	e.health.ingestionCount.Add(1)
-	defer e.health.ingestionCount.Add(-1)
-	return e.db.Ingest(e.lifetime, paths)
+// IngestFiles adds tables to Pebble. It may wait for a flush and runs on an event loop, so it suspends the pacing.
+func (d *DB) IngestFiles(paths []string) error {
+	d.health.ingestionCount.Add(1)
+	defer d.health.ingestionCount.Add(-1)
+	return d.Ingest(d.lifetime, paths)
 }

@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"errors"
@@ -10,10 +10,13 @@ import (
 	"github.com/perkv/perkv/internal/fsutil"
 )
 
+// StagingName is the subdirectory for tables that wait for their ingestion. A restart discards it.
+const StagingName = "staging"
+
 // deleteLeftovers deletes the files that a failed engine has left, whose space the next pebble.Open may need. Pebble
 // deletes them too, but only after it has written a manifest.
 func (c *Config) deleteLeftovers() error {
-	_, tables, err := listLiveTables(*c)
+	live, err := ListLiveTables(*c)
 	if err != nil {
 		return err
 	}
@@ -31,12 +34,12 @@ func (c *Config) deleteLeftovers() error {
 	// A power loss can undo an unsynced record, and so need the tables that the record drops.
 	isSynced := extent.nameHash == xxhash.Sum64String(manifestName) && extent.size == uint64(info.Size())
 	isListed := map[string]bool{}
-	for _, table := range tables {
-		isListed[getTableName(&table)] = true
+	for _, table := range live.Tables {
+		isListed[GetTableName(&table)] = true
 	}
 	for _, name := range names {
-		if name == stagingName || strings.HasSuffix(name, ".dbtmp") || strings.HasPrefix(name, "MANIFEST-") && name != manifestName ||
-			isSynced && isTableFile(name) && !isListed[name] {
+		if name == StagingName || strings.HasSuffix(name, ".dbtmp") || strings.HasPrefix(name, "MANIFEST-") && name != manifestName ||
+			isSynced && IsTableFile(name) && !isListed[name] {
 			err = errors.Join(err, c.FS.RemoveAll(c.FS.PathJoin(c.Directory, name)))
 		}
 	}

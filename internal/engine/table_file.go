@@ -1,4 +1,4 @@
-package mvcc
+package engine
 
 import (
 	"errors"
@@ -21,13 +21,14 @@ type bufferedFS struct {
 	buffers syncutil.Pool[tableBuffer]
 }
 
-func newBufferedFS(fs vfs.FS) *bufferedFS {
+// NewBufferedFS returns fs with buffers for its tables.
+func NewBufferedFS(fs vfs.FS) vfs.FS {
 	return &bufferedFS{FS: fs}
 }
 
 func (f *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || !isTableFile(name) {
+	if err != nil || !IsTableFile(name) {
 		return file, err
 	}
 	return &bufferedWriter{bufferedFile: f.wrapFile(file)}, nil
@@ -36,7 +37,7 @@ func (f *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 // Open buffers a file that is opened for sequential reads. Pebble gives such a file to a single iterator.
 func (f *bufferedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(name, options...)
-	if err != nil || !isTableFile(name) || !slices.Contains(options, vfs.SequentialReadsOption) {
+	if err != nil || !IsTableFile(name) || !slices.Contains(options, vfs.SequentialReadsOption) {
 		return file, err
 	}
 	return &bufferedReader{bufferedFile: f.wrapFile(file)}, nil

@@ -1,0 +1,48 @@
+package engine
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MinMemoryLimit is the lowest Config.MemoryLimit.
+const MinMemoryLimit = 8 << 20
+
+// Config configures a DB.
+type Config struct {
+	FS          vfs.FS
+	Directory   string
+	Comparer    *pebble.Comparer // The first byte of a key is its column. No table spans two columns.
+	MemoryLimit int64            // At least MinMemoryLimit. The memtables and the block cache take 11/20 of it.
+	Logger      *slog.Logger
+	// OnFlushEnd, if not nil, is called under Pebble's mutex.
+	OnFlushEnd func(pebble.FlushInfo)
+	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.
+	// The engine never exits the process.
+	OnFailure func(error)
+	// IsBusy reports whether requests wait for the CPUs. Background work is paced then, and while writes are applied.
+	// If IsBusy is nil, flushes and compactions are never paced.
+	IsBusy func() bool
+	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
+	WasOverloaded func() bool
+	// IsDiskFull, if not nil, reports that garbage must be collected and compacted whatever that costs.
+	IsDiskFull func() bool
+	// ReserveSize is the space that a full disk still has for compactions. 0 selects defaultReserveSize.
+	ReserveSize int64
+	// MaxOpenTableCount bounds the file descriptors of the tables that no read or compaction uses. 0 selects a default.
+	MaxOpenTableCount int
+}
+
+// SetDefaults fills the optional fields that every user of c reads.
+func (c *Config) SetDefaults() {
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	c.ReserveSize = cmp.Or(c.ReserveSize, defaultReserveSize)
+	if c.IsDiskFull == nil {
+		c.IsDiskFull = func() bool { return false }
+	}
+}

@@ -34,19 +34,30 @@ type leader struct {
 	stop      context.CancelFunc
 	startTime time.Time
 
-	oracle         *oracle.Oracle
-	directive      atomic.Pointer[directive] // Never nil.
-	requestCount   atomic.Uint64             // Timestamp requests since the last update of the throttle.
 	clock          uptimeClock
-	directory      directory.Directory
-	stores         storeTable
-	claims         claimTable
 	gcRound        gcRound
 	witnesses      witnessState
-	removalCheck   removalCheck
-	executor       *placement.Executor
-	nextRangeID    atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
-	lastTickOffset atomic.Int64  // The time from startTime to the last committed tick.
+	lastTickOffset atomic.Int64 // The time from startTime to the last committed tick.
+
+	leaderOracle
+	leaderPlacement
+}
+
+// leaderOracle is the part of a leader that issues timestamps.
+type leaderOracle struct {
+	oracle       *oracle.Oracle
+	directive    atomic.Pointer[directive] // Never nil.
+	requestCount atomic.Uint64             // Timestamp requests since the last update of the throttle.
+}
+
+// leaderPlacement is the part of a leader that tracks stores and ranges, and moves replicas.
+type leaderPlacement struct {
+	directory    directory.Directory
+	stores       storeTable
+	claims       claimTable
+	removalCheck removalCheck
+	executor     *placement.Executor
+	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
 	// hasRangeReport is set once the leader of any range has reported.
 	hasRangeReport atomic.Bool
 	// reachabilityFaults holds the results of describeReachability for the heartbeat responses. The map is immutable.

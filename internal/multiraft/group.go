@@ -30,12 +30,9 @@ type Group struct {
 	loop      *loop
 	id        uint64
 	replicaID kv.ReplicaID
-	recovered recoveredLog // Zero if the replica is newer than OpenHost.
 
 	view          atomic.Pointer[groupView]
 	isAuditQueued atomic.Bool
-	isReplaying   atomic.Bool
-	isRestoring   atomic.Bool     // The log has lost entries, which may hold a newer membership than the applied one.
 	isClaimed     bool            // AddGroup or a snapshot supplies a state machine. Guarded by Host.groupMutex.
 	openRequest   *confirmRequest // A confirmation that no round has sent yet. Guarded by confirmer.mutex.
 	queue         proposalQueue
@@ -44,7 +41,6 @@ type Group struct {
 
 	// Only the loop's goroutine uses the remaining fields.
 	log          *wal.GroupLog
-	detachedLog  *wal.GroupLog // Nil unless log has lost entries.
 	raft         *raft.RawNode
 	stateMachine StateMachine // Nil while the replica is uninitialized: it votes and appends, but applies nothing.
 	membership   *pb.Membership
@@ -55,9 +51,7 @@ type Group struct {
 	isRemoved        bool
 	isRemovalPending bool // See removeAfterApply.
 	isExcluded       bool // The replica committed its own removal as leader, and applies nothing more.
-	hasDiverged      bool // The replica takes no entries until it has installed a snapshot.
 	needsReply       bool // A message other than a commit notice was stepped since the last Ready.
-	hasAddedGroups   bool // AddGroup was called while the replica applied an entry.
 
 	// The state of the last Ready.
 	term, vote, commit uint64
@@ -72,27 +66,46 @@ type Group struct {
 	receivedIndex             uint64 // The end of the last append that was stepped.
 	appliedIndex, appliedTerm uint64
 	checkpointIndex           uint64 // Written, but not necessarily flushed.
-	entryCopyCount            int    // Calls of copyEntries in flight.
-	isCheckingLoss            bool   // See startLossCheck.
-	isOffering                bool   // See offerSnapshot.
-	isWaitingForSlot          bool   // The group is in snapshotTransfers.waiting.
 
-	// Before the loop's tick splitEndTick, the members of splitMembership get no snapshot.
-	splitMembership *pb.Membership
-	splitEndTick    int
+	election  election
+	successor successor
+	leader    *leaderState // Nil unless role is StateLeader.
 
-	voidSplitIDs     []uint64 // Split.GetGroupID of the splits with the outcome SplitVoid.
-	isResolvingSplit bool
+	groupRecovery
+	groupCatchUp
+	groupSplits
+}
 
-	catchUpTarget catchUpTarget
-
-	ledTerm uint64 // The last term in which the replica led, since the node started.
+// groupRecovery is the part of a Group that detects and replaces lost entries. Only the loop's goroutine writes it.
+type groupRecovery struct {
+	recovered      recoveredLog // Zero if the replica is newer than OpenHost.
+	isReplaying    atomic.Bool
+	isRestoring    atomic.Bool   // The log has lost entries, which may hold a newer membership than the applied one.
+	detachedLog    *wal.GroupLog // Nil unless log has lost entries.
+	hasDiverged    bool          // The replica takes no entries until it has installed a snapshot.
+	isCheckingLoss bool          // See startLossCheck.
+	ledTerm        uint64        // The last term in which the replica led, since the node started.
 	// followedIndex bounds the entries that another leader may have committed with this replica's acknowledgement.
 	followedIndex  uint64
 	followedNodeID kv.NodeID // The leader that sent the entry at followedIndex, or 0 if that is unknown.
-	election       election
-	successor      successor
-	leader         *leaderState // Nil unless role is StateLeader.
+}
+
+// groupCatchUp is the part of a Group that copies entries and snapshots. Only the loop's goroutine uses it.
+type groupCatchUp struct {
+	entryCopyCount   int // Calls of copyEntries in flight.
+	catchUpTarget    catchUpTarget
+	isOffering       bool // See offerSnapshot.
+	isWaitingForSlot bool // The group is in snapshotTransfers.waiting.
+}
+
+// groupSplits is the part of a Group that follows its splits. Only the loop's goroutine uses it.
+type groupSplits struct {
+	// Before the loop's tick splitEndTick, the members of splitMembership get no snapshot.
+	splitMembership  *pb.Membership
+	splitEndTick     int
+	voidSplitIDs     []uint64 // Split.GetGroupID of the splits with the outcome SplitVoid.
+	isResolvingSplit bool
+	hasAddedGroups   bool // AddGroup was called while the replica applied an entry.
 }
 
 // groupView is the immutable state that other goroutines read.

@@ -22,6 +22,37 @@ const (
 	commandIngest    byte = 9 // The result of mvcc.Range.EvaluateIngestion.
 )
 
+// commandAppliers applies the payload of each kind but commandEffects, whose payloads are applied together.
+var commandAppliers = map[byte]func(r *replica, payload []byte) error{
+	commandSplit: newMessageApplier((*replica).applySplit),
+	commandChecksum: newMessageApplier(func(r *replica, command *pb.ChecksumCommand) error {
+		r.startChecksum(command)
+		return nil
+	}),
+	commandSafePoint: newMessageApplier(func(r *replica, command *pb.RaiseSafePointRequest) error {
+		return r.store.engine.RaiseSafePoint(command.SafePoint)
+	}),
+	commandBarrier: func(r *replica, _ []byte) error {
+		r.applyBarrier()
+		return nil
+	},
+	commandIngest: (*replica).applyIngestion,
+}
+
+// newMessageApplier returns a function that decodes a payload and passes it to apply.
+func newMessageApplier[Command any, Pointer interface {
+	*Command
+	UnmarshalVT([]byte) error
+}](apply func(*replica, Pointer) error) func(*replica, []byte) error {
+	return func(r *replica, payload []byte) error {
+		command := Pointer(new(Command))
+		if err := command.UnmarshalVT(payload); err != nil {
+			return err
+		}
+		return apply(r, command)
+	}
+}
+
 // errViewChanged reports that an operation had no effect, or that its result is void, because the replica's view
 // changed. The operation starts again from findLeader.
 var errViewChanged = errors.New("range changed during the request")
@@ -77,7 +108,11 @@ func (r *replica) ApplyCommands(index, term uint64, commands []multiraft.Command
 		if err := r.applyEffects(); err != nil {
 			return err
 		}
-		if err := r.applyRangeCommand(kind, payload); err != nil {
+		apply := commandAppliers[kind]
+		if apply == nil {
+			return fmt.Errorf("command at index=%d has the unknown kind=%d: the log was written by a newer version", index, kind)
+		}
+		if err := apply(r, payload); err != nil {
 			return fmt.Errorf("apply command kind=%d at index=%d: %w", kind, index, err)
 		}
 	}
@@ -97,36 +132,6 @@ func (r *replica) applyEffects() error {
 	clear(r.effects)
 	r.effects = r.effects[:0]
 	return err
-}
-
-func (r *replica) applyRangeCommand(kind byte, payload []byte) error {
-	switch kind {
-	case commandSplit:
-		command := new(pb.SplitCommand)
-		if err := command.UnmarshalVT(payload); err != nil {
-			return err
-		}
-		return r.applySplit(command)
-	case commandChecksum:
-		command := new(pb.ChecksumCommand)
-		if err := command.UnmarshalVT(payload); err != nil {
-			return err
-		}
-		r.startChecksum(command)
-		return nil
-	case commandSafePoint:
-		command := new(pb.RaiseSafePointRequest)
-		if err := command.UnmarshalVT(payload); err != nil {
-			return err
-		}
-		return r.store.engine.RaiseSafePoint(command.SafePoint)
-	case commandBarrier:
-		r.applyBarrier()
-		return nil
-	case commandIngest:
-		return r.applyIngestion(payload)
-	}
-	return errors.New("unknown command kind: the log was written by a newer version")
 }
 
 // ApplyMembership implements multiraft.StateMachine.

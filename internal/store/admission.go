@@ -11,9 +11,16 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// registerNewWork registers the methods that start a read or a transaction, which an overloaded store refuses. It
+// admissionState is the part of a store that delays or rejects work.
+type admissionState struct {
+	scans            scanLimiter
+	lockReservations lockReservationQueue
+}
+
+// startAdmission registers the methods that start a read or a transaction, which an overloaded store refuses. It
 // never refuses the prewrite of a transaction that has read, or of a batch.
-func (s *store) registerNewWork() {
+func (s *store) startAdmission() {
+	transport.HandleFunc(s.listener, transport.MethodReserveLockMemory, s.serveReserveLockMemory)
 	transport.Handle(s.listener, transport.MethodGet, transport.Handler[pb.GetRequest, pb.GetResponse]{
 		ServeWithMemory: s.serveGet, ResetRequest: resetGetRequest,
 		ServeInline: func(request *pb.GetRequest, responder transport.Responder) bool {

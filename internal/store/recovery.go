@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/perkv/perkv/internal/admission"
+	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/multiraft"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// recoveryState is the part of a store that tells a complete disk, its own or a meta member's, from an old one.
+type recoveryState struct {
+	stopRecord    *pb.StopRecord                   // Not nil if the process reopens the store, which has then lost no sync.
+	quarantined   []multiraft.UninitializedReplica // Constant once the host has started.
+	metaPositions *metaPositions
+}
+
+// recoverReplicas opens the engine and the log, and starts the replicas once it has compared the disk with recorded.
+func (s *store) recoverReplicas(ctx context.Context, recorded *pb.LogPosition) error {
+	if err := s.directory.CheckSubdirectories("log"); errors.Is(err, datadir.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", multiraft.ErrLogLost, err)
+	} else if err != nil {
+		return err
+	}
+	engineFS := &fsutil.ReadMonitor{FS: s.directory.GetFS()}
+	ranges, err := s.openEngine(engineFS)
+	if err != nil {
+		return err
+	}
+	if err := s.openHost(engineFS.GetReadDelay); err != nil {
+		return err
+	}
+	if err := s.replicas.update(func() error { return s.addReplicas(ranges, false) }); err != nil {
+		return err
+	}
+	if err := s.startQuarantine(); err != nil {
+		return err
+	}
+	if err := s.directory.MarkInitialized(); err != nil {
+		return err
+	}
+	return s.host.Start(ctx, recorded)
+}
+
+func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
+	clusterID, memoryLimit := s.directory.GetIdentity().ClusterID, s.config.MemoryLimit
+	segmentSize, maxLogSize := s.getLogSizes()
+	resumption, err := s.loadResumption()
+	if err != nil {
+		return err
+	}
+	s.host, err = multiraft.OpenHost(multiraft.Config{
+		NodeID: s.nodeID, ClusterID: clusterID, Address: s.config.AdvertiseAddress,
+		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("log"), Server: s.listener, Pool: s.pool,
+		Application: s, ResolveAddress: s.addresses.getAddress, LoopCount: min(max(runtime.GOMAXPROCS(0)/3, 1), 8),
+		LogSegmentSize: segmentSize, MaxLogSize: maxLogSize,
+		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace, FreesSpace: s.freesSpace,
+		AdmitSnapshot: s.admitSnapshot,
+		MinVoterCount: int(s.settings.ReplicaCount),
+		LogCacheSize:  min(admission.GetMemoryShares(memoryLimit).LogCache, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		IsBusy:            s.isBusy,
+		UpdateFences:      s.updateFences,
+		Resumption:        resumption,
+		StopRecord:        s.loadStopRecord(),
+		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
+		GetReadDelay:      getReadDelay, DecodeSplit: s.decodeSplit,
+	})
+	return err
+}
+
+// startRecovery begins to save what other nodes need after a restart, and to delete the data of former node ids.
+func (s *store) startRecovery() {
+	s.runPeriodically(5*recoveryInterval, s.releaseFormerNodes)
+	members := metaMembers{directory: s.directory}
+	s.runPeriodically(metaPositionsSaveInterval, func() {
+		if err := errors.Join(s.metaPositions.savePositions(), members.saveMembers(s.meta.GetCluster())); err != nil {
+			s.stop(err)
+		}
+	})
+}

@@ -25,8 +25,8 @@ func newBatchCall(operations ...*pb.Operation) *pb.Call {
 	return &pb.Call{Request: &pb.Call_ExecuteBatch{ExecuteBatch: &pb.ExecuteBatchRequest{Operations: operations}}}
 }
 
-func newCommitCall(id string, mutations ...*pb.Mutation) *pb.Call {
-	request := &pb.CommitTransactionRequest{TransactionId: id, Mutations: mutations}
+func (h *harness) newCommitCall(id string, mutations ...*pb.Mutation) *pb.Call {
+	request := h.newCommitRequest(id, mutations...)
 	return &pb.Call{Request: &pb.Call_CommitTransaction{CommitTransaction: request}}
 }
 
@@ -37,9 +37,9 @@ func TestCallsOfOneRequestSucceedAndFailIndependently(t *testing.T) {
 		_, err := h.executeOperations(newSetOperation("conflict", "first"))
 		requireSuccess(t, err)
 		results := h.executeCalls(t.Context(),
-			newCommitCall(begun[0].GetBeginTransaction().TransactionId, newSetMutation("conflict", "second")),
-			newCommitCall(begun[1].GetBeginTransaction().TransactionId, newSetMutation("k", "committed")),
-			newCommitCall("absent"),
+			h.newCommitCall(begun[0].GetBeginTransaction().TransactionId, newSetMutation("conflict", "second")),
+			h.newCommitCall(begun[1].GetBeginTransaction().TransactionId, newSetMutation("k", "committed")),
+			h.newCommitCall("absent"),
 			newBatchCall(&pb.Operation{Key: []byte("other"), Action: &pb.Operation_InsertValue{}}),
 			&pb.Call{},
 		)
@@ -70,7 +70,7 @@ func TestCallWithUnknownOutcomeReturnsItsToken(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
-		detail := h.executeCalls(ctx, newCommitCall(begun.TransactionId))[0].GetError().GetDetail()
+		detail := h.executeCalls(ctx, h.newCommitCall(begun.TransactionId))[0].GetError().GetDetail()
 		if detail.GetReason() != pb.Reason_REASON_COMMIT_UNKNOWN {
 			t.Fatalf("the detail is %v: expected REASON_COMMIT_UNKNOWN", detail)
 		}

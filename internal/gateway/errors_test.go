@@ -97,7 +97,7 @@ func TestErrorsOnLongKeysFitMetadataLimit(t *testing.T) {
 
 func checkErrorsOnKey(h *harness, key string, requireFailure func(string, proto.Message, pb.Reason) *pb.ErrorDetail) {
 	failCommit := func(begun *pb.BeginTransactionResponse, expected pb.Reason) *pb.ErrorDetail {
-		request := &pb.CommitTransactionRequest{TransactionId: begun.TransactionId}
+		request := h.newCommitRequest(begun.TransactionId)
 		return requireFailure(pb.GatewayCommitTransactionProcedure, request, expected)
 	}
 	failBatch := func(operation *pb.Operation, expected pb.Reason) *pb.ErrorDetail {

@@ -202,7 +202,7 @@ func TestUnknownOutcomeReachesCallerBeforeItsDeadline(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := h.CommitTransaction(ctx, &pb.CommitTransactionRequest{TransactionId: begun.TransactionId})
+		_, err := h.CommitTransaction(ctx, h.newCommitRequest(begun.TransactionId))
 		if token := requireReason(t, err, pb.Reason_REASON_COMMIT_UNKNOWN).CommitToken; token != begun.CommitToken {
 			t.Fatalf("the error has the token %q: expected %q", token, begun.CommitToken)
 		}

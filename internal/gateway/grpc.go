@@ -41,8 +41,6 @@ func (s *service) newGRPCServer() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: encoding.GetCodecV2("proto"), Budget: &s.readBudget}),
 		grpc.StreamInterceptor(s.admitStream),
-		// With it, a gzip request reaches receiveMessage.
-		grpc.RPCDecompressor(grpc.NewGZIPDecompressor()), //nolint:staticcheck // Its replacement is global.
 		grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 			ctx, cancel := context.WithCancel(ctx)
 			return context.WithValue(ctx, cancelKey{}, cancel), nil
@@ -118,9 +116,6 @@ func (s *service) admitStream(
 	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
 	metered.finder = s.newTransactionFinder(info.FullMethod, role)
 	err := convertToStatus(s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge))
-	if name := getStreamEncoding(ctx); err == nil && isCompression(name) && name != gzipEncoding {
-		err = errCompressedStream // Even if its message is not compressed, because grpc-go would compress the reply.
-	}
 	if err != nil {
 		if metered.finder != nil {
 			metered.releaseBytes()

@@ -131,7 +131,7 @@ func TestGRPCGoReceivesUnknownOutcomeBeforeItsDeadline(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		request := &pb.CommitTransactionRequest{TransactionId: begun.TransactionId}
+		request := h.newCommitRequest(begun.TransactionId)
 		err := connection.Invoke(ctx, pb.GatewayCommitTransactionProcedure, request, &pb.CommitTransactionResponse{})
 		requireStatusReason(t, err, pb.Reason_REASON_COMMIT_UNKNOWN)
 		h.cluster.Network.SetFilter(nil)

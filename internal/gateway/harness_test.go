@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -24,6 +26,31 @@ type harness struct {
 	cluster    *testcluster.Cluster
 	httpClient *http.Client
 	listener   pipeListener
+	// mutationCounts maps a transaction id to the number of mutations that were sent for it through the harness.
+	mutationCounts *sync.Map
+}
+
+func (h *harness) BeginTransaction(ctx context.Context, request *pb.BeginTransactionRequest) (*pb.BeginTransactionResponse, error) {
+	response, err := h.GatewayClient.BeginTransaction(ctx, request)
+	h.countMutations(response.GetTransactionId(), request.Mutations)
+	return response, err
+}
+
+func (h *harness) BufferMutations(ctx context.Context, request *pb.BufferMutationsRequest) (*pb.BufferMutationsResponse, error) {
+	h.countMutations(request.TransactionId, request.Mutations)
+	return h.GatewayClient.BufferMutations(ctx, request)
+}
+
+// countMutations adds mutations to the count of the transaction id, and returns the sum.
+func (h *harness) countMutations(id string, mutations []*pb.Mutation) uint32 {
+	count, _ := h.mutationCounts.LoadOrStore(id, &atomic.Uint32{})
+	return count.(*atomic.Uint32).Add(uint32(len(mutations)))
+}
+
+func (h *harness) newCommitRequest(id string, mutations ...*pb.Mutation) *pb.CommitTransactionRequest {
+	return &pb.CommitTransactionRequest{
+		TransactionId: id, Mutations: mutations, ExpectedMutationCount: new(h.countMutations(id, mutations)),
+	}
 }
 
 func newHTTP2Client(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
@@ -78,7 +105,7 @@ func runWithConfig(t *testing.T, newConfig func() gateway.Config, test func(*tes
 			}
 		}()
 		gatewayClient := pb.NewGatewayClient(httpClient, "http://"+gatewayAddress, connect.WithGRPC())
-		test(t, &harness{gatewayClient, t, cluster, httpClient, listener})
+		test(t, &harness{gatewayClient, t, cluster, httpClient, listener, &sync.Map{}})
 	})
 }
 
@@ -132,7 +159,7 @@ func (h *harness) beginWithMutations(mutations ...*pb.Mutation) *pb.BeginTransac
 }
 
 func (h *harness) commitWithMutations(id string, mutations ...*pb.Mutation) error {
-	_, err := h.CommitTransaction(h.t.Context(), &pb.CommitTransactionRequest{TransactionId: id, Mutations: mutations})
+	_, err := h.CommitTransaction(h.t.Context(), h.newCommitRequest(id, mutations...))
 	return err
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
-	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
@@ -70,10 +68,6 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}
 			defer refusal.abortIfRefused() // A gRPC error may consist of headers alone.
 			writer, ctx = refusal, context.WithValue(ctx, refusalWriterKey{}, refusal)
-			if finder.searchCompressedBody(request) && !errors.Is(err, client.ErrPermissionDenied) {
-				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnimplemented, errCompressed))
-				return
-			}
 		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, convertError(err)) // It fails only if the caller has gone.

@@ -16,7 +16,8 @@ import (
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
-// This file rolls back the transactions of a request that is refused before its call starts (invariant 4).
+// This file rolls back the transactions of a request that is refused before its call starts (invariant 4). Otherwise an
+// overloaded gateway would fill its table with the transactions of refused commits. Atomicity does not depend on it.
 
 const receiveChunkSize = 16 << 10
 
@@ -110,10 +111,7 @@ func (f *transactionFinder) receiveMessage(ctx context.Context, message proto.Me
 		return err
 	}
 	if encoded.IsCompressed {
-		if f != nil {
-			f.searchCompressed(ctx, encoded, getStreamEncoding(ctx))
-		}
-		return errCompressedStream
+		return status.Error(codes.Unimplemented, "the request is compressed: expected no compression")
 	}
 	var data []byte
 	for offset := 0; offset < encoded.Size; offset += receiveChunkSize {

@@ -76,7 +76,7 @@ func (h *harness) checkRefusals(mutations []*pb.Mutation, startFault func() (sto
 		}
 		for _, request := range []proto.Message{
 			&pb.BufferMutationsRequest{TransactionId: beginTransaction("BufferMutations"), Mutations: mutations},
-			&pb.CommitTransactionRequest{TransactionId: beginTransaction("CommitTransaction"), Mutations: mutations},
+			h.newCommitRequest(beginTransaction("CommitTransaction"), mutations...),
 			newBufferCalls(beginTransaction("ExecuteCalls"), 1, mutations),
 		} {
 			calls = append(calls, func() error { return invoke(request) })
@@ -186,7 +186,7 @@ func TestCallBehindARunningCommitAsksForNoRetry(t *testing.T) {
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		_, err := h.CommitTransaction(ctx, &pb.CommitTransactionRequest{TransactionId: begun.TransactionId})
+		_, err := h.CommitTransaction(ctx, h.newCommitRequest(begun.TransactionId))
 		requireReason(t, err, pb.Reason_REASON_TRANSACTION_NOT_FOUND)
 		h.cluster.Network.ResumeHost("gateway")
 		requireSuccess(t, <-commitErrs)
@@ -221,7 +221,7 @@ func TestLargeMutationsCommitOverEveryProtocol(t *testing.T) {
 			id, value := h.beginWithMutations().TransactionId, strings.Repeat(protocol, 300_000)
 			mutations := []*pb.Mutation{newSetMutation("a", value)}
 			requireSuccess(t, invoke(&pb.BufferMutationsRequest{TransactionId: id, Mutations: mutations}))
-			requireSuccess(t, invoke(&pb.CommitTransactionRequest{TransactionId: id}))
+			requireSuccess(t, invoke(&pb.CommitTransactionRequest{TransactionId: id, ExpectedMutationCount: new(uint32(1))}))
 			h.requireValue(&pb.GetValuesRequest{}, "a", value)
 		}
 	})

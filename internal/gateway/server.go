@@ -5,7 +5,8 @@
 //  2. The gateway reaches the cluster with its own certificate, so it checks the caller's role itself. A procedure
 //     that getRequiredRole does not list requires the client role.
 //  3. Requests in flight, open transactions and the bytes of both are bounded.
-//  4. A request with the client role that is refused, for any cause, ends the transactions that it would have changed.
+//  4. An uncompressed request with the client role that is refused ends the transactions that it would have changed.
+//  5. A transaction commits only if the gateway has buffered as many mutations as its caller has sent.
 package gateway
 
 import (

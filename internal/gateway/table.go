@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/perkv/perkv/client"
 )
 
@@ -33,17 +31,17 @@ type openTransaction struct {
 	isAborted atomic.Bool // No further call may use the transaction.
 
 	// slot serializes the calls on the transaction, and guards the fields below it.
-	slot        chan struct{}
-	chargedSize int64
-	releaseTime time.Time
-	hasEnded    bool
+	slot          chan struct{}
+	chargedSize   int64
+	mutationCount uint64 // The mutations that were buffered, including those that repeat a key.
+	releaseTime   time.Time
+	hasEnded      bool
 }
 
 // transactionTable holds the open transactions, by unguessable id.
 type transactionTable struct {
 	config       Config
-	idPrefix     string              // Random, so that transactionFinder can search for ids.
-	decoderSlots *semaphore.Weighted // Of the searches for ids in compressed requests.
+	idPrefix     string // Random, so that transactionFinder can search for ids.
 	bufferedSize atomic.Int64
 
 	mutex        sync.Mutex
@@ -51,10 +49,7 @@ type transactionTable struct {
 }
 
 func newTransactionTable(config Config) *transactionTable {
-	return &transactionTable{
-		config: config, idPrefix: rand.Text()[:idPrefixSize], decoderSlots: semaphore.NewWeighted(maxDecoderCount),
-		transactions: map[string]*openTransaction{},
-	}
+	return &transactionTable{config: config, idPrefix: rand.Text()[:idPrefixSize], transactions: map[string]*openTransaction{}}
 }
 
 // addTransaction returns the new entry with its slot taken. The caller calls releaseTransaction.

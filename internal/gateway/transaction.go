@@ -45,6 +45,9 @@ func (s *service) BufferMutations(
 ) (*pb.BufferMutationsResponse, error) {
 	response := &pb.BufferMutationsResponse{}
 	return response, s.transactions.changeTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
+		if err := checkMutationIndex(request, open.mutationCount); err != nil {
+			return err
+		}
 		if err := s.bufferMutations(open, request.Mutations); err != nil {
 			return err
 		}
@@ -60,6 +63,9 @@ func (s *service) CommitTransaction(
 	return response, s.transactions.changeTransaction(ctx, request.TransactionId, func(open *openTransaction) error {
 		defer s.transactions.endTransaction(open)
 		if err := s.bufferMutations(open, request.Mutations); err != nil {
+			return err
+		}
+		if err := checkMutationCount(request, open.mutationCount); err != nil {
 			return err
 		}
 		commitTS, err := open.Commit(ctx)
@@ -114,6 +120,7 @@ func (s *service) bufferMutations(open *openTransaction, mutations []*pb.Mutatio
 		if err != nil {
 			return fmt.Errorf("mutation %d rolled the transaction back: %w", index, err)
 		}
+		open.mutationCount++
 	}
 	return nil
 }

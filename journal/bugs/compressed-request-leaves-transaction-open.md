@@ -18,3 +18,4 @@
   Requests without compression no longer pass a statistics handler. Not measured.
 - **Tests:** `TestCompressedRequestRollsBackItsTransaction`, `TestCompressedRequestIsSearchedAfterDecompression`,
   `TestReadableRequestWithAnEncodingRollsBackOnlyItsTransaction`, `TestUnreadableRequestKeepsOtherTransactionsOpen`.
+- **Replaced** by [the mutation count](../gateway-mutation-count.md), which names the new tests. The decompressors are gone.

@@ -1,6 +1,6 @@
 # A refused request in a private encoding leaves its transaction open
 
-- **Status:** open. No fix is possible within the gateway's API.
+- **Status:** the transaction still stays open, but it can no longer commit: see [the mutation count](../gateway-mutation-count.md). The rest of this entry predates that.
 - **Found by:** a model-run test of [the fix for compressed requests](compressed-request-leaves-transaction-open.md).
 - **Symptom:** the gateway refuses a `BufferMutations` whose encoding it does not know. A caller that ignores the error can commit the other mutations.
 - **Cause:** only the body names the transaction, and the gateway cannot decode it.

@@ -6,3 +6,4 @@
 - **Fix:** the header is replaced by one with a window of 16 MiB (e000fed).
 - **Cost:** only the first 16 MiB of such a request are certain to be readable.
 - **Test:** `TestZstandardRequestWithALargeWindowRollsBackItsTransaction`.
+- **Replaced** by [the mutation count](../gateway-mutation-count.md), which names the new tests.

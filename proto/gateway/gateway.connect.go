@@ -73,7 +73,7 @@ type GatewayClient interface {
 	BeginTransaction(context.Context, *BeginTransactionRequest) (*BeginTransactionResponse, error)
 	// BufferMutations adds mutations to a transaction. A mutation that is refused rolls the transaction back.
 	BufferMutations(context.Context, *BufferMutationsRequest) (*BufferMutationsResponse, error)
-	// CommitTransaction ends a transaction, whatever the result.
+	// CommitTransaction commits all mutations of a transaction or none, and ends it whatever the result.
 	CommitTransaction(context.Context, *CommitTransactionRequest) (*CommitTransactionResponse, error)
 	// RollbackTransaction discards a transaction that has not been committed.
 	RollbackTransaction(context.Context, *RollbackTransactionRequest) (*RollbackTransactionResponse, error)
@@ -272,7 +272,7 @@ type GatewayHandler interface {
 	BeginTransaction(context.Context, *BeginTransactionRequest) (*BeginTransactionResponse, error)
 	// BufferMutations adds mutations to a transaction. A mutation that is refused rolls the transaction back.
 	BufferMutations(context.Context, *BufferMutationsRequest) (*BufferMutationsResponse, error)
-	// CommitTransaction ends a transaction, whatever the result.
+	// CommitTransaction commits all mutations of a transaction or none, and ends it whatever the result.
 	CommitTransaction(context.Context, *CommitTransactionRequest) (*CommitTransactionResponse, error)
 	// RollbackTransaction discards a transaction that has not been committed.
 	RollbackTransaction(context.Context, *RollbackTransactionRequest) (*RollbackTransactionResponse, error)

@@ -1147,8 +1147,12 @@ type BufferMutationsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Mutations     []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of mutations that the caller has sent for the transaction before this request. If the gateway has buffered
+	// another number, it rolls the transaction back. Set it unless the caller awaits the success of each call before the
+	// next: expected_mutation_count does not reveal reordered requests, or a lost one that a duplicate makes up for.
+	FirstMutationIndex *uint32 `protobuf:"varint,3,opt,name=first_mutation_index,json=firstMutationIndex,proto3,oneof" json:"first_mutation_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BufferMutationsRequest) Reset() {
@@ -1193,6 +1197,13 @@ func (x *BufferMutationsRequest) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *BufferMutationsRequest) GetFirstMutationIndex() uint32 {
+	if x != nil && x.FirstMutationIndex != nil {
+		return *x.FirstMutationIndex
+	}
+	return 0
 }
 
 type BufferMutationsResponse struct {
@@ -1243,8 +1254,11 @@ type CommitTransactionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Mutations     []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"` // Buffered before the commit.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Required, even if it is 0. The number of mutations that the caller has sent for the transaction, in BeginTransaction,
+	// BufferMutations and this request. If it is absent, or the gateway has buffered another number, nothing commits.
+	ExpectedMutationCount *uint32 `protobuf:"varint,3,opt,name=expected_mutation_count,json=expectedMutationCount,proto3,oneof" json:"expected_mutation_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CommitTransactionRequest) Reset() {
@@ -1289,6 +1303,13 @@ func (x *CommitTransactionRequest) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *CommitTransactionRequest) GetExpectedMutationCount() uint32 {
+	if x != nil && x.ExpectedMutationCount != nil {
+		return *x.ExpectedMutationCount
+	}
+	return 0
 }
 
 type CommitTransactionResponse struct {
@@ -2216,15 +2237,19 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12'\n" +
 	"\x06values\x18\x03 \x03(\v2\x0f.perkv.v1.ValueR\x06values\x12!\n" +
-	"\fcommit_token\x18\x04 \x01(\tR\vcommitToken\"q\n" +
+	"\fcommit_token\x18\x04 \x01(\tR\vcommitToken\"\xc1\x01\n" +
 	"\x16BufferMutationsRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x120\n" +
-	"\tmutations\x18\x02 \x03(\v2\x12.perkv.v1.MutationR\tmutations\"<\n" +
+	"\tmutations\x18\x02 \x03(\v2\x12.perkv.v1.MutationR\tmutations\x125\n" +
+	"\x14first_mutation_index\x18\x03 \x01(\rH\x00R\x12firstMutationIndex\x88\x01\x01B\x17\n" +
+	"\x15_first_mutation_index\"<\n" +
 	"\x17BufferMutationsResponse\x12!\n" +
-	"\fcommit_token\x18\x01 \x01(\tR\vcommitToken\"s\n" +
+	"\fcommit_token\x18\x01 \x01(\tR\vcommitToken\"\xcc\x01\n" +
 	"\x18CommitTransactionRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x120\n" +
-	"\tmutations\x18\x02 \x03(\v2\x12.perkv.v1.MutationR\tmutations\"8\n" +
+	"\tmutations\x18\x02 \x03(\v2\x12.perkv.v1.MutationR\tmutations\x12;\n" +
+	"\x17expected_mutation_count\x18\x03 \x01(\rH\x00R\x15expectedMutationCount\x88\x01\x01B\x1a\n" +
+	"\x18_expected_mutation_count\"8\n" +
 	"\x19CommitTransactionResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"C\n" +
 	"\x1aRollbackTransactionRequest\x12%\n" +
@@ -2444,6 +2469,8 @@ func file_gateway_gateway_proto_init() {
 		(*Mutation_DeleteKey)(nil),
 		(*Mutation_LockKey)(nil),
 	}
+	file_gateway_gateway_proto_msgTypes[14].OneofWrappers = []any{}
+	file_gateway_gateway_proto_msgTypes[16].OneofWrappers = []any{}
 	file_gateway_gateway_proto_msgTypes[22].OneofWrappers = []any{
 		(*Call_GetValues)(nil),
 		(*Call_ScanPage)(nil),

@@ -110,6 +110,7 @@ type gatewayTransaction struct {
 	gatewayFrontEnd
 	begun       *pb.BeginTransactionResponse
 	mutations   []*pb.Mutation // Not sent yet.
+	sentCount   uint32         // The mutations of BeginTransaction and of each BufferMutations.
 	isCommitted bool           // CommitTransaction was called.
 }
 
@@ -122,7 +123,7 @@ func (g gatewayFrontEnd) beginTransaction(ctx context.Context, read *readRecord)
 		return nil, err
 	}
 	read.setValues(begun.StartTs, begun.Values)
-	return &gatewayTransaction{gatewayFrontEnd: g, begun: begun}, nil
+	return &gatewayTransaction{gatewayFrontEnd: g, begun: begun, sentCount: 1}, nil
 }
 
 func (g *gatewayTransaction) bufferOperations(_ context.Context, operations []operation) error {
@@ -142,11 +143,13 @@ func (g *gatewayTransaction) bufferOperations(_ context.Context, operations []op
 }
 
 func (g *gatewayTransaction) readRows(ctx context.Context, read *readRecord) error {
-	request := &pb.BufferMutationsRequest{TransactionId: g.begun.TransactionId, Mutations: g.mutations}
+	request := &pb.BufferMutationsRequest{
+		TransactionId: g.begun.TransactionId, Mutations: g.mutations, FirstMutationIndex: new(g.sentCount),
+	}
 	if _, err := g.gateway.BufferMutations(ctx, request); err != nil {
 		return err
 	}
-	g.mutations = nil
+	g.sentCount, g.mutations = g.sentCount+uint32(len(g.mutations)), nil
 	return g.readFrom(ctx, g.begun.TransactionId, read)
 }
 
@@ -156,8 +159,10 @@ func (g *gatewayTransaction) getResolver() (resolveFunc, error) {
 
 func (g *gatewayTransaction) commitWrite(ctx context.Context, write *writeRecord) error {
 	g.isCommitted = true
-	response, err := g.gateway.CommitTransaction(ctx,
-		&pb.CommitTransactionRequest{TransactionId: g.begun.TransactionId, Mutations: g.mutations})
+	response, err := g.gateway.CommitTransaction(ctx, &pb.CommitTransactionRequest{
+		TransactionId: g.begun.TransactionId, Mutations: g.mutations,
+		ExpectedMutationCount: new(g.sentCount + uint32(len(g.mutations))),
+	})
 	write.CommitTS = response.GetCommitTs()
 	if detail := findErrorDetail(err); err != nil && (detail == nil || detail.CommitToken != "") {
 		return &unknownOutcome{g.newResolver(g.begun.CommitToken), true}

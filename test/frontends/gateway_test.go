@@ -40,6 +40,7 @@ func openGateway(newClient clientFactory) func(*testing.T, *localcluster.Cluster
 				request.Mutations = append(request.Mutations,
 					&pb.Mutation{Key: row.Key, Action: &pb.Mutation_SetValue{SetValue: row.Value}})
 			}
+			request.ExpectedMutationCount = new(uint32(len(request.Mutations)))
 			_, err = gateway.CommitTransaction(ctx, request)
 			return classifyError(err)
 		}

@@ -115,6 +115,7 @@ async function transferHalf(payer: string, payee: string): Promise<void> {
           { key: payerKey, action: { case: "setValue", value: encodeBalance(payerBalance - amount) } },
           { key: payeeKey, action: { case: "setValue", value: encodeBalance(payeeBalance + amount) } },
         ],
+        expectedMutationCount: 3, // The lock of beginTransaction counts too.
       });
       return;
     } catch (error) {

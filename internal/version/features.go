@@ -1,0 +1,4 @@
+package version
+
+// Each feature is one declaration: `var Name = Feature{Version2}`, or `var Name = newSafetyFix(Version2, "description")` if
+// its absence risks data or a wrong answer. A new feature belongs to Latest unless a release has shipped that version.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/test-race.sh [PACKAGE...]
-# Runs the unit tests and the client's tests under the race detector. PROCESS_COUNT defaults to the core count.
+# Runs the first tier of the unit tests and of the client's tests under the race detector, or with INTEGRATION=1 all of them.
+# PROCESS_COUNT defaults to the core count.
 #
 # Go's race detector crashes if two threads run the timers of one testing/synctest bubble. Each test therefore gets one
 # thread, in a process of its own.
@@ -14,6 +15,7 @@ if (($# == 0)); then
 fi
 # Each of these takes several minutes there.
 export slow_tests='^Test(SnapshotsAndInsertsStayCorrect|TenWalletsThatPayEachOther|HotPayerAndHotPayees|LargeBatchesOfOnePriority)'
+export is_short=$((!${INTEGRATION:-0}))
 binary_directory=$(mktemp -d)
 trap 'rm -rf "$binary_directory"' EXIT
 
@@ -28,7 +30,7 @@ build_and_list_tests() {
 # Usage: run_test PACKAGE_DIRECTORY TEST_NAME
 run_test() {
   local output
-  output=$(cd "$1" && "$binary_directory$1.test" -test.run "^$2\$" -test.cpu 1 -test.timeout 10m 2>&1) || {
+  output=$(cd "$1" && "$binary_directory$1.test" -test.run "^$2\$" -test.short="$is_short" -test.cpu 1 -test.timeout 10m 2>&1) || {
     printf '%s\nFAIL %s %s\n' "$output" "${1#"$PWD/"}" "$2"
     return 1
   }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"flag"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/testutil/testbinary"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
@@ -38,9 +38,8 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 	t.Logf("-seed %d", config.Seed)
 	if config.Executable == "" {
 		config.Executable = filepath.Join(t.TempDir(), "perkv")
-		output, err := exec.Command("go", "build", "-o", config.Executable, "../../cmd/perkv").CombinedOutput()
-		if err != nil {
-			t.Fatalf("build perkv (or set -perkv): %v\n%s", err, output)
+		if err := testbinary.Build(config.Executable); err != nil {
+			t.Fatal(err)
 		}
 	}
 	if *endpoints == "" {

@@ -17,6 +17,7 @@ import (
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
+	"github.com/perkv/perkv/internal/testutil/testbinary"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -63,9 +64,7 @@ func startCluster(b *testing.B, config clusterConfig) *cluster {
 	}
 	if *executablePath == "" {
 		c.options.Executable = filepath.Join(directory, "perkv")
-		if output, err := exec.Command("go", "build", "-o", c.options.Executable, "../../cmd/perkv").CombinedOutput(); err != nil {
-			b.Fatalf("build perkv (or set -perkv): %v\n%s", err, output)
-		}
+		requireNoError(b, testbinary.Build(c.options.Executable))
 	}
 	c.startNodes(b)
 	b.Cleanup(func() { requireNoError(b, localcluster.KillNodes(c.processes.Nodes...)) })

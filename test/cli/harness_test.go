@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/localcluster"
+	"github.com/perkv/perkv/internal/testutil/testbinary"
 )
 
 const (
@@ -40,19 +40,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-var buildBinary = sync.OnceValue(func() error {
-	// The test cache records the files that a test visits, so a change to the binary's sources reruns the tests.
-	for _, root := range []string{"client", "cmd", "internal", "proto"} {
-		err := fs.WalkDir(os.DirFS("../.."), root, func(_ string, _ fs.DirEntry, err error) error { return err })
-		if err != nil {
-			return err
-		}
-	}
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/perkv").CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	return nil
-})
+var buildBinary = sync.OnceValue(func() error { return testbinary.Build(binaryPath) })
 
 // shell runs commands with a fixed set of PERKV_ variables.
 type shell struct {

@@ -4,9 +4,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/perkv/perkv/internal/testutil/testbinary"
 )
 
 var (
@@ -31,9 +32,8 @@ func runTests(m *testing.M) (exitCode int, err error) {
 		}
 		defer os.RemoveAll(directory)
 		*executablePath = filepath.Join(directory, "perkv")
-		output, err := exec.Command("go", "build", "-o", *executablePath, "../../cmd/perkv").CombinedOutput()
-		if err != nil {
-			return 1, fmt.Errorf("build perkv (or set -perkv): %w\n%s", err, output)
+		if err := testbinary.Build(*executablePath); err != nil {
+			return 1, err
 		}
 	}
 	return m.Run(), nil

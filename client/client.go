@@ -36,6 +36,9 @@ func (ts Timestamp) GetTime() time.Time { return kv.GetTime(kv.Timestamp(ts)) }
 type Config struct {
 	Endpoints []string    // Addresses of any meta members.
 	TLS       *tls.Config // Nil selects plaintext.
+	// ClusterID is the id that `perkv status` prints. If it is set, the client ignores every endpoint of another cluster.
+	// If it is empty, the client uses the cluster that most of the answering endpoints belong to.
+	ClusterID string
 }
 
 // Client is a connection to one cluster. It is safe for concurrent use.
@@ -50,13 +53,17 @@ type Client struct {
 }
 
 // NewClient connects to the cluster. It tries each endpoint once, and fails with ErrUnavailable, naming each cause,
-// if none is reachable or the cluster is not initialized.
+// if none is reachable, the cluster is not initialized, or none belongs to config.ClusterID.
 func NewClient(ctx context.Context, config Config) (*Client, error) {
 	endpoints := make([]string, len(config.Endpoints))
 	for index, endpoint := range config.Endpoints {
 		endpoints[index] = strings.TrimSpace(endpoint) // Splitting "a, b" at its comma leaves a space.
 	}
-	opened, isOwned, err := connection.GetOrOpen(ctx, config.TLS, endpoints)
+	clusterID, err := kv.ParseClusterID(config.ClusterID)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	opened, isOwned, err := connection.GetOrOpen(ctx, config.TLS, endpoints, clusterID)
 	if err != nil {
 		return nil, convertError(err)
 	}

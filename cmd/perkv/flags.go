@@ -18,12 +18,14 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/security"
 )
 
 // connectionFlags is embedded in every command that connects to a cluster.
 type connectionFlags struct {
 	Endpoints      commaList     `default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of meta members."`
+	ClusterID      clusterIDFlag `placeholder:"ID" help:"Connect only to this cluster, as 'perkv status' prints it."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
 	Timeout        time.Duration `default:"10s" help:"Limit on each operation."`
 }
@@ -59,7 +61,7 @@ func (f *connectionFlags) runSession(ctx context.Context, run func(*admin.Sessio
 	}
 	connectContext, cancel := f.limitTime(ctx)
 	defer cancel()
-	session, err := admin.OpenSession(connectContext, f.Endpoints, tlsConfig)
+	session, err := admin.OpenClusterSession(connectContext, f.Endpoints, tlsConfig, uint64(f.ClusterID))
 	if err != nil {
 		return fmt.Errorf("connect (check --endpoints and --certs-directory): %w", err)
 	}
@@ -119,6 +121,27 @@ func (l *commaList) Decode(ctx *kong.DecodeContext) error {
 		}
 	}
 	return err
+}
+
+// clusterIDFlag is a cluster id as `perkv status` prints it, or 0 if the flag is absent or empty.
+type clusterIDFlag uint64
+
+func (f *clusterIDFlag) Decode(ctx *kong.DecodeContext) error {
+	text, err := popName(ctx, "cluster id")
+	if err != nil {
+		return err
+	}
+	clusterID, err := kv.ParseClusterID(text)
+	*f = clusterIDFlag(clusterID)
+	return err
+}
+
+// formatID returns the value for client.Config.ClusterID.
+func (f clusterIDFlag) formatID() string {
+	if f == 0 {
+		return ""
+	}
+	return admin.FormatClusterID(uint64(f))
 }
 
 // byteSize is a flag such as 256MiB.

@@ -25,7 +25,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		return gateway.Serve(ctx, environment.listener, gateway.Config{
 			Connect: func(ctx context.Context) (*client.Client, error) {
-				return client.NewClient(ctx, client.Config{Endpoints: c.Endpoints, TLS: environment.clientTLS})
+				return client.NewClient(ctx, client.Config{
+					Endpoints: c.Endpoints, TLS: environment.clientTLS, ClusterID: c.ClusterID.formatID(),
+				})
 			},
 			TLS: environment.serverTLS, Logger: environment.logger, RequestTimeout: c.Timeout, IdleTimeout: c.IdleTimeout,
 			MaxTransactionCount: c.MaxTransactionCount, MaxBufferedSize: int64(c.MaxBufferedSize),

@@ -43,6 +43,10 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
+	if c.ClusterID != 0 {
+		return fmt.Errorf("--cluster-id or PERKV_CLUSTER_ID names the existing cluster %s: `perkv init` creates a cluster "+
+			"with a new id, so unset it if that is intended", c.ClusterID.formatID())
+	}
 	settings, err := c.buildSettings()
 	if err != nil {
 		return err

@@ -59,15 +59,16 @@ func (c *storeCommand) Run(ctx context.Context) error {
 }
 
 type serverFlags struct {
-	DataDirectory  string     `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's data."`
-	Advertise      string     `placeholder:"ADDRESS" help:"Address that others connect to. Default: --listen."`
-	HTTPListen     string     `placeholder:"ADDRESS" help:"Of /metrics and meta's dashboard. Default: a free port."`
-	Zone           string     `help:"Failure domain. Replicas are spread over zones."`
-	MemoryLimit    byteSize   `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
-	CertsDirectory string     `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
-	Insecure       bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
-	PIDFile        string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`
-	LogLevel       slog.Level `default:"info" help:"debug, info, warn or error."`
+	DataDirectory  string        `required:"" type:"path" placeholder:"DIR" help:"Directory of the node's data."`
+	Advertise      string        `placeholder:"ADDRESS" help:"Address that others connect to. Default: --listen."`
+	HTTPListen     string        `placeholder:"ADDRESS" help:"Of /metrics and meta's dashboard. Default: a free port."`
+	ClusterID      clusterIDFlag `placeholder:"ID" help:"Join only this existing cluster, as 'perkv status' prints it."`
+	Zone           string        `help:"Failure domain. Replicas are spread over zones."`
+	MemoryLimit    byteSize      `placeholder:"SIZE" help:"Default: half of the memory for a store, a quarter for meta."`
+	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
+	Insecure       bool          `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
+	PIDFile        string        `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`
+	LogLevel       slog.Level    `default:"info" help:"debug, info, warn or error."`
 	threadFlags
 }
 
@@ -147,6 +148,7 @@ func runServer[Server server](
 func (f *serverFlags) resolveAddresses(listenAddress string, joinAddresses []string) (node.Config, string, error) {
 	config := node.Config{
 		ListenAddress: listenAddress, AdvertiseAddress: cmp.Or(f.Advertise, listenAddress), JoinAddresses: joinAddresses,
+		ClusterID: uint64(f.ClusterID),
 	}
 	listenHost, listenPort, _ := net.SplitHostPort(listenAddress)
 	httpAddress := cmp.Or(f.HTTPListen, net.JoinHostPort(listenHost, "0"))

@@ -16,7 +16,7 @@ func (c *tikvCommand) Run(ctx context.Context) error {
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		connectContext, cancel := c.limitTime(ctx)
 		defer cancel()
-		cluster, err := connection.Open(connectContext, nil, environment.clientTLS, c.Endpoints)
+		cluster, err := connection.OpenCluster(connectContext, nil, environment.clientTLS, c.Endpoints, uint64(c.ClusterID))
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,12 @@ type Session struct {
 
 // OpenSession connects over TCP. A nil tlsConfig selects plaintext.
 func OpenSession(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (*Session, error) {
-	shared, err := connection.Open(ctx, nil, tlsConfig, endpoints)
+	return OpenClusterSession(ctx, endpoints, tlsConfig, 0)
+}
+
+// OpenClusterSession is OpenSession for the cluster with clusterID. If that is 0, the endpoints select the cluster.
+func OpenClusterSession(ctx context.Context, endpoints []string, tlsConfig *tls.Config, clusterID uint64) (*Session, error) {
+	shared, err := connection.OpenCluster(ctx, nil, tlsConfig, endpoints, clusterID)
 	if err != nil {
 		return nil, err
 	}

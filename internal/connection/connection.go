@@ -25,17 +25,26 @@ type Connection struct {
 func Open(
 	ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string,
 ) (*Connection, error) {
+	return OpenCluster(ctx, network, tlsConfig, endpoints, 0)
+}
+
+// OpenCluster is Open for the cluster with clusterID. If that is 0, the endpoints select the cluster.
+func OpenCluster(
+	ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string, clusterID uint64,
+) (*Connection, error) {
 	if network == nil {
 		network = transport.TCPNetwork{}
 	}
 	poolConfig := transport.PoolConfig{Network: network, TLS: tlsConfig}
 	pool := transport.NewPool(poolConfig)
-	meta, err := metaclient.Connect(ctx, pool, endpoints, 0)
+	meta, err := metaclient.Connect(ctx, pool, endpoints, clusterID)
 	if err != nil {
 		pool.Close()
 		return nil, err
 	}
-	meta.StartClusterCheck(poolConfig)
+	if clusterID == 0 {
+		meta.StartClusterCheck(poolConfig)
+	}
 	router := routing.NewRouter(pool, meta)
 	return &Connection{Pool: pool, Meta: meta, Router: router, Coordinator: coordinator.NewCoordinator(router, meta)}, nil
 }
@@ -67,12 +76,12 @@ func WithConnection(ctx context.Context, shared *Connection) context.Context {
 // GetOrOpen returns the Connection of WithConnection, or opens one on the network of WithNetwork.
 // isOwned reports whether the caller must close it.
 func GetOrOpen(
-	ctx context.Context, tlsConfig *tls.Config, endpoints []string,
+	ctx context.Context, tlsConfig *tls.Config, endpoints []string, clusterID uint64,
 ) (c *Connection, isOwned bool, err error) {
 	if shared, ok := ctx.Value(connectionKey{}).(*Connection); ok {
 		return shared, false, nil
 	}
 	network, _ := ctx.Value(networkKey{}).(transport.Network)
-	c, err = Open(ctx, network, tlsConfig, endpoints)
+	c, err = OpenCluster(ctx, network, tlsConfig, endpoints, clusterID)
 	return c, true, err
 }

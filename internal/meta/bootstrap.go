@@ -91,7 +91,7 @@ func (s *Server) answerProbe(
 	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response.Member, response.IsDiskStale = s.newRecord(), s.isDiskStale.Load()
 	if s.wasInCluster.Load() {
-		response.ClusterId = s.directory.GetIdentity().ClusterID
+		response.ClusterId = s.getExpectedClusterID()
 	}
 	if m := s.member.Load(); m != nil {
 		current := m.machine.getState()
@@ -155,7 +155,7 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	// The cluster id is a durable random number of the first founder, so a crash while storing it changes nothing.
 	genesis := &pb.Genesis{ClusterId: founders[0].RegistrationToken, Settings: settings, Founders: founders}
 	if founders[0].Address == s.config.AdvertiseAddress {
-		err = s.createCluster(ctx, genesis, nil)
+		err = s.createCluster(ctx, genesis)
 	} else {
 		err = s.callMember(ctx, founders[0].Address, methodCreateCluster, genesis, &pb.Empty{}, electionTimeout)
 	}
@@ -216,8 +216,17 @@ func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, error) {
 	return founders, unavailable
 }
 
+// serveCreateCluster first checks this node's own join list. The caller may have listed its address by mistake, while
+// it waits for the members of an existing cluster.
+func (s *Server) serveCreateCluster(ctx context.Context, genesis *pb.Genesis, _ *pb.Empty) error {
+	if _, err := s.listFounders(ctx); err != nil {
+		return err
+	}
+	return s.createCluster(ctx, genesis)
+}
+
 // createCluster stores genesis on its first founder.
-func (s *Server) createCluster(ctx context.Context, genesis *pb.Genesis, _ *pb.Empty) error {
+func (s *Server) createCluster(ctx context.Context, genesis *pb.Genesis) error {
 	if len(genesis.Founders) == 0 || genesis.Settings == nil ||
 		genesis.Founders[0].RegistrationToken != s.directory.GetIdentity().RegistrationToken {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE,
@@ -239,7 +248,7 @@ func (s *Server) createCluster(ctx context.Context, genesis *pb.Genesis, _ *pb.E
 // waitForCluster returns the node's first state, once it has founded or joined a cluster and stored its id.
 func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 	// An id without a state file was never used: the process ended while storing it.
-	s.wasInCluster.Store(len(s.directory.GetIdentity().FormerNodeIDs) > 0)
+	s.wasInCluster.Store(len(s.directory.GetIdentity().FormerNodeIDs) > 0 || s.config.ClusterID != 0)
 	for {
 		nodeID, initial, err := s.findCluster(ctx)
 		if err != nil {
@@ -266,7 +275,11 @@ func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error) {
 	registration := &pb.NodeRegistration{Node: s.newRecord()}
 	registration.Node.NodeId = 0
+	probes := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
 	reason := metaclient.NotInitializedMessage
+	if s.config.ClusterID != 0 {
+		reason = describeFailedProbes(s.config.ClusterID, probes)
+	}
 	if formerIDs := s.directory.GetIdentity().FormerNodeIDs; len(formerIDs) > 0 {
 		registration.ReplacedNodeId = formerIDs[len(formerIDs)-1]
 		reason = fmt.Sprintf(
@@ -275,15 +288,14 @@ func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error
 			registration.ReplacedNodeId,
 		)
 	}
-	answers := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
-	answers = slices.DeleteFunc(answers, func(answer probe) bool { return answer.GetGenesis() == nil })
+	answers := slices.DeleteFunc(slices.Clone(probes), func(answer probe) bool { return answer.GetGenesis() == nil })
 	tally := metaclient.ClusterTally{}
 	for _, answer := range answers {
 		tally[answer.Genesis.ClusterId]++
 	}
 	for _, answer := range answers {
 		if answer.Genesis.ClusterId != tally.SelectCluster(0) {
-			reason = "the members of --join belong to different clusters: correct --join or their data directories"
+			reason = "the members of --join belong to different clusters: correct --join or their data directories, or set --cluster-id"
 			continue
 		}
 		initial := state.NewInitialState(answer.Genesis, multiraft.InitialIndex, multiraft.InitialTerm)
@@ -291,9 +303,10 @@ func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error
 			return founder.NodeId, initial, nil
 		}
 		err := errors.New("the meta group has no leader")
-		if address := answer.Cluster.GetLeaderAddress(); address != "" {
-			response := &pb.JoinClusterResponse{}
-			switch err = s.callMember(ctx, address, methodJoinCluster, registration, response, founderTimeout); {
+		if answer.Cluster.GetLeaderAddress() != "" {
+			var response *pb.JoinClusterResponse
+			response, err = s.registerWithLeader(ctx, answer, probes, registration)
+			switch {
 			case err == nil && response.WasDrained:
 				return 0, state.State{}, newRemovedError(registration.ReplacedNodeId)
 			case err == nil:

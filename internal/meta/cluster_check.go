@@ -16,7 +16,8 @@ type clusterCheck struct {
 }
 
 // checkProbes fails if more of the join addresses belong to other clusters than addresses are known to belong to this
-// member's. The member counts itself only if it is in its join list.
+// member's. The member counts itself only if it is in its join list. It never fails with config.ClusterID, which
+// has confirmed the data directory.
 func (c *clusterCheck) checkProbes(config *node.Config, probes []probe, hasLeader bool) error {
 	var foreign []probe
 	ownCount := 0
@@ -32,7 +33,7 @@ func (c *clusterCheck) checkProbes(config *node.Config, probes []probe, hasLeade
 	if slices.Contains(config.JoinAddresses, config.AdvertiseAddress) {
 		ownCount++
 	}
-	if !c.isConfirmed && len(foreign) > ownCount {
+	if !c.isConfirmed && config.ClusterID == 0 && len(foreign) > ownCount {
 		return kv.NewError(pb.Code_CODE_WRONG_CLUSTER,
 			"data directory %q belongs to another cluster than %d members of --join: correct --join or use an empty "+
 				"directory: %v", config.DataDirectory, len(foreign), foreign[0].err)

@@ -22,7 +22,7 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodGetCluster, s.getCluster)
 	transport.HandleFunc(s.listener, transport.MethodInit, s.initCluster)
 	transport.HandleFunc(s.listener, methodProbeMember, s.answerProbe)
-	transport.HandleFunc(s.listener, methodCreateCluster, s.createCluster)
+	transport.HandleFunc(s.listener, methodCreateCluster, s.serveCreateCluster)
 	transport.Handle(s.listener, transport.MethodGetTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{
 			ServeInline: s.serveTimestamps,

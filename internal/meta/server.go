@@ -37,7 +37,7 @@ type Server struct {
 
 	member       atomic.Pointer[member]    // Nil while the node has no id.
 	idleReason   atomic.Pointer[string]    // Why member is nil.
-	wasInCluster atomic.Bool               // The node has had an id, so it never founds a cluster.
+	wasInCluster atomic.Bool               // The node has had an id or has config.ClusterID, so it never founds a cluster.
 	isDiskStale  atomic.Bool               // waitForStaleDiskOutcome is running.
 	joinTime     atomic.Pointer[time.Time] // When this process joined an existing cluster, or nil.
 	// genesisRequests passes a new cluster to waitForCluster, which alone assigns the node's id.
@@ -62,8 +62,10 @@ func NewServer(config node.Config) (*Server, error) {
 	if s.directory, err = datadir.Open(config.FS, config.DataDirectory, "meta"); err != nil {
 		return nil, err
 	}
-	identity := s.directory.GetIdentity()
-	s.wasInCluster.Store(identity.ClusterID != 0)
+	if err := config.CheckClusterID(s.directory.GetIdentity().ClusterID); err != nil {
+		return nil, errors.Join(err, s.directory.Close())
+	}
+	s.wasInCluster.Store(s.getExpectedClusterID() != 0)
 	s.listener, err = transport.NewServer(transport.ServerConfig{
 		Network: config.Network, Address: config.ListenAddress, TLS: config.ServerTLS, Logger: s.logger,
 		MemoryLimit: config.MemoryLimit, MaxConnectionCount: config.MaxConnectionCount,
@@ -71,10 +73,8 @@ func NewServer(config node.Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.directory.Close())
 	}
-	s.pool = transport.NewPool(transport.PoolConfig{
-		Network: config.Network, TLS: config.ClientTLS, Logger: s.logger, IsNode: true,
-	})
-	s.setClusterID(identity.ClusterID)
+	s.pool = s.newPool()
+	s.setClusterID(s.getExpectedClusterID())
 	s.metrics = newMetrics(s)
 	s.registerHandlers()
 	s.listener.EnableForwarding(s.pool)
@@ -145,6 +145,15 @@ func (s *Server) setIdleReason(reason string) {
 	if previous := s.idleReason.Swap(&reason); previous != nil && *previous != reason {
 		s.logger.Info(reason)
 	}
+}
+
+func (s *Server) newPool() *transport.Pool {
+	return transport.NewPool(transport.PoolConfig{Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.logger, IsNode: true})
+}
+
+// getExpectedClusterID returns the id of the only cluster that the node may join, or 0 if it may join any.
+func (s *Server) getExpectedClusterID() uint64 {
+	return cmp.Or(s.directory.GetIdentity().ClusterID, s.config.ClusterID)
 }
 
 func (s *Server) setClusterID(clusterID uint64) {

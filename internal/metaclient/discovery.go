@@ -98,7 +98,7 @@ func findCluster(
 		case next.cluster.ClusterId == expectedID:
 			return next.address, next.cluster, nil
 		default:
-			next.err = kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "cluster_id=%016x: expected %016x",
+			next.err = kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "it belongs to another cluster: cluster_id=%016x: expected %016x",
 				next.cluster.ClusterId, expectedID)
 		}
 		answers = append(answers, next)

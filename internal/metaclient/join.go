@@ -33,7 +33,7 @@ func SelectClusterToJoin(ctx context.Context, pool *transport.Pool, endpoints []
 	for pendingCount := len(unconfirmed); 2*len(unconfirmed) >= len(endpoints); pendingCount-- {
 		if pendingCount == 0 {
 			return 0, kv.NewError(pb.Code_CODE_UNAVAILABLE, "%s belongs to cluster_id=%016x, but the addresses %v may belong to "+
-				"another: start those meta members, or remove them from --join", address, cluster.ClusterId, unconfirmed)
+				"another: start those meta members, remove them from --join, or set --cluster-id", address, cluster.ClusterId, unconfirmed)
 		}
 		select {
 		case answer := <-pending:

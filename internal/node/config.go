@@ -3,6 +3,7 @@ package node
 
 import (
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -23,6 +24,7 @@ type Config struct {
 	AdvertiseAddress string
 	HTTPAddress      string   // Reported in the cluster status. The caller serves it.
 	JoinAddresses    []string // Addresses of meta members.
+	ClusterID        uint64   // If not 0, the node belongs to this existing cluster, and joins no other.
 	Zone             string
 	MemoryLimit      int64       // In bytes. Caches, queues and log segments are sized from it; at least 32 MiB.
 	ServerTLS        *tls.Config // Nil selects plaintext.
@@ -34,4 +36,13 @@ type Config struct {
 	// MaxOracleRequestRate is the number of timestamp requests per second above which a meta leader paces its callers
 	// and then directs them to relays. Zero selects a rate that follows GOMAXPROCS.
 	MaxOracleRequestRate int
+}
+
+// CheckClusterID returns an error if storedID, which is 0 for an empty data directory, contradicts c.ClusterID.
+func (c *Config) CheckClusterID(storedID uint64) error {
+	if c.ClusterID != 0 && storedID != 0 && storedID != c.ClusterID {
+		return fmt.Errorf("data directory %q belongs to cluster %016x, but --cluster-id is %016x: correct --cluster-id or "+
+			"--data-directory, and keep the directory's data", c.DataDirectory, storedID, c.ClusterID)
+	}
+	return nil
 }

@@ -61,6 +61,9 @@ func NewServer(config node.Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := config.CheckClusterID(directory.GetIdentity().ClusterID); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
 	server := &Server{config: config, directory: directory}
 	if err := server.openListener(); err != nil {
 		return nil, errors.Join(err, directory.Close())
@@ -206,10 +209,10 @@ func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.NodeRe
 
 // connectToMeta waits for an initialized cluster.
 func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*metaclient.Client, error) {
-	clusterID, savedAddresses := s.directory.GetIdentity().ClusterID, loadMetaAddresses(s.directory)
+	clusterID, savedAddresses := cmp.Or(s.directory.GetIdentity().ClusterID, s.config.ClusterID), loadMetaAddresses(s.directory)
 	for attemptCount := 0; ; attemptCount++ {
 		meta, err := s.connectToJoinAddresses(ctx, pool, clusterID, savedAddresses)
-		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
+		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) && s.config.ClusterID == 0 { // Otherwise the directory is right.
 			return nil, fmt.Errorf("data directory %q belongs to another cluster: correct --join or use an empty directory: %w",
 				s.config.DataDirectory, err)
 		}
@@ -228,7 +231,7 @@ func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*meta
 	}
 }
 
-// connectToJoinAddresses makes one attempt. clusterID is 0 for an empty directory.
+// connectToJoinAddresses makes one attempt. clusterID is 0 for an empty directory without config.ClusterID.
 func (s *Server) connectToJoinAddresses(
 	ctx context.Context, pool *transport.Pool, clusterID uint64, savedAddresses []string,
 ) (meta *metaclient.Client, err error) {

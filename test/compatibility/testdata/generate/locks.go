@@ -19,7 +19,7 @@ import (
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/mvcc"
-	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/simnet"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )

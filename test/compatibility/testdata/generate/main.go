@@ -1,5 +1,5 @@
 // Command generate writes the fixture of package compatibility to the path in its argument. It compiles only in a
-// checkout of commit 68fe341, whose code it runs unmodified. It uses real time, because that commit writes another table
+// checkout of commit a125263, whose code it runs unmodified. It uses real time, because that commit writes another table
 // format in virtual time.
 package main
 
@@ -23,14 +23,15 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
-	"github.com/perkv/perkv/internal/testutil/simnet"
-	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/simnet"
+	"github.com/perkv/perkv/internal/testcluster"
 )
 
 // The types of manifest.json. See ../../fixture_test.go.
 type (
 	manifest struct {
 		NodeIDs          map[string]uint32
+		RemovedNodeIDs   []uint32
 		BackupTS, HoldTS client.Timestamp
 		Commits          []commit
 		Outcomes         []outcome
@@ -84,6 +85,8 @@ func main() {
 		g.NodeIDs[n.Name] = checkResult(g.GetNodeID(ctx, n))
 	}
 	g.splitRanges()
+	g.addAndRemoveNode(testcluster.RoleStore)
+	g.addAndRemoveNode(testcluster.RoleMeta)
 	g.writeRows(client.KeyValue{Key: []byte{0}, Value: []byte{}},
 		client.KeyValue{Key: bytes.Repeat([]byte{0xff}, 4096), Value: []byte("last")},
 		client.KeyValue{Key: []byte("a/\x00\x01\xff"), Value: bytes.Repeat([]byte("0123456789abcdef"), 1<<16)})
@@ -115,6 +118,24 @@ func main() {
 	g.checkCheckpoints()
 	g.writeArchive(os.Args[1], backupDisk)
 	log.Printf("commit_count=%d token_count=%d lock_count=%d", len(g.Commits), len(g.Outcomes), len(g.LockedKeys))
+}
+
+// ListStores, ListMetaMembers and ListNodes omit the nodes of addAndRemoveNode.
+func (g *generator) ListStores() []*testcluster.Node      { return g.Cluster.ListStores()[:3] }
+func (g *generator) ListMetaMembers() []*testcluster.Node { return g.Cluster.ListMetaMembers()[:3] }
+func (g *generator) ListNodes() []*testcluster.Node       { return g.Cluster.ListNodes()[:6] }
+
+// addAndRemoveNode leaves promoted learners, removed voters and the record of a removed node in the cluster's state.
+func (g *generator) addAndRemoveNode(role testcluster.Role) {
+	n := checkResult(g.AddNode(role))
+	nodeID := checkResult(g.GetNodeID(ctx, n))
+	time.Sleep(10 * time.Second) // The node receives its replicas.
+	checkError(g.RemoveNode(ctx, nodeID))
+	for n.IsRunning() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	log.Printf("%s has exited: %v", n.Name, n.TakeExitError())
+	g.RemovedNodeIDs = append(g.RemovedNodeIDs, nodeID)
 }
 
 // splitRanges gives each case a home range, since a locked shared home blocks the other batches of its range.

@@ -149,6 +149,7 @@ func (f *serverFlags) resolveAddresses(listenAddress string, joinAddresses []str
 	config := node.Config{
 		ListenAddress: listenAddress, AdvertiseAddress: cmp.Or(f.Advertise, listenAddress), JoinAddresses: joinAddresses,
 		ClusterID: uint64(f.ClusterID),
+		Build:     getVersion(),
 	}
 	listenHost, listenPort, _ := net.SplitHostPort(listenAddress)
 	httpAddress := cmp.Or(f.HTTPListen, net.JoinHostPort(listenHost, "0"))

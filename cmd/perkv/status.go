@@ -38,17 +38,19 @@ func printStatus(writer io.Writer, status *admin.Status) {
 		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),
 		formatMilliseconds(settings.GCRetentionMS), formatMilliseconds(settings.OutcomeRetentionMS),
 		formatMilliseconds(settings.StoreRepairDelayMS))
+	printClusterVersion(writer, status.Upgrade)
 
-	fmt.Fprintln(writer, "\nMETA\tADDRESS\tHTTP\tSTATE")
+	fmt.Fprintln(writer, "\nMETA\tADDRESS\tHTTP\tSTATE\tVERSION")
 	for _, node := range status.MetaMembers {
-		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\n", node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), formatState(node))
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\n", node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), formatState(node),
+			cmp.Or(node.Version, "-"))
 	}
-	fmt.Fprintln(writer, "\nSTORE\tADDRESS\tHTTP\tZONE\tSTATE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tREADS/S\tCOMMITS/S")
+	fmt.Fprintln(writer, "\nSTORE\tADDRESS\tHTTP\tZONE\tSTATE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tREADS/S\tCOMMITS/S\tVERSION")
 	for _, node := range status.Stores {
-		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%.0f\t%.0f\n",
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%.0f\t%.0f\t%s\n",
 			node.NodeID, node.Address, cmp.Or(node.HTTPAddress, "-"), cmp.Or(node.Zone, "-"), formatState(node),
 			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.UsedBytes), humanize.IBytes(node.AvailableBytes),
-			node.ReadsPerSecond, node.CommitsPerSecond)
+			node.ReadsPerSecond, node.CommitsPerSecond, cmp.Or(node.Version, "-"))
 	}
 	printHottest(writer, status)
 	if len(status.Holds) > 0 {
@@ -58,6 +60,7 @@ func printStatus(writer io.Writer, status *admin.Status) {
 		fmt.Fprintf(writer, "%s\t%s\t%s\n", admin.EscapeBytes([]byte(hold.Name)), formatTimestamp(hold.Timestamp),
 			formatMilliseconds(hold.RemainingTTLMS))
 	}
+	printInactiveSafetyFixes(writer, status.Upgrade)
 	if len(status.Problems) > 0 {
 		fmt.Fprintln(writer, "\nProblems:")
 	}

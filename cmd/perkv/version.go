@@ -8,6 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/transport"
+	clusterversion "github.com/perkv/perkv/internal/version"
 	"github.com/perkv/perkv/internal/wal"
 )
 
@@ -34,8 +35,9 @@ func (c *versionCommand) Run() error {
 	}
 	report := map[string]any{
 		"version": getVersion(), "go_version": runtime.Version(), "platform": platform, "format_versions": formats,
+		"min_cluster_version": clusterversion.Oldest, "max_cluster_version": clusterversion.Latest,
 	}
-	return c.printLine(report, "perkv %s (%s, %s)\nFormats: wire %d, data directory %d, log %d, storage %d, backup %d",
-		getVersion(), runtime.Version(), platform,
+	return c.printLine(report, "perkv %s (%s, %s)\nCluster versions: %d to %d\nFormats: wire %d, data directory %d, log %d, storage %d, backup %d",
+		getVersion(), runtime.Version(), platform, clusterversion.Oldest, clusterversion.Latest,
 		formats["wire"], formats["data_directory"], formats["log"], formats["storage"], formats["backup"])
 }

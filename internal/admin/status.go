@@ -32,6 +32,7 @@ type Status struct {
 	GCSafePoint               kv.Timestamp `json:"gc_safe_point,string"`
 	CreationTS                kv.Timestamp `json:"-"` // It can be too late in a cluster that was created with data directory format 1.
 	Settings                  Settings     `json:"settings"`
+	Upgrade                   Upgrade      `json:"upgrade"`
 	MetaMembers               []Node       `json:"meta_members"`
 	Stores                    []Node       `json:"stores"`
 	Holds                     []Hold       `json:"holds"`
@@ -66,6 +67,7 @@ type Node struct {
 	CommitsPerSecond float64   `json:"commits_per_second"`
 	ReadP99MS        float64   `json:"read_p99_ms"`
 	CommitP99MS      float64   `json:"commit_p99_ms"`
+	NodeVersion
 }
 
 // Hold keeps a timestamp readable.
@@ -83,11 +85,20 @@ type HotKey struct {
 
 // GetStatus asks the meta leader for the status.
 func (s *Session) GetStatus(ctx context.Context) (*Status, error) {
+	response, err := s.fetchStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ConvertStatus(response), nil
+}
+
+func (s *Session) fetchStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 	response := &pb.GetStatusResponse{}
 	if err := s.Meta.Call(ctx, transport.MethodGetStatus, &pb.Empty{}, response); err != nil {
 		return nil, err
 	}
-	return ConvertStatus(response), nil
+	s.addMemberVersions(ctx, response)
+	return response, nil
 }
 
 // ConvertStatus returns the public form of response.
@@ -98,7 +109,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		RangeCount: response.RangeCount, UnderReplicatedRangeCount: response.UnderReplicatedRangeCount,
 		UnavailableRangeCount: response.UnavailableRangeCount, IsDirectoryComplete: response.IsDirectoryComplete,
 		LockCount: response.LockCount, ReadSafePoint: response.ReadSafePoint, GCSafePoint: response.GcSafePoint,
-		CreationTS: response.CreationTs,
+		CreationTS: response.CreationTs, Upgrade: convertUpgrade(response),
 		Settings: Settings{
 			ReplicaCount: settings.GetReplicaCount(), RangeSizeBytes: settings.GetRangeSizeBytes(),
 			GCRetentionMS: settings.GetGcRetentionMs(), StoreRepairDelayMS: settings.GetStoreRepairDelayMs(),
@@ -131,6 +142,7 @@ func convertNode(node *pb.NodeStatus) Node {
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
 		ReadsPerSecond: statistics.GetReadsPerSecond(), CommitsPerSecond: statistics.GetCommitsPerSecond(),
 		ReadP99MS: statistics.GetReadP99Ms(), CommitP99MS: statistics.GetCommitP99Ms(),
+		NodeVersion: convertNodeVersion(node),
 	}
 }
 

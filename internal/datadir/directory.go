@@ -7,6 +7,7 @@
 //  1. The identity file names an id before its subdirectory is created, and until its subdirectory is deleted.
 //  2. The cluster id never changes, and a retired id is not used again.
 //  3. Files are replaced atomically: after a crash, a file has its previous or its new content.
+//  4. The recorded cluster version never decreases, and is durable before the node uses its features.
 package datadir
 
 import (
@@ -23,11 +24,10 @@ import (
 
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 )
 
 const (
-	// FormatVersion covers meta's commands and state too. Open upgrades a directory of version 1, which is a subset.
-	FormatVersion       = 2
 	lockName            = "LOCK"
 	identityName        = "identity.json"
 	ballastName         = "ballast"
@@ -48,8 +48,12 @@ type Directory struct {
 	writeMutex sync.Mutex // Serializes modifications of files, and guards lock.
 	lock       io.Closer
 
-	identityMutex sync.Mutex // Never held during I/O.
-	identity      Identity
+	identityMutex  sync.Mutex // Never held during I/O.
+	identity       Identity
+	clusterVersion version.Pair
+
+	maxClusterVersion version.Version
+	features          version.Gate
 
 	space spaceState
 }
@@ -61,7 +65,7 @@ func Open(fs vfs.FS, path, role string) (*Directory, error) {
 	if path == "" {
 		return nil, errors.New("data directory path is empty: pass --data-directory")
 	}
-	d := &Directory{path: path, role: role}
+	d := &Directory{path: path, role: role, clusterVersion: version.NewPair(version.Version1), maxClusterVersion: version.Latest}
 	d.fs = &ballastFS{fs, &d.space}
 	d.space.ballast = ballast{fs: fs, path: d.getPath(ballastName), inodePath: d.getPath(ballastInodesName)}
 	if err := d.lockAndLoad(); err != nil {

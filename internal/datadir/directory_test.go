@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
@@ -123,7 +124,7 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 		}
 	}
 	for expected, modify := range map[string]func(path string) error{
-		"format version 3":               editIdentity(`"format_version": 2`, `"format_version": 3`),
+		"finalized by a newer release":   editIdentity(`"format_version": 2`, fmt.Sprint(`"format_version": `, FormatVersion+1)),
 		"identity.json: file is corrupt": editIdentity(`"node_id": 4`, `"node_id": 5`),
 		"file is corrupt: restore":       editIdentity(`{`, `[`),
 		`foreign file "photo.jpg"`: func(path string) error {
@@ -195,7 +196,7 @@ func TestOpenUpgradesFormatVersion1(t *testing.T) {
 	d = openStore(t, fs, testPath)
 	content, err = d.readWholeFile(d.getPath(identityName))
 	requireNoError(t, errors.Join(err, json.Unmarshal(content, &file)))
-	if state, err = d.ReadFile("state"); file.FormatVersion != FormatVersion || file.NodeID != 3 || string(state) != "content" {
-		t.Fatalf("identity=%+v state=%q error=%v, expected version %d and unchanged content", file, state, err, FormatVersion)
+	if state, err = d.ReadFile("state"); file.FormatVersion != 2 || file.NodeID != 3 || string(state) != "content" {
+		t.Fatalf("identity=%+v state=%q error=%v, expected version 2 and unchanged content", file, state, err)
 	}
 }

@@ -32,7 +32,8 @@ func (d *Directory) encodeFile(name string, content []byte) ([]byte, error) {
 	if identity.NodeID == 0 {
 		return nil, fmt.Errorf("write %q in data directory %q: the node has no id", name, d.path)
 	}
-	data := binary.LittleEndian.AppendUint32(make([]byte, 4, fileHeaderSize+len(content)), FormatVersion)
+	formatVersion := getFormatVersion(d.GetClusterVersion().Required)
+	data := binary.LittleEndian.AppendUint32(make([]byte, 4, fileHeaderSize+len(content)), uint32(formatVersion))
 	data = append(binary.LittleEndian.AppendUint64(data, identity.ClusterID), content...)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
 	return data, nil
@@ -56,7 +57,7 @@ func (d *Directory) ReadNodeFile(nodeID kv.NodeID, name string) ([]byte, error) 
 		return nil, fmt.Errorf("read %q: %w", path, ErrCorrupt)
 	}
 	version, clusterID := binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint64(data[8:])
-	if expectedID := d.GetIdentity().ClusterID; version > FormatVersion || clusterID != expectedID {
+	if expectedID := d.GetIdentity().ClusterID; version > uint32(FormatVersion) || clusterID != expectedID {
 		return nil, fmt.Errorf("read %q: has format version %d and cluster_id=%d, expected %d and %d",
 			path, version, clusterID, FormatVersion, expectedID)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/version"
 )
 
 // Identity is the content of the identity file.
@@ -27,7 +28,8 @@ type identityFile struct {
 	FormatVersion int    `json:"format_version"`
 	Role          string `json:"role"`
 	Identity
-	Checksum uint32 `json:"checksum"`
+	ActiveClusterVersion uint32 `json:"active_cluster_version,omitempty"` // Absent for version 1.
+	Checksum             uint32 `json:"checksum"`
 }
 
 func (f identityFile) computeChecksum() uint32 {
@@ -35,6 +37,9 @@ func (f identityFile) computeChecksum() uint32 {
 		f.FormatVersion, f.Role, f.ClusterID, f.NodeID, f.RegistrationToken, f.FormerNodeIDs)
 	if f.IsInitialized {
 		fields = append(fields, " initialized"...)
+	}
+	if f.ActiveClusterVersion != 0 {
+		fields = fmt.Appendf(fields, " %d", f.ActiveClusterVersion)
 	}
 	return crc32.ChecksumIEEE(fields)
 }
@@ -62,22 +67,29 @@ func (d *Directory) loadIdentity() error {
 	err = json.Unmarshal(content, &file)
 	switch {
 	case file.FormatVersion > FormatVersion:
-		return fmt.Errorf("has format version %d, expected %d: run the release that wrote it",
+		return fmt.Errorf("has format version %d, expected at most %d: its cluster was finalized by a newer release: run that release",
 			file.FormatVersion, FormatVersion)
 	case err != nil || file.Checksum != file.computeChecksum():
 		return fmt.Errorf("%s: %w: restore it, or empty the directory to join as a new node", identityName, ErrCorrupt)
 	case file.Role != d.role:
 		return fmt.Errorf("belongs to a %s node, not a %s node: run `perkv %s` or choose another directory",
 			file.Role, d.role, file.Role)
-	case file.FormatVersion < FormatVersion: // An older binary must refuse the directory before it has a new record.
+	case file.FormatVersion < getFormatVersion(version.Version1): // An older binary must refuse the directory before it has a new record.
 		return d.storeIdentity(file.Identity)
 	}
-	d.identity = file.Identity
+	d.setIdentity(file.Identity, file.getClusterVersion())
 	return nil
 }
 
 func (d *Directory) storeIdentity(identity Identity) error {
-	file := identityFile{FormatVersion: FormatVersion, Role: d.role, Identity: identity}
+	return d.storeIdentityFile(identity, d.GetClusterVersion())
+}
+
+func (d *Directory) storeIdentityFile(identity Identity, clusterVersion version.Pair) error {
+	file := identityFile{FormatVersion: getFormatVersion(clusterVersion.Required), Role: d.role, Identity: identity}
+	if clusterVersion.Active > version.Version1 {
+		file.ActiveClusterVersion = uint32(clusterVersion.Active)
+	}
 	file.Checksum = file.computeChecksum()
 	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
@@ -86,10 +98,15 @@ func (d *Directory) storeIdentity(identity Identity) error {
 	if err := d.replaceFile(d.getPath(identityName), append(content, '\n')); err != nil {
 		return err
 	}
+	d.setIdentity(identity, clusterVersion)
+	return nil
+}
+
+func (d *Directory) setIdentity(identity Identity, clusterVersion version.Pair) {
+	d.features.RaiseVersion(clusterVersion.Active)
 	d.identityMutex.Lock()
 	defer d.identityMutex.Unlock()
-	d.identity = identity
-	return nil
+	d.identity, d.clusterVersion = identity, clusterVersion
 }
 
 // GetIdentity returns the current identity.

@@ -25,6 +25,7 @@ import (
 	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -160,12 +161,13 @@ func (g *loopbackGroup) startStores(input string) {
 		peer := g.connectPeer(g.cluster.LeaderAddress)
 		address, response := fmt.Sprint("store", index), &pb.RegisterStoreResponse{}
 		g.requireSuccess(peer.Call(g.Context(), transport.MethodRegisterStore, &pb.RegisterStoreRequest{
-			Address: address, Zone: fmt.Sprint(index % 3), RegistrationToken: uint64(index + 1),
+			Address: address, Zone: fmt.Sprint(index % 3), RegistrationToken: uint64(index + 1), Version: version.NewNodeVersion(version.Latest),
 		}, response, 0))
 		firstID := response.NodeId - kv.NodeID(index)
 		membership := kv.NewMembership(response.NodeId,
 			firstID+kv.NodeID(index+1)%storeCount, firstID+kv.NodeID(index+2)%storeCount)
 		request := &pb.StoreHeartbeatRequest{NodeId: response.NodeId, Address: address, Position: &pb.LogPosition{}}
+		addNodeVersion(request)
 		var reports []*pb.RangeReport
 		for rangeID := uint64(index*rangesPerStore + 1); len(reports) < rangesPerStore; rangeID++ {
 			reports = append(

@@ -56,7 +56,7 @@ type probe struct {
 func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
 	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))),
 		func(address string) bool { return address == s.config.AdvertiseAddress })
-	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID, IsDiskStale: s.isDiskStale.Load()}
+	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID, IsDiskStale: s.isDiskStale.Load(), Version: s.describeVersion()}
 	if m := s.member.Load(); m != nil {
 		request.NeedsLoggedState = !m.isStarted.Load()
 	}
@@ -90,6 +90,7 @@ func (s *Server) answerProbe(
 ) error {
 	response.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	response.Member, response.IsDiskStale = s.newRecord(), s.isDiskStale.Load()
+	response.Version = s.describeVersion()
 	if s.wasInCluster.Load() {
 		response.ClusterId = s.getExpectedClusterID()
 	}
@@ -105,6 +106,7 @@ func (s *Server) answerProbe(
 			response.LoggedState = m.describeLoggedState()
 		}
 		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
+		m.rejectOldMember(request, response)
 		response.Wait = m.describeWait()
 		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
 		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()
@@ -144,16 +146,17 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 	if err != nil {
 		return err
 	}
-	founders, err := s.listFounders(ctx)
+	founders, answers, err := s.listFounders(ctx)
 	for deadline := time.Now().Add(founderTimeout); kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) &&
 		time.Now().Before(deadline) && retry.Sleep(ctx, probeInterval) == nil; {
-		founders, err = s.listFounders(ctx)
+		founders, answers, err = s.listFounders(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	// The cluster id is a durable random number of the first founder, so a crash while storing it changes nothing.
 	genesis := &pb.Genesis{ClusterId: founders[0].RegistrationToken, Settings: settings, Founders: founders}
+	genesis.ClusterVersion = s.selectInitialVersion(request.MaxClusterVersion, answers)
 	if founders[0].Address == s.config.AdvertiseAddress {
 		err = s.createCluster(ctx, genesis)
 	} else {
@@ -176,17 +179,18 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 		electionTimeout, s.CheckHealth())
 }
 
-// listFounders returns this node and the members of its join list, by address, if all of them are empty.
-func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, error) {
+// listFounders returns this node and the members of its join list, by address, and their probes, if all of them are empty.
+func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, []probe, error) {
 	if s.wasInCluster.Load() {
-		return nil, newInitializedError(s.config.AdvertiseAddress)
+		return nil, nil, newInitializedError(s.config.AdvertiseAddress)
 	}
 	founders := []*pb.NodeRecord{s.newRecord()}
 	var unavailable error
-	for _, answer := range s.probeMembers(ctx, s.config.JoinAddresses) {
+	answers := s.probeMembers(ctx, s.config.JoinAddresses)
+	for _, answer := range answers {
 		switch {
 		case answer.GetClusterId() != 0:
-			return nil, newInitializedError(answer.address)
+			return nil, nil, newInitializedError(answer.address)
 		case answer.GetMember() == nil:
 			unavailable = kv.NewError(pb.Code_CODE_UNAVAILABLE,
 				"meta member %s does not answer (%v): start every member of --join before `perkv init`",
@@ -203,7 +207,7 @@ func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, error) {
 		founder.NodeId = kv.NodeID(index + 1)
 		for _, other := range founders[:index] {
 			if other.Address == founder.Address || other.RegistrationToken == founder.RegistrationToken {
-				return nil, kv.NewError(
+				return nil, nil, kv.NewError(
 					pb.Code_CODE_INVALID_ARGUMENT,
 					"meta members %s and %s have the same --advertise "+
 						"address or copies of one data directory: give each its own",
@@ -213,13 +217,13 @@ func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, error) {
 			}
 		}
 	}
-	return founders, unavailable
+	return founders, answers, unavailable
 }
 
 // serveCreateCluster first checks this node's own join list. The caller may have listed its address by mistake, while
 // it waits for the members of an existing cluster.
 func (s *Server) serveCreateCluster(ctx context.Context, genesis *pb.Genesis, _ *pb.Empty) error {
-	if _, err := s.listFounders(ctx); err != nil {
+	if _, _, err := s.listFounders(ctx); err != nil {
 		return err
 	}
 	return s.createCluster(ctx, genesis)
@@ -273,7 +277,7 @@ func (s *Server) waitForCluster(ctx context.Context) (state.State, error) {
 // findCluster returns the id and the first state that the node's peers give it, or 0. It fails if the leader refuses
 // the node.
 func (s *Server) findCluster(ctx context.Context) (kv.NodeID, state.State, error) {
-	registration := &pb.NodeRegistration{Node: s.newRecord()}
+	registration := &pb.NodeRegistration{Node: s.newRecord(), Version: s.describeVersion()}
 	registration.Node.NodeId = 0
 	probes := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
 	reason := metaclient.NotInitializedMessage

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -168,6 +170,7 @@ func callAnyMember(
 	method transport.Method,
 	request, response transport.Message,
 ) (isAnswered bool, err error) {
+	addNodeVersion(request)
 	for _, address := range addresses {
 		err = pool.GetPeer(
 			address,
@@ -201,6 +204,20 @@ func (c *testCluster) callLeader(method transport.Method, request, response tran
 		return isAnswered
 	})
 	return err
+}
+
+// addNodeVersion makes a node's request come from this build, unless it has a version.
+func addNodeVersion(request transport.Message) {
+	latest := version.NewNodeVersion(version.Latest)
+	switch request := request.(type) {
+	case *pb.RegisterStoreRequest:
+		request.Version = cmp.Or(request.Version, latest)
+	case *pb.NodeRegistration:
+		request.Version = cmp.Or(request.Version, latest)
+	case *pb.StoreHeartbeatRequest:
+		request.Statistics = cmp.Or(request.Statistics, &pb.StoreStatistics{})
+		request.Statistics.Version = cmp.Or(request.Statistics.Version, latest)
+	}
 }
 
 // getTimestamp fails the test unless the timestamp exceeds all earlier ones.

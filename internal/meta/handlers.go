@@ -41,6 +41,7 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodSetHold, requireConfirmedStart(s, (*leader).setHold))
 	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireConfirmedStart(s, (*leader).deleteHold))
 	transport.HandleFunc(s.listener, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
+	transport.HandleFunc(s.listener, transport.MethodFinalizeUpgrade, requireConfirmedStart(s, (*leader).finalizeUpgrade))
 	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireWitnesses(s, (*leader).updateFences))
 	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireLeader(s, (*leader).declareNodeLost))
 	transport.HandleFunc(s.listener, transport.MethodDeclareMemberLost, s.declareMemberLost)
@@ -115,6 +116,7 @@ func (s *Server) convertError(err error) error {
 func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClusterResponse) error {
 	if m := s.member.Load(); m != nil && m.machine.getState().AppliedIndex > 0 {
 		m.describeCluster(response)
+		response.MemberVersion = s.describeVersion()
 		for _, record := range m.machine.getState().Nodes {
 			if record.IsMeta && state.IsRetired(record) {
 				response.FormerMemberAddresses = append(response.FormerMemberAddresses, record.Address)
@@ -129,6 +131,7 @@ func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClus
 func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	current := m.machine.getState()
 	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
+	response.ClusterVersion = m.getClusterVersion().Encode()
 	current = m.getNewestState() // A member that waits after its restart applies nothing.
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
 	for record := range current.ListMembers() {

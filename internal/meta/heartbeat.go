@@ -98,6 +98,9 @@ func (l *leader) validateHeartbeat(request *pb.StoreHeartbeatRequest) error {
 	if record := current.GetNode(request.NodeId); request.Address != record.Address {
 		return newAddressError(record, request.Address)
 	}
+	if err := l.checkNodeVersion(request.Address, request.Statistics.GetVersion()); err != nil {
+		return err
+	}
 	for _, report := range request.Ranges {
 		if err := directory.ValidateDescriptor(report.Range); err != nil {
 			return err

@@ -92,6 +92,7 @@ func startLeader(m *member, term uint64) *leader {
 	}
 	for _, run := range []func(context.Context){
 		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessChanges,
+		l.runUpgrade,
 	} {
 		m.goroutines.Go(func() { run(ctx) })
 	}

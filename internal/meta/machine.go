@@ -187,6 +187,10 @@ func (s *snapshotSink) Close() {}
 
 // writeStateFile pads the file, so that on a full disk the state can still grow and the log still be truncated.
 func writeStateFile(directory *datadir.Directory, content state.State) error {
+	// A binary that does not know the content must reject the directory.
+	if err := directory.RaiseClusterVersion(content.GetVersion()); err != nil {
+		return err
+	}
 	encoded, err := content.MarshalVT()
 	if err != nil {
 		return err

@@ -195,7 +195,7 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 				return err
 			}
 		}
-		if err := errors.Join(m.deleteFormerData(), m.clearVerifiedStarts()); err != nil {
+		if err := errors.Join(m.recordClusterVersion(nil), m.deleteFormerData(), m.clearVerifiedStarts()); err != nil {
 			return err
 		}
 	}
@@ -233,7 +233,7 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 	current := m.machine.getState()
 	answers := m.server.probeMembers(ctx, m.listPeerAddresses())
 	err = cmp.Or(m.clusterCheck.checkProbes(&m.server.config, answers, m.leaderNodeID.Load() != 0),
-		m.checkRecord(current.GetNode(m.nodeID), current.IsExcludedMember(m.nodeID)))
+		m.recordClusterVersion(answers), m.checkRecord(current.GetNode(m.nodeID), current.IsExcludedMember(m.nodeID)))
 	peerWait := ""
 	for _, answer := range answers {
 		peerWait = cmp.Or(peerWait, answer.GetWait())

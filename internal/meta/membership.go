@@ -30,6 +30,9 @@ func (l *leader) joinCluster(
 			request.Node,
 		)
 	}
+	if err := l.checkNodeVersion(request.Node.Address, request.Version); err != nil {
+		return err
+	}
 	// A member never changes its address, so the caller would be running on a copy of that member's directory.
 	current := l.getState()
 	for _, record := range []*pb.NodeRecord{

@@ -25,13 +25,17 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 	if record.NodeId == 0 && record.RegistrationToken == 0 {
 		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node registration: expected a node_id or a registration_token")
 	}
-	command := &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: registration}}
+	replicated := &pb.NodeRegistration{Node: record, ReplacedNodeId: registration.ReplacedNodeId}
+	command := &pb.MetaCommand{Command: &pb.MetaCommand_RegisterNode{RegisterNode: replicated}}
 	if !record.IsMeta && record.NodeId != 0 {
 		// The directory may hold the last copy of a commit. As on any start, the store votes only if its log is not behind.
 		// One command decides, because the store retires its id if that fails with CODE_NODE_REMOVED.
 		command.Command = &pb.MetaCommand_ReinstateStore{ReinstateStore: record}
 	}
 	err := l.proposeCommand(ctx, command)
+	if err == nil { // A finalization that precedes command in the log may not have seen the node.
+		err = l.checkNodeVersion(record.Address, registration.Version)
+	}
 	if err != nil || record.NodeId != 0 {
 		return record.NodeId, err
 	}
@@ -41,6 +45,9 @@ func (l *leader) registerNode(ctx context.Context, registration *pb.NodeRegistra
 func (l *leader) registerStore(
 	ctx context.Context, request *pb.RegisterStoreRequest, response *pb.RegisterStoreResponse,
 ) (err error) {
+	if err := l.checkNodeVersion(request.Address, request.Version); err != nil {
+		return err
+	}
 	// A draining store serves until it is removed, but has no successor.
 	record := l.getState().GetNode(request.NodeId)
 	// Only a meta group that has lost entries issues an id twice. Two disks under one id would vote with each other's state.
@@ -68,7 +75,7 @@ func (l *leader) registerStore(
 		return err
 	}
 	response.NodeId, err = l.registerNode(ctx, &pb.NodeRegistration{
-		ReplacedNodeId: request.ReplacedNodeId,
+		ReplacedNodeId: request.ReplacedNodeId, Version: request.Version,
 		Node: &pb.NodeRecord{
 			NodeId: request.NodeId, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone,
 			RegistrationToken: request.RegistrationToken,
@@ -79,7 +86,7 @@ func (l *leader) registerStore(
 	}
 	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	current := l.getState()
-	response.ReadSafePoint = current.ReadSafePoint
+	response.ReadSafePoint, response.ClusterVersion = current.ReadSafePoint, l.getClusterVersion().Encode()
 	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
 	position := l.stores.getActivity(response.NodeId).position
 	if state.IsPositionAhead(position, response.RecordedPosition) {

@@ -59,7 +59,7 @@ func NewServer(config node.Config) (*Server, error) {
 	}
 	s.setIdleReason("the meta member is starting")
 	var err error
-	if s.directory, err = datadir.Open(config.FS, config.DataDirectory, "meta"); err != nil {
+	if s.directory, err = config.OpenDirectory("meta"); err != nil {
 		return nil, err
 	}
 	if err := config.CheckClusterID(s.directory.GetIdentity().ClusterID); err != nil {

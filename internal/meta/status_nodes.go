@@ -44,6 +44,7 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.Nod
 		if live != nil {
 			status.HttpAddress = live.Member.HttpAddress // A member registers once, and may change its port in a restart.
 		}
+		status.Version = live.GetVersion()
 		b.MetaMembers = append(b.MetaMembers, status)
 		switch {
 		case live.GetDiskFault() != "":

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -193,7 +194,9 @@ func TestStoreRemovedUnderDataFormat1RejoinsOnlyIfItWasReplaced(t *testing.T) {
 		registerStore := func(nodeID kv.NodeID, address string) kv.NodeID {
 			token++
 			nodeID, err := l.registerNode(c.Context(),
-				&pb.NodeRegistration{Node: &pb.NodeRecord{NodeId: nodeID, Address: address, RegistrationToken: token}})
+				&pb.NodeRegistration{
+					Node: &pb.NodeRecord{NodeId: nodeID, Address: address, RegistrationToken: token}, Version: version.NewNodeVersion(version.Latest),
+				})
 			c.requireSuccess(err)
 			return nodeID
 		}

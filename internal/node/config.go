@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 )
 
 // Config describes one node. The disk, the network and the wall clock are injected, so that one process can run a
@@ -36,6 +37,9 @@ type Config struct {
 	// MaxOracleRequestRate is the number of timestamp requests per second above which a meta leader paces its callers
 	// and then directs them to relays. Zero selects a rate that follows GOMAXPROCS.
 	MaxOracleRequestRate int
+	Build                string // Reported in the cluster status.
+	// MaxClusterVersion makes a test's node negotiate as an earlier release does. Zero selects version.Latest.
+	MaxClusterVersion version.Version
 }
 
 // CheckClusterID returns an error if storedID, which is 0 for an empty data directory, contradicts c.ClusterID.

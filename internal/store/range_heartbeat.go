@@ -173,6 +173,7 @@ func (s *store) describeStore(request *pb.StoreHeartbeatRequest) {
 	statistics.UsedBytes, statistics.AvailableBytes = s.engine.GetDiskSize(), s.availableBytes.Load()
 	statistics.IsDiskFull, statistics.IsDiskSlow = s.isDiskFull.Load(), s.host.IsDiskSlow()
 	statistics.IsStopping, statistics.CpuCount = s.isStopping.Load(), uint32(runtime.GOMAXPROCS(0))
+	statistics.Version = s.config.DescribeVersion(s.directory)
 	statistics.ReservedBytes = s.budget.lowThreshold.Load()
 	statistics.IsStalled = s.host.IsStalled() || s.host.HasStalledSnapshot()
 	statistics.IsCatchingUp = !s.host.HasCaughtUp() || s.checkQuarantine() != nil
@@ -254,6 +255,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 			view.group.RemoveIfExcluded(descriptor.Membership)
 		}
 	}
+	err = s.recordClusterVersion(response)
 	for _, nodeID := range response.ReleasedNodeIds {
 		err = errors.Join(err, s.directory.DeleteFormerNode(nodeID))
 	}

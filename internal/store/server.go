@@ -28,6 +28,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -57,7 +58,7 @@ func NewServer(config node.Config) (*Server, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	directory, err := datadir.Open(config.FS, config.DataDirectory, "store")
+	directory, err := config.OpenDirectory("store")
 	if err != nil {
 		return nil, err
 	}
@@ -251,6 +252,7 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 	request := &pb.RegisterStoreRequest{
 		NodeId: identity.NodeID, Address: s.config.AdvertiseAddress, HttpAddress: s.config.HTTPAddress,
 		Zone: s.config.Zone, RegistrationToken: identity.RegistrationToken, MetaPositions: positions.listPositions(),
+		Version: s.config.DescribeVersion(s.directory),
 	}
 	if formerCount := len(identity.FormerNodeIDs); identity.NodeID == 0 && formerCount > 0 {
 		request.ReplacedNodeId = identity.FormerNodeIDs[formerCount-1]
@@ -269,8 +271,11 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 	if err != nil {
 		return nil, fmt.Errorf("register node_id=%d: %w", identity.NodeID, err)
 	}
-	if identity.NodeID != 0 {
-		return response, nil
+	if identity.NodeID == 0 {
+		if err := s.directory.SetNodeID(meta.GetCluster().ClusterId, response.NodeId); err != nil {
+			return nil, err
+		}
 	}
-	return response, s.directory.SetNodeID(meta.GetCluster().ClusterId, response.NodeId)
+	// A store on an empty or old disk thus learns of a finalization before it opens its log.
+	return response, s.directory.RaiseClusterVersion(version.DecodePair(response.ClusterVersion))
 }

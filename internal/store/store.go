@@ -71,7 +71,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 ) *store {
 	s := &store{
 		config: config, nodeID: directory.GetIdentity().NodeID, settings: settings, directory: directory,
-		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta), features: version.NewGate(version.Latest),
+		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta), features: directory.GetFeatures(),
 		addresses: newAddressBook(meta), metrics: node.NewScopedRegisterer(config.Metrics),
 	}
 	s.logger = config.Logger.With("node_id", s.nodeID)

@@ -33,7 +33,8 @@ func getRequiredRole(method Method) security.Role {
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
 		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory:
 		return security.RoleClient
-	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
+	case MethodFinalizeUpgrade,
+		MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost:
 		return security.RoleAdmin
 	default:

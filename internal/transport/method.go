@@ -68,6 +68,8 @@ const (
 
 	MethodDeclareMemberLost   Method = 93 // DeclareNodeLostRequest, Empty. Any member serves it.
 	MethodReportMetaPositions Method = 94 // MetaPositionsRequest, LogPositions to save. Any member serves it.
+
+	MethodFinalizeUpgrade Method = 104 // Empty, ClusterVersion.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

@@ -30,6 +30,8 @@ type GetClusterResponse struct {
 	LeaderAddress         string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // Empty if unknown.
 	Settings              *ClusterSettings       `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	FormerMemberAddresses []string               `protobuf:"bytes,5,rep,name=former_member_addresses,json=formerMemberAddresses,proto3" json:"former_member_addresses,omitempty"` // Of the replaced and removed members. Only GetCluster sets it.
+	ClusterVersion        *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	MemberVersion         *NodeVersion           `protobuf:"bytes,101,opt,name=member_version,json=memberVersion,proto3" json:"member_version,omitempty"` // Of the responding member. Only GetCluster sets it.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -99,13 +101,28 @@ func (x *GetClusterResponse) GetFormerMemberAddresses() []string {
 	return nil
 }
 
+func (x *GetClusterResponse) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetMemberVersion() *NodeVersion {
+	if x != nil {
+		return x.MemberVersion
+	}
+	return nil
+}
+
 // InitRequest creates a cluster. The receiver coordinates with the other members of its --join list.
 // It fails with CODE_KEY_EXISTS if the cluster exists, and with CODE_UNAVAILABLE if a member does not answer.
 type InitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *ClusterSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"` // A zero field selects its default.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Settings          *ClusterSettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`                                                 // A zero field selects its default.
+	MaxClusterVersion uint32                 `protobuf:"varint,100,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"` // 0 selects the latest version that every founder supports.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -143,6 +160,13 @@ func (x *InitRequest) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *InitRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type GetNodesRequest struct {
@@ -253,6 +277,7 @@ type RegisterStoreRequest struct {
 	RegistrationToken uint64                 `protobuf:"fixed64,5,opt,name=registration_token,json=registrationToken,proto3" json:"registration_token,omitempty"` // Makes a retry with node_id 0 return the same id.
 	ReplacedNodeId    uint32                 `protobuf:"varint,6,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`         // With node_id 0: the former id of a store whose disk was old or corrupt.
 	MetaPositions     []*LogPosition         `protobuf:"bytes,7,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`               // As in StoreHeartbeatRequest.
+	Version           *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -336,6 +361,13 @@ func (x *RegisterStoreRequest) GetMetaPositions() []*LogPosition {
 	return nil
 }
 
+func (x *RegisterStoreRequest) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type RegisterStoreResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -343,6 +375,7 @@ type RegisterStoreResponse struct {
 	Settings         *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	WasDrained       bool                   `protobuf:"varint,50,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`            // RemoveNode has removed the store. Nothing was registered, and the store must exit.
 	ReadSafePoint    uint64                 `protobuf:"varint,15,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"` // No store has collected versions above it.
+	ClusterVersion   *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -412,6 +445,13 @@ func (x *RegisterStoreResponse) GetReadSafePoint() uint64 {
 	return 0
 }
 
+func (x *RegisterStoreResponse) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 // RemoveNodeRequest drains and removes a store, or removes a meta member. It returns once the removal is accepted;
 // the node is "draining" in the status until the removal has finished, and absent afterwards.
 type RemoveNodeRequest struct {
@@ -462,21 +502,24 @@ var File_perkvpb_meta_cluster_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\x84\x02\n" +
+	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\x8f\x03\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.perkv.cluster.NodeAddressR\amembers\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12:\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x126\n" +
-	"\x17former_member_addresses\x18\x05 \x03(\tR\x15formerMemberAddresses\"I\n" +
+	"\x17former_member_addresses\x18\x05 \x03(\tR\x15formerMemberAddresses\x12F\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12A\n" +
+	"\x0emember_version\x18e \x01(\v2\x1a.perkv.cluster.NodeVersionR\rmemberVersion\"y\n" +
 	"\vInitRequest\x12:\n" +
-	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\"[\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12.\n" +
+	"\x13max_cluster_version\x18d \x01(\rR\x11maxClusterVersion\"[\n" +
 	"\x0fGetNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12-\n" +
 	"\x13is_for_new_replicas\x18\x02 \x01(\bR\x10isForNewReplicas\"D\n" +
 	"\x10GetNodesResponse\x120\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\x9c\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.perkv.cluster.NodeAddressR\x05nodes\"\xd2\x02\n" +
 	"\x14RegisterStoreRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -484,14 +527,16 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12-\n" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
-	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\"\xfe\x01\n" +
+	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x124\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xc6\x02\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
 	"\vwas_drained\x182 \x01(\bR\n" +
 	"wasDrained\x12&\n" +
-	"\x0fread_safe_point\x18\x0f \x01(\x04R\rreadSafePoint\",\n" +
+	"\x0fread_safe_point\x18\x0f \x01(\x04R\rreadSafePoint\x12F\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\",\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeIdB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
@@ -518,21 +563,27 @@ var file_perkvpb_meta_cluster_proto_goTypes = []any{
 	(*RemoveNodeRequest)(nil),     // 6: perkv.cluster.RemoveNodeRequest
 	(*NodeAddress)(nil),           // 7: perkv.cluster.NodeAddress
 	(*ClusterSettings)(nil),       // 8: perkv.cluster.ClusterSettings
-	(*LogPosition)(nil),           // 9: perkv.cluster.LogPosition
+	(*ClusterVersion)(nil),        // 9: perkv.cluster.ClusterVersion
+	(*NodeVersion)(nil),           // 10: perkv.cluster.NodeVersion
+	(*LogPosition)(nil),           // 11: perkv.cluster.LogPosition
 }
 var file_perkvpb_meta_cluster_proto_depIdxs = []int32{
-	7, // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
-	8, // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	8, // 2: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
-	7, // 3: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
-	9, // 4: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	9, // 5: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	8, // 6: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
+	8,  // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	9,  // 2: perkv.cluster.GetClusterResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	10, // 3: perkv.cluster.GetClusterResponse.member_version:type_name -> perkv.cluster.NodeVersion
+	8,  // 4: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
+	7,  // 5: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
+	11, // 6: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	10, // 7: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
+	11, // 8: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	8,  // 9: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	9,  // 10: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_cluster_proto_init() }
@@ -541,6 +592,7 @@ func file_perkvpb_meta_cluster_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

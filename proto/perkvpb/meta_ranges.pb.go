@@ -279,6 +279,7 @@ type StoreStatistics struct {
 	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
 	IsStalled            bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync, an event loop or a write of a snapshot has been blocked for seconds.
 	ReservedBytes        uint64                 `protobuf:"varint,40,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`                         // The part of available_bytes that new replicas must leave for writes.
+	Version              *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                                          // A meta leader without negotiation copies it to the status as an unknown field.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *StoreStatistics) GetReservedBytes() uint64 {
 		return x.ReservedBytes
 	}
 	return 0
+}
+
+func (x *StoreStatistics) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 // StoreHeartbeatRequest is sent several times a second, and at once after an election, split or membership change.
@@ -1016,7 +1024,7 @@ var File_perkvpb_meta_ranges_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_ranges.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x1aperkvpb/meta_cluster.proto\"\\\n" +
+	"\x19perkvpb/meta_ranges.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\\\n" +
 	"\x13LocateRangesRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -1033,7 +1041,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12&\n" +
-	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\x96\x06\n" +
+	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\xcc\x06\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -1061,7 +1069,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
-	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\"\xad\a\n" +
+	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\x124\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xad\a\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -1142,33 +1151,35 @@ var file_perkvpb_meta_ranges_proto_goTypes = []any{
 	(*ScatterRangesResponse)(nil),    // 11: perkv.cluster.ScatterRangesResponse
 	(*RangeRoute)(nil),               // 12: perkv.cluster.RangeRoute
 	(*RangeDescriptor)(nil),          // 13: perkv.cluster.RangeDescriptor
-	(*LogPosition)(nil),              // 14: perkv.cluster.LogPosition
-	(*KeySpan)(nil),                  // 15: perkv.cluster.KeySpan
-	(*GetClusterResponse)(nil),       // 16: perkv.cluster.GetClusterResponse
+	(*NodeVersion)(nil),              // 14: perkv.cluster.NodeVersion
+	(*LogPosition)(nil),              // 15: perkv.cluster.LogPosition
+	(*KeySpan)(nil),                  // 16: perkv.cluster.KeySpan
+	(*GetClusterResponse)(nil),       // 17: perkv.cluster.GetClusterResponse
 }
 var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	12, // 0: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
 	13, // 1: perkv.cluster.RangeReport.range:type_name -> perkv.cluster.RangeDescriptor
 	2,  // 2: perkv.cluster.StoreStatistics.hot_keys:type_name -> perkv.cluster.HotKey
-	14, // 3: perkv.cluster.StoreHeartbeatRequest.position:type_name -> perkv.cluster.LogPosition
-	4,  // 4: perkv.cluster.StoreHeartbeatRequest.statistics:type_name -> perkv.cluster.StoreStatistics
-	3,  // 5: perkv.cluster.StoreHeartbeatRequest.ranges:type_name -> perkv.cluster.RangeReport
-	13, // 6: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
-	15, // 7: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
-	14, // 8: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	14, // 9: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
-	15, // 10: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
-	13, // 11: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
-	13, // 12: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
-	14, // 13: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	16, // 14: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	7,  // 15: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
-	15, // 16: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 3: perkv.cluster.StoreStatistics.version:type_name -> perkv.cluster.NodeVersion
+	15, // 4: perkv.cluster.StoreHeartbeatRequest.position:type_name -> perkv.cluster.LogPosition
+	4,  // 5: perkv.cluster.StoreHeartbeatRequest.statistics:type_name -> perkv.cluster.StoreStatistics
+	3,  // 6: perkv.cluster.StoreHeartbeatRequest.ranges:type_name -> perkv.cluster.RangeReport
+	13, // 7: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
+	16, // 8: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
+	15, // 9: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	15, // 10: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
+	16, // 11: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
+	13, // 12: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
+	13, // 13: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
+	15, // 14: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
+	17, // 15: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	7,  // 16: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
+	16, // 17: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_ranges_proto_init() }
@@ -1178,6 +1189,7 @@ func file_perkvpb_meta_ranges_proto_init() {
 	}
 	file_perkvpb_common_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
+	file_perkvpb_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -188,12 +188,13 @@ func (x *NodeRecord) GetWasReplaced() bool {
 
 // Genesis describes a new cluster. Every founder derives the same initial state from it.
 type Genesis struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Settings      *ClusterSettings       `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Founders      []*NodeRecord          `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Settings       *ClusterSettings       `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Founders       []*NodeRecord          `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Active from the start. 0 means version 1.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -245,6 +246,13 @@ func (x *Genesis) GetFounders() []*NodeRecord {
 		return x.Founders
 	}
 	return nil
+}
+
+func (x *Genesis) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type HoldRecord struct {
@@ -635,6 +643,7 @@ type MetaState struct {
 	Witnesses            *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	FirstOracleBound     uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"` // It can be 0 in a cluster that was created with data directory format 1.
 	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                              // Only in the state file, where it reserves disk space.
+	ClusterVersion       *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`         // Absent until the first finalization.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -844,6 +853,13 @@ func (x *MetaState) GetPadding() []byte {
 	return nil
 }
 
+func (x *MetaState) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 // WitnessSets lists the stores that save the meta members' log positions while a voter lags. The ids are ascending.
 type WitnessSets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -995,6 +1011,7 @@ type NodeRegistration struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Node           *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	ReplacedNodeId uint32                 `protobuf:"varint,2,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`
+	Version        *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"` // Only in a request. It is not replicated.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1043,6 +1060,13 @@ func (x *NodeRegistration) GetReplacedNodeId() uint32 {
 	return 0
 }
 
+func (x *NodeRegistration) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -1068,6 +1092,7 @@ type MetaCommand struct {
 	//	*MetaCommand_DeclareNodeLost
 	//	*MetaCommand_Barrier
 	//	*MetaCommand_SetWitnesses
+	//	*MetaCommand_RaiseClusterVersion
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1299,6 +1324,15 @@ func (x *MetaCommand) GetSetWitnesses() *WitnessSets {
 	return nil
 }
 
+func (x *MetaCommand) GetRaiseClusterVersion() *ClusterVersion {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1387,6 +1421,10 @@ type MetaCommand_SetWitnesses struct {
 	SetWitnesses *WitnessSets `protobuf:"bytes,33,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
 }
 
+type MetaCommand_RaiseClusterVersion struct {
+	RaiseClusterVersion *ClusterVersion `protobuf:"bytes,100,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1429,11 +1467,14 @@ func (*MetaCommand_Barrier) isMetaCommand_Command() {}
 
 func (*MetaCommand_SetWitnesses) isMetaCommand_Command() {}
 
+func (*MetaCommand_RaiseClusterVersion) isMetaCommand_Command() {}
+
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"` // The caller, or 0.
 	NeedsLoggedState bool                   `protobuf:"varint,20,opt,name=needs_logged_state,json=needsLoggedState,proto3" json:"needs_logged_state,omitempty"`
 	IsDiskStale      bool                   `protobuf:"varint,21,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`
+	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1489,6 +1530,13 @@ func (x *ProbeMemberRequest) GetIsDiskStale() bool {
 	return false
 }
 
+func (x *ProbeMemberRequest) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type ProbeMemberResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Member            *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
@@ -1508,8 +1556,9 @@ type ProbeMemberResponse struct {
 	Wait              string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                       // Names the absent member that this one waits for after its restart, if any.
 	IsDiskStale       bool                   `protobuf:"varint,40,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`                   // The receiver has found its disk old or corrupt, and has yet to retire or resume its id.
 	// The remaining fields answer a request with is_disk_stale.
-	IsLeaderConfirmed bool     `protobuf:"varint,41,opt,name=is_leader_confirmed,json=isLeaderConfirmed,proto3" json:"is_leader_confirmed,omitempty"`
-	LastEntry         *EntryId `protobuf:"bytes,42,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // Absent unless the receiver has verified its disk.
+	IsLeaderConfirmed bool         `protobuf:"varint,41,opt,name=is_leader_confirmed,json=isLeaderConfirmed,proto3" json:"is_leader_confirmed,omitempty"`
+	LastEntry         *EntryId     `protobuf:"bytes,42,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // Absent unless the receiver has verified its disk.
+	Version           *NodeVersion `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1670,6 +1719,13 @@ func (x *ProbeMemberResponse) GetLastEntry() *EntryId {
 	return nil
 }
 
+func (x *ProbeMemberResponse) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type JoinClusterResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1734,7 +1790,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x1aperkvpb/meta_cluster.proto\"\xb2\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1746,12 +1802,13 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x05phase\x18\a \x01(\x0e2\x18.perkv.cluster.NodePhaseR\x05phase\x12\x1f\n" +
 	"\vwas_drained\x18\b \x01(\bR\n" +
 	"wasDrained\x12!\n" +
-	"\fwas_replaced\x18\t \x01(\bR\vwasReplaced\"\x9b\x01\n" +
+	"\fwas_replaced\x18\t \x01(\bR\vwasReplaced\"\xc4\x01\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x125\n" +
-	"\bfounders\x18\x03 \x03(\v2\x19.perkv.cluster.NodeRecordR\bfounders\"h\n" +
+	"\bfounders\x18\x03 \x03(\v2\x19.perkv.cluster.NodeRecordR\bfounders\x12'\n" +
+	"\x0fcluster_version\x18d \x01(\rR\x0eclusterVersion\"h\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -1774,7 +1831,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xbb\t\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x83\n" +
+	"\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1805,7 +1863,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x128\n" +
 	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12,\n" +
 	"\x12first_oracle_bound\x18< \x01(\x04R\x10firstOracleBound\x12\x18\n" +
-	"\apadding\x18F \x01(\fR\apaddingJ\x04\b \x10!J\x04\b!\x10\"\"L\n" +
+	"\apadding\x18F \x01(\fR\apadding\x12F\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersionJ\x04\b \x10!J\x04\b!\x10\"\"L\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
 	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xe1\x02\n" +
@@ -1818,10 +1877,11 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
 	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12)\n" +
 	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\x12!\n" +
-	"\fpauses_holds\x18G \x01(\bR\vpausesHoldsJ\x04\b\x1e\x10\x1f\"k\n" +
+	"\fpauses_holds\x18G \x01(\bR\vpausesHoldsJ\x04\b\x1e\x10\x1f\"\xa1\x01\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
-	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\"\xf3\b\n" +
+	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\x124\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xc8\t\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1848,12 +1908,14 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\rupdate_fences\x18\x1e \x01(\v2\".perkv.cluster.UpdateFencesRequestH\x00R\fupdateFences\x12,\n" +
 	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x12\x1a\n" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
-	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnessesB\t\n" +
-	"\acommand\"\x7f\n" +
+	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnesses\x12S\n" +
+	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersionB\t\n" +
+	"\acommand\"\xb5\x01\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\x12\"\n" +
-	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\"\xb7\x06\n" +
+	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\x124\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xed\x06\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1877,7 +1939,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\ris_disk_stale\x18( \x01(\bR\visDiskStale\x12.\n" +
 	"\x13is_leader_confirmed\x18) \x01(\bR\x11isLeaderConfirmed\x125\n" +
 	"\n" +
-	"last_entry\x18* \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\"\x81\x01\n" +
+	"last_entry\x18* \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x124\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
@@ -1927,9 +1990,11 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*LogPosition)(nil),         // 20: perkv.cluster.LogPosition
 	(*RangeDescriptor)(nil),     // 21: perkv.cluster.RangeDescriptor
 	(*FenceRecord)(nil),         // 22: perkv.cluster.FenceRecord
-	(*UpdateFencesRequest)(nil), // 23: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),  // 24: perkv.cluster.GetClusterResponse
-	(*EntryId)(nil),             // 25: perkv.cluster.EntryId
+	(*ClusterVersion)(nil),      // 23: perkv.cluster.ClusterVersion
+	(*NodeVersion)(nil),         // 24: perkv.cluster.NodeVersion
+	(*UpdateFencesRequest)(nil), // 25: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),  // 26: perkv.cluster.GetClusterResponse
+	(*EntryId)(nil),             // 27: perkv.cluster.EntryId
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -1950,32 +2015,37 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	4,  // 15: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
 	22, // 16: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
 	11, // 17: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
-	5,  // 18: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	20, // 19: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 20: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 21: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	12, // 22: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 23: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 24: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	21, // 25: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 26: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	1,  // 27: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 28: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	23, // 29: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 30: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	1,  // 31: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 32: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	24, // 33: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 34: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	20, // 35: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	10, // 36: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	25, // 37: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	2,  // 38: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 18: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	5,  // 19: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	20, // 20: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 21: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 22: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	24, // 23: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	12, // 24: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 25: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 26: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	21, // 27: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 28: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	1,  // 29: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 30: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	25, // 31: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 32: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	23, // 33: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	24, // 34: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 35: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 36: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	26, // 37: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 38: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	20, // 39: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	10, // 40: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	27, // 41: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	24, // 42: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 43: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -1986,6 +2056,7 @@ func file_perkvpb_meta_state_proto_init() {
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
+	file_perkvpb_version_proto_init()
 	file_perkvpb_meta_state_proto_msgTypes[13].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),
@@ -2008,6 +2079,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_DeclareNodeLost)(nil),
 		(*MetaCommand_Barrier)(nil),
 		(*MetaCommand_SetWitnesses)(nil),
+		(*MetaCommand_RaiseClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

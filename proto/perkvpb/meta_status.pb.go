@@ -32,6 +32,7 @@ type NodeStatus struct {
 	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                   // "up", "down", "unreachable", "draining" or "replaced".
 	Statistics    *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`         // Stores only.
 	IsLive        bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"` // The node runs and is reachable. The state of a draining node does not tell.
+	Version       *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`             // Meta members only. The statistics have that of a store.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,13 @@ func (x *NodeStatus) GetIsLive() bool {
 		return x.IsLive
 	}
 	return false
+}
+
+func (x *NodeStatus) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 type RangeStatus struct {
@@ -209,7 +217,8 @@ type GetStatusResponse struct {
 	HottestKeys               []*HotKey              `protobuf:"bytes,14,rep,name=hottest_keys,json=hottestKeys,proto3" json:"hottest_keys,omitempty"`
 	Problems                  []string               `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"` // Each names a fault and its remedy.
 	Settings                  *ClusterSettings       `protobuf:"bytes,16,opt,name=settings,proto3" json:"settings,omitempty"`
-	CreationTs                uint64                 `protobuf:"varint,17,opt,name=creation_ts,json=creationTs,proto3" json:"creation_ts,omitempty"` // 0 if unknown.
+	CreationTs                uint64                 `protobuf:"varint,17,opt,name=creation_ts,json=creationTs,proto3" json:"creation_ts,omitempty"`             // 0 if unknown.
+	ClusterVersion            *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent if the leader runs a release without negotiation.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -363,6 +372,13 @@ func (x *GetStatusResponse) GetCreationTs() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 type ListRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -463,7 +479,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\"\xe5\x01\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x9b\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -474,14 +490,15 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\x06 \x01(\v2\x1e.perkv.cluster.StoreStatisticsR\n" +
 	"statistics\x12\x17\n" +
-	"\ais_live\x18< \x01(\bR\x06isLive\"\xbc\x01\n" +
+	"\ais_live\x18< \x01(\bR\x06isLive\x124\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xbc\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xb1\x06\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xf9\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -504,7 +521,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\bproblems\x18\x0f \x03(\tR\bproblems\x12:\n" +
 	"\bsettings\x18\x10 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
 	"\vcreation_ts\x18\x11 \x01(\x04R\n" +
-	"creationTs\"F\n" +
+	"creationTs\x12F\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"H\n" +
@@ -531,26 +549,30 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*ListRangesRequest)(nil),  // 3: perkv.cluster.ListRangesRequest
 	(*ListRangesResponse)(nil), // 4: perkv.cluster.ListRangesResponse
 	(*StoreStatistics)(nil),    // 5: perkv.cluster.StoreStatistics
-	(*RangeRoute)(nil),         // 6: perkv.cluster.RangeRoute
-	(*Hold)(nil),               // 7: perkv.cluster.Hold
-	(*HotKey)(nil),             // 8: perkv.cluster.HotKey
-	(*ClusterSettings)(nil),    // 9: perkv.cluster.ClusterSettings
+	(*NodeVersion)(nil),        // 6: perkv.cluster.NodeVersion
+	(*RangeRoute)(nil),         // 7: perkv.cluster.RangeRoute
+	(*Hold)(nil),               // 8: perkv.cluster.Hold
+	(*HotKey)(nil),             // 9: perkv.cluster.HotKey
+	(*ClusterSettings)(nil),    // 10: perkv.cluster.ClusterSettings
+	(*ClusterVersion)(nil),     // 11: perkv.cluster.ClusterVersion
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
-	5, // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
-	6, // 1: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	0, // 2: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	0, // 3: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	7, // 4: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	1, // 5: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	8, // 6: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	9, // 7: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	1, // 8: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
+	6,  // 1: perkv.cluster.NodeStatus.version:type_name -> perkv.cluster.NodeVersion
+	7,  // 2: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
+	0,  // 3: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	0,  // 4: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	8,  // 5: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	1,  // 6: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	9,  // 7: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	10, // 8: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	11, // 9: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	1,  // 10: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }
@@ -561,6 +583,7 @@ func file_perkvpb_meta_status_proto_init() {
 	file_perkvpb_common_proto_init()
 	file_perkvpb_meta_holds_proto_init()
 	file_perkvpb_meta_ranges_proto_init()
+	file_perkvpb_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

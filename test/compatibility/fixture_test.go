@@ -22,12 +22,13 @@ import (
 type fixture struct {
 	archive fs.FS
 
-	NodeIDs    map[string]kv.NodeID
-	BackupTS   client.Timestamp
-	HoldTS     client.Timestamp // Of the hold called "audit".
-	Commits    []commit
-	Outcomes   []outcome
-	LockedKeys [][]byte
+	NodeIDs        map[string]kv.NodeID
+	RemovedNodeIDs []kv.NodeID
+	BackupTS       client.Timestamp
+	HoldTS         client.Timestamp // Of the hold called "audit".
+	Commits        []commit
+	Outcomes       []outcome
+	LockedKeys     [][]byte
 }
 
 type commit struct {
@@ -49,6 +50,7 @@ func runFixtures(t *testing.T, test func(*testing.T, *fixture)) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			archive, err := zip.OpenReader(path)
 			requireSuccess(t, err)
 			defer archive.Close()

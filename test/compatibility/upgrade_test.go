@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
+	"github.com/perkv/perkv/internal/version"
 )
 
 // upgrade is a cluster of the current version on the data directories of a fixture.
@@ -70,6 +71,17 @@ func checkRows(t *testing.T, snapshot *client.Snapshot, expected map[string]stri
 	if rowCount != len(expected) {
 		t.Fatalf("read_ts=%d has row_count=%d: expected %d", snapshot.GetTimestamp(), rowCount, len(expected))
 	}
+}
+
+// finalizeUpgrade requires that opening the directories has not raised the cluster version, and that no removed node blocks it.
+func (u upgrade) finalizeUpgrade() {
+	u.T.Helper()
+	status, err := (&admin.Session{Connection: u.Admin}).GetStatus(u.Context)
+	u.Require(err)
+	if status.Upgrade.ClusterVersion != version.Version1 || len(status.ListNodes()) != len(u.NodeIDs) {
+		u.T.Fatalf("upgrade=%+v nodes=%+v: expected cluster version 1 and the nodes %v", status.Upgrade, status.ListNodes(), u.NodeIDs)
+	}
+	u.Require(u.FinalizeUpgrade(u.Context))
 }
 
 func (u upgrade) checkSnapshot(readTS client.Timestamp) {
@@ -134,6 +146,7 @@ func (u upgrade) overwriteLockedKeys() {
 // Each subtest lets another code path be the first to meet the locks.
 func TestReleasedDataDirectoriesKeepRowsAndOutcomes(t *testing.T) {
 	testtier.RequireIntegration(t)
+	t.Parallel()
 	for name, resolveLocks := range map[string]func(upgrade){
 		"scan":   upgrade.checkVersions,
 		"get":    upgrade.readLockedKeys,
@@ -142,10 +155,12 @@ func TestReleasedDataDirectoriesKeepRowsAndOutcomes(t *testing.T) {
 		"sweep":  func(u upgrade) { u.WaitForLockCount(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runUpgrade(t, time.Minute, func(u upgrade) {
 				resolveLocks(u)
 				u.checkTokens()
 				u.checkVersions()
+				u.finalizeUpgrade()
 				u.overwriteLockedKeys()
 				u.WaitForLockCount(0)
 				u.RestartNodes(u.ListNodes()...)
@@ -160,7 +175,9 @@ func TestReleasedDataDirectoriesKeepRowsAndOutcomes(t *testing.T) {
 // The GC retention counts the cluster's uptime, so the downtime expires nothing.
 func TestReleasedVersionsAreCollectedAfterTheRetention(t *testing.T) {
 	testtier.RequireIntegration(t)
+	t.Parallel()
 	runUpgrade(t, 20*365*24*time.Hour, func(u upgrade) {
+		u.finalizeUpgrade()
 		u.checkTokens()
 		u.checkVersions()
 		time.Sleep(11 * time.Minute)
@@ -177,6 +194,7 @@ func TestReleasedVersionsAreCollectedAfterTheRetention(t *testing.T) {
 
 func TestReleasedBackupRestoresEveryRow(t *testing.T) {
 	testtier.RequireIntegration(t)
+	t.Parallel()
 	runFixtures(t, func(t *testing.T, f *fixture) {
 		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup"}
 		requireSuccess(t, f.extractDirectory("backup", options.FS, options.Directory))
@@ -196,13 +214,16 @@ func TestReleasedBackupRestoresEveryRow(t *testing.T) {
 
 func TestReleasedClusterHasACreationTimeBeforeItsFirstGCRound(t *testing.T) {
 	testtier.RequireIntegration(t)
+	t.Parallel()
 	runUpgrade(t, time.Hour, func(u upgrade) {
 		status, err := (&admin.Session{Connection: u.Admin}).GetStatus(u.Context)
 		u.Require(err)
 		creationTime, firstCommitTime := client.Timestamp(status.CreationTS).GetTime(), u.Commits[0].CommitTS.GetTime()
 		const maxEstimateError = 13 * time.Second // The oldest timestamp in the meta state of 68fe341.zip is 12.2 s too late.
-		if creationTime.Sub(firstCommitTime).Abs() > maxEstimateError {
-			u.T.Errorf("creation_time=%s: expected a time within %s of the commit at %s", creationTime, maxEstimateError, firstCommitTime)
+		// The generator adds and removes each of those nodes before its first commit.
+		expectedTime := firstCommitTime.Add(-time.Duration(len(u.RemovedNodeIDs)) * 12 * time.Second)
+		if creationTime.Sub(expectedTime).Abs() > maxEstimateError {
+			u.T.Errorf("creation_time=%s: expected a time within %s of %s", creationTime, maxEstimateError, expectedTime)
 		}
 		expectedByTS := map[client.Timestamp]bool{client.NewTimestamp(firstCommitTime.AddDate(-1, 0, 0)): true}
 		for _, c := range u.Commits {

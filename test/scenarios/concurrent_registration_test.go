@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -17,7 +18,7 @@ func TestConcurrentRegistrationsOfAReplacedStoreAllSucceed(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "key")
 		store, other := s.ListStores()[0], s.ListStores()[1]
-		request := &pb.RegisterStoreRequest{NodeId: s.FindNodeID(store), Address: store.Address}
+		request := &pb.RegisterStoreRequest{NodeId: s.FindNodeID(store), Address: store.Address, Version: version.NewNodeVersion(version.Latest)}
 		other.Kill() // No repair can finish, so the id stays replaced.
 		store.Kill()
 		disk := store.CopyDisk()

@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -159,7 +160,7 @@ func TestStoreThatMissedTheFirstRangeIsToldAgain(t *testing.T) {
 		for replicaCount, isRangeExpected := range []bool{true, false} {
 			request, response := &pb.StoreHeartbeatRequest{
 				NodeId: s.FindNodeID(follower), Address: follower.Address,
-				Statistics: &pb.StoreStatistics{ReplicaCount: uint32(replicaCount)},
+				Statistics: &pb.StoreStatistics{ReplicaCount: uint32(replicaCount), Version: version.NewNodeVersion(version.Latest)},
 			}, new(pb.StoreHeartbeatResponse)
 			s.Require(s.Admin.Meta.Call(s.Context, transport.MethodStoreHeartbeat, request, response))
 			if (response.FirstRange != nil) != isRangeExpected {

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -42,7 +43,7 @@ func TestCopyOfAMetaDirectoryNeverReplacesItsOriginal(t *testing.T) {
 
 // registerEmptyStore sends the registration of a process that ran on an empty directory at the address of n.
 func registerEmptyStore(s *scenario.Scenario, n *testcluster.Node) error {
-	request := &pb.RegisterStoreRequest{Address: n.Address, RegistrationToken: 99}
+	request := &pb.RegisterStoreRequest{Address: n.Address, RegistrationToken: 99, Version: version.NewNodeVersion(version.Latest)}
 	return s.Admin.Meta.Call(s.Context, transport.MethodRegisterStore, request, &pb.RegisterStoreResponse{})
 }
 

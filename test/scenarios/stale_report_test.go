@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -32,7 +33,8 @@ func TestUnconfirmedRangeReportReleasesNoStore(t *testing.T) {
 		s.RestartNodes(stores...)
 		time.Sleep(20 * time.Second)
 		s.Require(s.Admin.Meta.Call(s.Context, transport.MethodStoreHeartbeat, &pb.StoreHeartbeatRequest{
-			NodeId: deposedID, Address: deposed.Address, Ranges: []*pb.RangeReport{{
+			Statistics: &pb.StoreStatistics{Version: version.NewNodeVersion(version.Latest)},
+			NodeId:     deposedID, Address: deposed.Address, Ranges: []*pb.RangeReport{{
 				Range: &pb.RangeDescriptor{RangeId: 1, Version: 1, Membership: kv.NewMembership(deposedID)}, Term: 6,
 			}},
 		}, &pb.StoreHeartbeatResponse{}))

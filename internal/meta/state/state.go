@@ -60,7 +60,8 @@ func (s State) NewDraft(index, term uint64) Draft {
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
 		FirstOracleBound: s.FirstOracleBound,
 		FenceRecords:     s.FenceRecords, LostNodeIds: s.LostNodeIds,
-		Witnesses: s.Witnesses,
+		Witnesses:      s.Witnesses,
+		ClusterVersion: s.ClusterVersion,
 	}}}
 }
 
@@ -106,6 +107,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.updateFences(command.UpdateFences)
 	case *pb.MetaCommand_DeclareNodeLost:
 		return d.declareNodeLost(command.DeclareNodeLost)
+	case *pb.MetaCommand_RaiseClusterVersion:
+		d.raiseClusterVersion(command.RaiseClusterVersion)
 	case *pb.MetaCommand_Barrier:
 	case *pb.MetaCommand_SetWitnesses:
 		d.Witnesses = command.SetWitnesses

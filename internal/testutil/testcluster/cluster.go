@@ -39,6 +39,7 @@ const (
 type Config struct {
 	MetaCount, StoreCount int
 	Settings              *pb.ClusterSettings
+	IsUnfinalized         bool // The cluster starts at the previous release's cluster version, until FinalizeUpgrade.
 	Seed                  uint64
 	SyncDelay             time.Duration // Mean duration of a log sync.
 	LogLevel              slog.Level
@@ -142,7 +143,8 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	pool := transport.NewPool(transport.PoolConfig{Network: c.GetHostNetwork(AdminHost)})
 	defer pool.Close()
 	return retry.WaitUntil(ctx, func() error {
-		request, peer := &pb.InitRequest{Settings: c.config.Settings}, pool.GetPeer(c.Endpoints[0], transport.LaneRequest)
+		request := &pb.InitRequest{Settings: c.config.Settings, MaxClusterVersion: c.getInitialVersion()}
+		peer := pool.GetPeer(c.Endpoints[0], transport.LaneRequest)
 		err := peer.Call(ctx, transport.MethodInit, request, &pb.GetClusterResponse{}, 0)
 		if err == nil || kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {
 			c.Admin, err = connection.Open(ctx, c.GetHostNetwork(AdminHost), nil, c.Endpoints)

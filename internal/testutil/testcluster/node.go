@@ -46,10 +46,11 @@ type Node struct {
 	Name    string // Also the simulated host.
 	Address string
 
-	cluster     *Cluster
-	port        *reservedPort // Nil on a simulated network.
-	faults      diskFaults
-	clockOffset atomic.Int64
+	cluster      *Cluster
+	port         *reservedPort // Nil on a simulated network.
+	faults       diskFaults
+	clockOffset  atomic.Int64
+	hasOldBinary atomic.Bool
 
 	mutex      sync.Mutex
 	disk       *vfs.MemFS
@@ -109,13 +110,14 @@ func (n *Node) attachProcess(p *process) (config node.Config, isAttached bool) {
 	n.process, n.exitErr, p.mount = p, nil, newMount(n.disk, &n.faults)
 	p.mount.cutPower = func(keptPercent int) { n.crashProcess(p, simnet.CrashSilently, keptPercent) }
 	config = node.Config{
-		FS:               p.mount,
-		GetWallTime:      func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
-		DataDirectory:    dataDirectory,
-		ListenAddress:    n.Address,
-		AdvertiseAddress: n.Address,
-		JoinAddresses:    c.Endpoints,
-		MemoryLimit:      memoryLimit,
+		FS:                p.mount,
+		GetWallTime:       func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
+		DataDirectory:     dataDirectory,
+		ListenAddress:     n.Address,
+		AdvertiseAddress:  n.Address,
+		JoinAddresses:     c.Endpoints,
+		MemoryLimit:       memoryLimit,
+		MaxClusterVersion: n.getMaxClusterVersion(),
 		Logger: slog.New(slog.NewTextHandler(processLog{&c.logs, p.mount}, &slog.HandlerOptions{Level: c.config.LogLevel})).
 			With("host", n.Name),
 	}

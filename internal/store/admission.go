@@ -15,12 +15,14 @@ import (
 type admissionState struct {
 	scans            scanLimiter
 	lockReservations lockReservationQueue
+	writePauses      writePauseTable
 }
 
 // startAdmission registers the methods that start a read or a transaction, which an overloaded store refuses. It
 // never refuses the prewrite of a transaction that has read, or of a batch.
 func (s *store) startAdmission() {
 	transport.HandleFunc(s.listener, transport.MethodReserveLockMemory, s.serveReserveLockMemory)
+	transport.HandleFunc(s.listener, transport.MethodPauseWrites, s.servePauseWrites)
 	transport.Handle(s.listener, transport.MethodGet, transport.Handler[pb.GetRequest, pb.GetResponse]{
 		ServeWithMemory: s.serveGet, ResetRequest: resetGetRequest,
 		ServeInline: func(request *pb.GetRequest, responder transport.Responder) bool {

@@ -42,6 +42,7 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 	}
 	s.budget.requestSize.Add(int64(len(request.Rows)))
 	defer s.budget.requestSize.Add(-int64(len(request.Rows)))
+	s.writePauses.delayLoad(summary.FirstKey, summary.LastKey)
 	load := rowLoad{request: request, rows: request.Rows, lastKey: summary.LastKey}
 	for len(load.rows) > 0 {
 		if _, err := s.fetchTimestamp(); err != nil { // Without the oracle, a suspension would only block reads.

@@ -27,6 +27,7 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 	s.budget.requestSize.Add(int64(size))
 	defer s.budget.requestSize.Add(-int64(size))
 	defer s.releaseReservations(keys, request.ReservationOwner)
+	s.writePauses.delayPrewrite(request)
 	var deadline time.Time
 	for {
 		var lock *mvcc.Lock

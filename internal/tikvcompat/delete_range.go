@@ -21,10 +21,20 @@ import (
 
 // A DeleteRange request has no timestamp, and may run after its caller has given up. The version of its region epoch is
 // a timestamp that precedes the request, so it deletes only the rows that were written up to that one (invariant 5).
+//
+// The epoch may also come from the client's cache, so a row between it and the arrival of the request may precede the call.
+// Such a row can be neither deleted nor kept. The request is then refused, and a caller that still waits sends a new epoch.
 
 const (
 	deleteKeyCount    = 1024 // Keys that one transaction of a DeleteRange deletes.
 	deletionTurnCount = 1024
+
+	// From this many successive refusals on, writes to the span are paused until the retry arrives.
+	minPausingRefusalCount = 2
+	// A further request that meets a newer row fails, because client-go would retry without a limit.
+	maxSuccessiveRefusalCount = 12
+	// The time for which the commits in flight may finish after a pause has started. It doubles with each refusal.
+	minDrainDelay, maxDrainDelay = 20 * time.Millisecond, coordinator.MaxWritePause / 2
 )
 
 var errStaleEpoch = errors.New("the span has a row that is newer than region_epoch.version: reload the region")
@@ -47,9 +57,7 @@ func (s *storeService) deleteRange(
 	return &kvrpcpb.DeleteRangeResponse{RegionError: regionError, Error: keyError.GetAbort()}
 }
 
-// deleteSpan returns errStaleEpoch if it would keep a row that may precede the call, because the epoch may come from
-// the client's cache. Only a caller that is still waiting retries. If steady writes cause maxSuccessiveRefusalCount
-// refusals, the next epoch is assumed to be from within the call.
+// deleteSpan returns nil only if no row remains that was written before the request arrived.
 func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRangeRequest) error {
 	arrivalTS, err := s.fetchTimestamp(ctx, s.RequestTimeout)
 	if err != nil {
@@ -67,12 +75,40 @@ func (s *storeService) deleteSpan(ctx context.Context, request *kvrpcpb.DeleteRa
 	case deletion.boundTS == 0: // arrivalTS is no bound, because it may follow the end of the call.
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "region_epoch.version is 0: expected the epoch from a region look-up")
 	}
-	refusalCount := s.epochRefusals.takeRefusal(request, deletion.boundTS)
-	deletion.isBoundWithinCall = refusalCount >= maxSuccessiveRefusalCount
-	if err = deletion.deleteRows(ctx); errors.Is(err, errStaleEpoch) {
-		s.epochRefusals.addRefusal(request, arrivalTS, refusalCount+1)
+	previous := s.epochRefusals.takeRefusal(request, deletion.boundTS)
+	if previous.resumeWrites != nil { // A row that follows arrivalTS causes no refusal.
+		previous.resumeWrites()
 	}
-	return err
+	if err := deletion.deleteRows(ctx); !errors.Is(err, errStaleEpoch) {
+		return err
+	}
+	return s.refuseDeletion(ctx, request, epochRefusal{arrivalTS: arrivalTS, count: previous.count + 1})
+}
+
+// refuseDeletion records refusal and returns errStaleEpoch, or another error if the caller must stop retrying.
+func (s *storeService) refuseDeletion(ctx context.Context, request *kvrpcpb.DeleteRangeRequest, refusal epochRefusal) error {
+	canPause := s.Cluster.Coordinator.CanPauseWrites()
+	if refusal.count > maxSuccessiveRefusalCount {
+		remedy := "stop the writes to the span"
+		if !canPause {
+			remedy += " or run `perkv upgrade finalize`"
+		}
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "rows remain in the span, because some were written between the region "+
+			"look-up and the request in %d successive attempts: %s, and call DeleteRange again", refusal.count, remedy)
+	}
+	if canPause && refusal.count >= minPausingRefusalCount {
+		ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
+		defer cancel()
+		resumeWrites, err := s.Cluster.Coordinator.PauseWrites(ctx, refusal.arrivalTS,
+			&pb.KeySpan{StartKey: request.StartKey, EndKey: request.EndKey})
+		if err != nil {
+			return err
+		}
+		refusal.resumeWrites = resumeWrites
+		time.Sleep(min(minDrainDelay<<(refusal.count-minPausingRefusalCount), maxDrainDelay))
+	}
+	s.epochRefusals.addRefusal(request, refusal)
+	return errStaleEpoch
 }
 
 // deletionTurn serializes the transactions of the attempts on one span. Abandoned attempts keep running, and would
@@ -87,13 +123,13 @@ func (t *deletionTurn) acquireSlot(ctx context.Context) error {
 	return t.slot.Acquire(ctx, 1)
 }
 
-// spanDeletion deletes the rows of [startKey, endKey) whose newest version is at or below boundTS.
+// spanDeletion deletes the rows of [startKey, endKey) whose newest version is at or below boundTS. A row in
+// (boundTS, arrivalTS] ends it with errStaleEpoch. A caller that has a timestamp from within its call sets both to that.
 type spanDeletion struct {
 	*Config
-	startKey, endKey  []byte
-	boundTS           kv.Timestamp
-	arrivalTS         kv.Timestamp // Every row that precedes the call is at or below it.
-	isBoundWithinCall bool         // Otherwise a row in (boundTS, arrivalTS] ends the deletion with errStaleEpoch.
+	startKey, endKey []byte
+	boundTS          kv.Timestamp
+	arrivalTS        kv.Timestamp // Every row that precedes the call is at or below it.
 
 	turn           *deletionTurn
 	keyLimit       int    // Of the next transaction. It shrinks while keys are overwritten.
@@ -145,7 +181,7 @@ func (d *spanDeletion) deleteFirstKeys(ctx context.Context) (isFinished bool, er
 	}
 	d.startKey, isFinished = keys[0], len(keys) < d.keyLimit
 	// If the newer version is a delete, as that of a concurrent attempt, the key is no longer listed.
-	if _, isFound := slices.BinarySearchFunc(keys, d.overwrittenKey, bytes.Compare); isFound && !d.isBoundWithinCall {
+	if _, isFound := slices.BinarySearchFunc(keys, d.overwrittenKey, bytes.Compare); isFound {
 		return false, errStaleEpoch
 	}
 	if err := d.deleteKeys(ctx, startTS, keys); err != nil {
@@ -160,9 +196,6 @@ func (d *spanDeletion) listKeys(ctx context.Context, readTS kv.Timestamp) (keys 
 	scan := coordinator.Scan{
 		ReadTS: readTS, StartKey: d.startKey, EndKey: d.endKey, Limit: d.keyLimit, IsKeyOnly: true,
 		PageTimeout: d.RequestTimeout, MaxCommitTS: d.arrivalTS,
-	}
-	if d.isBoundWithinCall {
-		scan.MaxCommitTS = d.boundTS
 	}
 	for page, err := range d.Cluster.Coordinator.ScanPages(ctx, scan) {
 		if err != nil {
@@ -192,11 +225,8 @@ func (d *spanDeletion) deleteKeys(ctx context.Context, startTS kv.Timestamp, key
 			}
 		}
 	}
-	switch {
-	case len(transaction.Mutations) < len(keys) && !d.isBoundWithinCall:
+	if len(transaction.Mutations) < len(keys) {
 		return errStaleEpoch
-	case len(transaction.Mutations) == 0:
-		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.RequestTimeout)
 	defer cancel()

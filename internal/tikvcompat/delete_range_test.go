@@ -40,8 +40,9 @@ func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
 			}
 			return result.CommitTS
 		}
+		boundTS := uint64(writeRows(1))
 		deletion := spanDeletion{
-			Config: &service.Config, boundTS: uint64(writeRows(1)), isBoundWithinCall: true, keyLimit: deleteKeyCount,
+			Config: &service.Config, boundTS: boundTS, arrivalTS: boundTS, keyLimit: deleteKeyCount,
 			turn: &deletionTurn{},
 		}
 		writeRows(2)

@@ -12,21 +12,21 @@ import (
 )
 
 const (
-	maxEpochRefusalCount      = 4096
-	epochRefusalTTL           = 10 * time.Second // A client retries within two round trips.
-	maxSuccessiveRefusalCount = 8
+	maxEpochRefusalCount = 4096
+	epochRefusalTTL      = 10 * time.Second // A client retries within two round trips.
 )
 
 // epochRefusal is a DeleteRange request that was answered with EpochNotMatch.
 type epochRefusal struct {
-	spanHash   uint64
-	arrivalTS  kv.Timestamp
-	expiryTime time.Time
-	count      int // Of successive refusals of the span, including this one.
+	spanHash     uint64
+	arrivalTS    kv.Timestamp
+	expiryTime   time.Time
+	count        int    // Of successive refusals of the span, including this one.
+	resumeWrites func() // Nil unless the refusal has paused the writes to the span.
 }
 
 // epochRefusalTable recognizes the retry of a refused DeleteRange, so that a span with steady writes is not refused
-// forever. A lost entry costs further retries.
+// forever. A lost entry, or one that another call takes, affects only progress.
 type epochRefusalTable struct {
 	seed     maphash.Seed
 	mutex    sync.Mutex
@@ -37,15 +37,16 @@ func (t *epochRefusalTable) hashSpan(request *kvrpcpb.DeleteRangeRequest) uint64
 	return maphash.Comparable(t.seed, [2]string{string(request.StartKey), string(request.EndKey)})
 }
 
-func (t *epochRefusalTable) addRefusal(request *kvrpcpb.DeleteRangeRequest, arrivalTS kv.Timestamp, count int) {
+func (t *epochRefusalTable) addRefusal(request *kvrpcpb.DeleteRangeRequest, refusal epochRefusal) {
+	refusal.spanHash, refusal.expiryTime = t.hashSpan(request), time.Now().Add(epochRefusalTTL)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.refusals = append(t.refusals, epochRefusal{t.hashSpan(request), arrivalTS, time.Now().Add(epochRefusalTTL), count})
+	t.refusals = append(t.refusals, refusal)
 	t.refusals = t.refusals[max(len(t.refusals)-maxEpochRefusalCount, 0):]
 }
 
-// takeRefusal removes a recent refusal of the span of request that precedes epochTS, and returns its count or 0.
-func (t *epochRefusalTable) takeRefusal(request *kvrpcpb.DeleteRangeRequest, epochTS kv.Timestamp) (count int) {
+// takeRefusal removes a recent refusal of the span of request that precedes epochTS, and returns it or a zero value.
+func (t *epochRefusalTable) takeRefusal(request *kvrpcpb.DeleteRangeRequest, epochTS kv.Timestamp) (taken epochRefusal) {
 	spanHash := t.hashSpan(request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -53,8 +54,8 @@ func (t *epochRefusalTable) takeRefusal(request *kvrpcpb.DeleteRangeRequest, epo
 		return refusal.spanHash == spanHash && refusal.arrivalTS <= epochTS && time.Now().Before(refusal.expiryTime)
 	})
 	if index >= 0 {
-		count = t.refusals[index].count
+		taken = t.refusals[index]
 		t.refusals = slices.Delete(t.refusals, index, index+1)
 	}
-	return count
+	return taken
 }

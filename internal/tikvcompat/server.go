@@ -10,6 +10,7 @@
 //  3. No response names a lock. Stores resolve locks from their primaries, and never on the word of a TiKV client.
 //  4. The front end reaches the cluster with its own certificate, so it checks the caller's role itself.
 //  5. A request that its client has abandoned changes no row that was written afterwards.
+//  6. A DeleteRange succeeds only if no row remains that was written before its request arrived.
 package tikvcompat
 
 import (

@@ -31,7 +31,7 @@ func getRequiredRole(method Method) security.Role {
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
-		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory:
+		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory, MethodPauseWrites:
 		return security.RoleClient
 	case MethodFinalizeUpgrade,
 		MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
@@ -47,7 +47,7 @@ func getRequiredRole(method Method) security.Role {
 func isPriorityMethod(method Method) bool {
 	switch method {
 	case MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive, MethodResolveBatch,
-		MethodYieldClaim, MethodUpdatePriority,
+		MethodYieldClaim, MethodUpdatePriority, MethodPauseWrites,
 		MethodReleaseKeys, MethodStoreHeartbeat, MethodGetTimestamps, MethodUpdateFences, MethodGetMetaPositions:
 		return true
 	default:

@@ -22,6 +22,7 @@ const (
 	MethodRaiseSafePoint Method = 15 // RaiseSafePointRequest, RaiseSafePointResponse.
 	MethodLoadRows       Method = 20 // LoadRowsRequest, Empty.
 
+	MethodPauseWrites       Method = 24 // PauseWritesRequest, Empty.
 	MethodReserveLockMemory Method = 27 // ReserveLockMemoryRequest, Empty.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.

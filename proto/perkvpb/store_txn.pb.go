@@ -696,6 +696,59 @@ func (x *ReserveLockMemoryRequest) GetSize() uint32 {
 	return 0
 }
 
+// PauseWritesRequest makes one store delay the prewrites and loads of new rows in span, for at most 1 s.
+type PauseWritesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PauseId       uint64                 `protobuf:"varint,1,opt,name=pause_id,json=pauseId,proto3" json:"pause_id,omitempty"`
+	Span          *KeySpan               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"` // If it is absent, the pause with pause_id ends.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseWritesRequest) Reset() {
+	*x = PauseWritesRequest{}
+	mi := &file_perkvpb_store_txn_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseWritesRequest) ProtoMessage() {}
+
+func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_store_txn_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseWritesRequest.ProtoReflect.Descriptor instead.
+func (*PauseWritesRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PauseWritesRequest) GetPauseId() uint64 {
+	if x != nil {
+		return x.PauseId
+	}
+	return 0
+}
+
+func (x *PauseWritesRequest) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
 type PrewriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Not 0 if the transaction has already committed.
@@ -705,7 +758,7 @@ type PrewriteResponse struct {
 
 func (x *PrewriteResponse) Reset() {
 	*x = PrewriteResponse{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[7]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +770,7 @@ func (x *PrewriteResponse) String() string {
 func (*PrewriteResponse) ProtoMessage() {}
 
 func (x *PrewriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[7]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +783,7 @@ func (x *PrewriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteResponse.ProtoReflect.Descriptor instead.
 func (*PrewriteResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrewriteResponse) GetCommitTs() uint64 {
@@ -758,7 +811,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[8]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +823,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[8]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +836,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitRequest) GetStartTs() uint64 {
@@ -825,7 +878,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[9]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +890,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[9]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +903,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitResponse) GetCommitTs() uint64 {
@@ -888,7 +941,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[10]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +953,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[10]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +966,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RollbackRequest) GetStartTs() uint64 {
@@ -949,7 +1002,7 @@ type LockResolution struct {
 
 func (x *LockResolution) Reset() {
 	*x = LockResolution{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[11]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1014,7 @@ func (x *LockResolution) String() string {
 func (*LockResolution) ProtoMessage() {}
 
 func (x *LockResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[11]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1027,7 @@ func (x *LockResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResolution.ProtoReflect.Descriptor instead.
 func (*LockResolution) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockResolution) GetStartTs() uint64 {
@@ -1007,7 +1060,7 @@ type ResolveLocksRequest struct {
 
 func (x *ResolveLocksRequest) Reset() {
 	*x = ResolveLocksRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[12]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1072,7 @@ func (x *ResolveLocksRequest) String() string {
 func (*ResolveLocksRequest) ProtoMessage() {}
 
 func (x *ResolveLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[12]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1085,7 @@ func (x *ResolveLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocksRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocksRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveLocksRequest) GetResolutions() []*LockResolution {
@@ -1059,7 +1112,7 @@ type CheckStatusRequest struct {
 
 func (x *CheckStatusRequest) Reset() {
 	*x = CheckStatusRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[13]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1124,7 @@ func (x *CheckStatusRequest) String() string {
 func (*CheckStatusRequest) ProtoMessage() {}
 
 func (x *CheckStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[13]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1137,7 @@ func (x *CheckStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStatusRequest.ProtoReflect.Descriptor instead.
 func (*CheckStatusRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckStatusRequest) GetPrimaryKey() []byte {
@@ -1152,7 +1205,7 @@ type CheckStatusResponse struct {
 
 func (x *CheckStatusResponse) Reset() {
 	*x = CheckStatusResponse{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[14]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1217,7 @@ func (x *CheckStatusResponse) String() string {
 func (*CheckStatusResponse) ProtoMessage() {}
 
 func (x *CheckStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[14]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1230,7 @@ func (x *CheckStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStatusResponse.ProtoReflect.Descriptor instead.
 func (*CheckStatusResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckStatusResponse) GetState() TransactionState {
@@ -1234,7 +1287,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[15]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1299,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[15]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1312,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeepAliveRequest) GetPrimaryKey() []byte {
@@ -1294,7 +1347,7 @@ type ResolveBatchRequest struct {
 
 func (x *ResolveBatchRequest) Reset() {
 	*x = ResolveBatchRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[16]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1359,7 @@ func (x *ResolveBatchRequest) String() string {
 func (*ResolveBatchRequest) ProtoMessage() {}
 
 func (x *ResolveBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[16]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1372,7 @@ func (x *ResolveBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBatchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBatchRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveBatchRequest) GetAnchorKey() []byte {
@@ -1346,7 +1399,7 @@ type ResolveBatchResponse struct {
 
 func (x *ResolveBatchResponse) Reset() {
 	*x = ResolveBatchResponse{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[17]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1411,7 @@ func (x *ResolveBatchResponse) String() string {
 func (*ResolveBatchResponse) ProtoMessage() {}
 
 func (x *ResolveBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[17]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1424,7 @@ func (x *ResolveBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBatchResponse.ProtoReflect.Descriptor instead.
 func (*ResolveBatchResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResolveBatchResponse) GetCommitTs() uint64 {
@@ -1401,7 +1454,7 @@ type LoadRowsRequest struct {
 
 func (x *LoadRowsRequest) Reset() {
 	*x = LoadRowsRequest{}
-	mi := &file_perkvpb_store_txn_proto_msgTypes[18]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1466,7 @@ func (x *LoadRowsRequest) String() string {
 func (*LoadRowsRequest) ProtoMessage() {}
 
 func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_store_txn_proto_msgTypes[18]
+	mi := &file_perkvpb_store_txn_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1479,7 @@ func (x *LoadRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRowsRequest.ProtoReflect.Descriptor instead.
 func (*LoadRowsRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_store_txn_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LoadRowsRequest) GetReadTs() uint64 {
@@ -1454,7 +1507,7 @@ var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\"}\n" +
+	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"}\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
@@ -1506,7 +1559,10 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x18ReserveLockMemoryRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"/\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"[\n" +
+	"\x12PauseWritesRequest\x12\x19\n" +
+	"\bpause_id\x18\x01 \x01(\x04R\apauseId\x12*\n" +
+	"\x04span\x18\x02 \x01(\v2\x16.perkv.cluster.KeySpanR\x04span\"/\n" +
 	"\x10PrewriteResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"|\n" +
 	"\rCommitRequest\x12\x19\n" +
@@ -1589,7 +1645,7 @@ func file_perkvpb_store_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_store_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_store_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_perkvpb_store_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_perkvpb_store_txn_proto_goTypes = []any{
 	(MutationKind)(0),                // 0: perkv.cluster.MutationKind
 	(TransactionState)(0),            // 1: perkv.cluster.TransactionState
@@ -1600,30 +1656,33 @@ var file_perkvpb_store_txn_proto_goTypes = []any{
 	(*Mutation)(nil),                 // 6: perkv.cluster.Mutation
 	(*PrewriteRequest)(nil),          // 7: perkv.cluster.PrewriteRequest
 	(*ReserveLockMemoryRequest)(nil), // 8: perkv.cluster.ReserveLockMemoryRequest
-	(*PrewriteResponse)(nil),         // 9: perkv.cluster.PrewriteResponse
-	(*CommitRequest)(nil),            // 10: perkv.cluster.CommitRequest
-	(*CommitResponse)(nil),           // 11: perkv.cluster.CommitResponse
-	(*RollbackRequest)(nil),          // 12: perkv.cluster.RollbackRequest
-	(*LockResolution)(nil),           // 13: perkv.cluster.LockResolution
-	(*ResolveLocksRequest)(nil),      // 14: perkv.cluster.ResolveLocksRequest
-	(*CheckStatusRequest)(nil),       // 15: perkv.cluster.CheckStatusRequest
-	(*CheckStatusResponse)(nil),      // 16: perkv.cluster.CheckStatusResponse
-	(*KeepAliveRequest)(nil),         // 17: perkv.cluster.KeepAliveRequest
-	(*ResolveBatchRequest)(nil),      // 18: perkv.cluster.ResolveBatchRequest
-	(*ResolveBatchResponse)(nil),     // 19: perkv.cluster.ResolveBatchResponse
-	(*LoadRowsRequest)(nil),          // 20: perkv.cluster.LoadRowsRequest
+	(*PauseWritesRequest)(nil),       // 9: perkv.cluster.PauseWritesRequest
+	(*PrewriteResponse)(nil),         // 10: perkv.cluster.PrewriteResponse
+	(*CommitRequest)(nil),            // 11: perkv.cluster.CommitRequest
+	(*CommitResponse)(nil),           // 12: perkv.cluster.CommitResponse
+	(*RollbackRequest)(nil),          // 13: perkv.cluster.RollbackRequest
+	(*LockResolution)(nil),           // 14: perkv.cluster.LockResolution
+	(*ResolveLocksRequest)(nil),      // 15: perkv.cluster.ResolveLocksRequest
+	(*CheckStatusRequest)(nil),       // 16: perkv.cluster.CheckStatusRequest
+	(*CheckStatusResponse)(nil),      // 17: perkv.cluster.CheckStatusResponse
+	(*KeepAliveRequest)(nil),         // 18: perkv.cluster.KeepAliveRequest
+	(*ResolveBatchRequest)(nil),      // 19: perkv.cluster.ResolveBatchRequest
+	(*ResolveBatchResponse)(nil),     // 20: perkv.cluster.ResolveBatchResponse
+	(*LoadRowsRequest)(nil),          // 21: perkv.cluster.LoadRowsRequest
+	(*KeySpan)(nil),                  // 22: perkv.cluster.KeySpan
 }
 var file_perkvpb_store_txn_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
 	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
-	13, // 2: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
-	1,  // 3: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
-	1,  // 4: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	22, // 2: perkv.cluster.PauseWritesRequest.span:type_name -> perkv.cluster.KeySpan
+	14, // 3: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
+	1,  // 4: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
+	1,  // 5: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_store_txn_proto_init() }
@@ -1631,14 +1690,15 @@ func file_perkvpb_store_txn_proto_init() {
 	if File_perkvpb_store_txn_proto != nil {
 		return
 	}
-	file_perkvpb_store_txn_proto_msgTypes[14].OneofWrappers = []any{}
+	file_perkvpb_common_proto_init()
+	file_perkvpb_store_txn_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_store_txn_proto_rawDesc), len(file_perkvpb_store_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,8 @@ const (
 	holdTTLFactor          = 6 // TTL of the client's hold, in intervals.
 	minimumHoldTTL         = 5 * time.Second
 	holdReleaseTimeout     = time.Second
+	// retentionPollInterval bounds the delay before the holder adapts to a changed GC retention.
+	retentionPollInterval = time.Second
 )
 
 // CreateHold keeps ts readable for ttl, even if this process exits. Calling it again with the same name replaces the
@@ -110,11 +112,10 @@ type holderShard struct {
 // snapshotHolder holds back GC for the open snapshots and transactions of a client, through one hold. Opening and
 // closing touch one shard, read no clock and send nothing: only an entry that outlives an interval causes a request.
 type snapshotHolder struct {
-	meta     *metaclient.Client
-	id       holdID
-	interval time.Duration
-	shards   [holderShardCount]holderShard
-	tokens   tokenHolds
+	meta   *metaclient.Client
+	id     holdID
+	shards [holderShardCount]holderShard
+	tokens tokenHolds
 
 	// updateSlot serializes the requests about the hold, and guards the fields below it.
 	updateSlot chan struct{}
@@ -129,11 +130,8 @@ type snapshotHolder struct {
 func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
 	ownerSecret := cryptorand.Text()
 	h := &snapshotHolder{
-		meta: meta, id: holdID{transport.GetClientHoldName(ownerSecret), ownerSecret}, interval: maximumHoldInterval,
+		meta: meta, id: holdID{transport.GetClientHoldName(ownerSecret), ownerSecret},
 		updateSlot: make(chan struct{}, 1),
-	}
-	if retention := h.getRetention(); retention > 0 {
-		h.interval = min(max(retention/holdChecksPerRetention, minimumHoldInterval), maximumHoldInterval)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	h.cancel = cancel
@@ -154,6 +152,14 @@ func (h *snapshotHolder) addEntry(entry *holdEntry, ts kv.Timestamp) {
 
 func (h *snapshotHolder) getRetention() time.Duration {
 	return time.Duration(h.meta.GetCluster().GetSettings().GetGcRetentionMs()) * time.Millisecond
+}
+
+// getInterval returns the time between two updates of the hold under the current GC retention.
+func (h *snapshotHolder) getInterval() time.Duration {
+	if retention := h.getRetention(); retention > 0 {
+		return min(max(retention/holdChecksPerRetention, minimumHoldInterval), maximumHoldInterval)
+	}
+	return maximumHoldInterval
 }
 
 // releaseHold ends the entry. Further calls have no effect.
@@ -221,19 +227,25 @@ func (h *snapshotHolder) addPastEntry(ctx context.Context, entry *holdEntry, ts 
 	return err
 }
 
+// runUpdateLoop updates the hold after each interval. It does so at once if the interval changes, because the open entries
+// may exceed a lower retention, and the TTL of the hold may not cover a longer interval.
 func (h *snapshotHolder) runUpdateLoop(ctx context.Context) {
-	ticker := time.NewTicker(h.interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+	interval := h.getInterval()
+	dueTime := time.Now().Add(interval)
+	for retry.Sleep(ctx, min(time.Until(dueTime), retentionPollInterval)) == nil {
+		previousInterval := interval
+		if interval = h.getInterval(); interval == previousInterval && time.Now().Before(dueTime) {
+			continue
 		}
+		if interval < previousInterval {
+			h.ageEntries()
+		}
+		dueTime = time.Now().Add(interval)
 		h.tokens.releaseExpiredHolds()
-		// After a failure, the next iteration tries again. The timeout lets addPastEntry take its turn.
-		updateContext, cancel := context.WithTimeout(ctx, minimumHoldTTL)
-		_ = h.updateHold(updateContext, nil)
+		updateContext, cancel := context.WithTimeout(ctx, minimumHoldTTL) // The timeout lets addPastEntry take its turn.
+		if h.updateHold(updateContext, nil) != nil {
+			dueTime = time.Now().Add(min(interval, retentionPollInterval))
+		}
 		cancel()
 		h.ageEntries()
 	}
@@ -272,7 +284,7 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		if !isNeeded {
 			return h.removeHold(ctx)
 		}
-		ttl, sendTime := max(holdTTLFactor*h.interval, minimumHoldTTL), time.Now()
+		ttl, sendTime := max(holdTTLFactor*h.getInterval(), minimumHoldTTL), time.Now()
 		h.mayExist, h.validUntil = true, time.Time{}
 		err := setHold(ctx, h.meta, h.id, oldestTS, ttl)
 		if err == nil {

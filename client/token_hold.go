@@ -31,7 +31,7 @@ func (h *snapshotHolder) holdToken(ts kv.Timestamp) {
 	defer h.tokens.mutex.Unlock()
 	holds, expiryTime := h.tokens.holds, time.Now().Add(h.getRetention())
 	if len(holds) == 0 || holds[len(holds)-1].expiryTime.Before(expiryTime) {
-		holds = append(holds, tokenHold{expiryTime: expiryTime.Add(h.interval)})
+		holds = append(holds, tokenHold{expiryTime: expiryTime.Add(h.getInterval())})
 	}
 	h.tokens.holds = holds
 	last := &holds[len(holds)-1]

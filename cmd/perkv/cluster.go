@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/perkv/perkv/internal/localcluster"
 )
 
@@ -58,20 +60,24 @@ func (c *clusterStartCommand) startCluster(ctx context.Context) (*localcluster.C
 	})
 }
 
-func (c *clusterStartCommand) Run(ctx context.Context) error {
+func (c *clusterStartCommand) Run(ctx context.Context, command *kong.Context) error {
 	if c.Gateway {
 		c.serviceRoles = append(c.serviceRoles, localcluster.RoleGateway)
 	}
 	if c.TiKV {
 		c.serviceRoles = append(c.serviceRoles, localcluster.RoleTiKV)
 	}
-	if existing, err := localcluster.Load(c.Directory); err == nil {
-		if c.CertsDirectory != "" && existing.CertsDirectory == "" {
-			return fmt.Errorf("the cluster in %s was created without TLS: omit --certs-directory", c.Directory)
+	existing, loadErr := localcluster.Load(c.Directory)
+	if loadErr == nil {
+		if err := c.adoptRecordedFlags(existing, listGivenFlags(command)); err != nil {
+			return err
 		}
 		fmt.Fprintf(os.Stderr, "%s holds a cluster: its recorded nodes and settings apply.\n", c.Directory)
 	}
 	cluster, startedNodes, err := c.startCluster(ctx)
+	if err == nil && loadErr == nil {
+		err = c.checkSettingFlags(ctx, cluster)
+	}
 	if err != nil {
 		return err
 	}

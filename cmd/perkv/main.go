@@ -37,7 +37,8 @@ type commandLine struct {
 
 	Status   statusCommand   `cmd:"" group:"Administration" help:"Show nodes, ranges, locks and the safe point."`
 	Range    rangeCommand    `cmd:"" group:"Administration" help:"List, split, move and check ranges."`
-	Node     nodeCommand     `cmd:"" group:"Administration" help:"Remove nodes."`
+	Node     nodeCommand     `cmd:"" group:"Administration" help:"Remove nodes, and prepare them for maintenance."`
+	Settings settingsCommand `cmd:"" group:"Administration" help:"Show and change the settings of a running cluster."`
 	Upgrade  upgradeCommand  `cmd:"" group:"Administration" help:"Show the nodes' versions, and finalize a rolling upgrade."`
 	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
 	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy one snapshot of the cluster to a directory."`

@@ -10,6 +10,7 @@ import (
 
 type nodeCommand struct {
 	Remove      nodeRemoveCommand      `cmd:"" help:"Drain and remove a store, or remove a meta member."`
+	Maintain    nodeMaintainCommand    `cmd:"" help:"Move the leaders off a node, and delay the repair of its replicas."`
 	DeclareLost nodeDeclareLostCommand `cmd:"" help:"Let restarted nodes vote without a node whose disk is lost."`
 }
 

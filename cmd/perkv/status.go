@@ -38,6 +38,7 @@ func printStatus(writer io.Writer, status *admin.Status) {
 		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),
 		formatMilliseconds(settings.GCRetentionMS), formatMilliseconds(settings.OutcomeRetentionMS),
 		formatMilliseconds(settings.StoreRepairDelayMS))
+	printSettingsProgress(writer, status)
 	printClusterVersion(writer, status.Upgrade)
 
 	fmt.Fprintln(writer, "\nMETA\tADDRESS\tHTTP\tSTATE\tVERSION")
@@ -70,6 +71,9 @@ func printStatus(writer io.Writer, status *admin.Status) {
 }
 
 func formatState(node admin.Node) string {
+	if node.MaintenanceTTLMS > 0 {
+		return fmt.Sprintf("%s,maintenance(%s)", node.State, formatMilliseconds((node.MaintenanceTTLMS+999)/1000*1000))
+	}
 	if node.State == admin.StateDraining && !node.IsLive {
 		return admin.StateDraining + "," + admin.StateDown
 	}

@@ -25,6 +25,9 @@ type Status struct {
 	OracleLeaderAddress       string       `json:"oracle_leader_address"`
 	RangeCount                uint32       `json:"range_count"`
 	UnderReplicatedRangeCount uint32       `json:"under_replicated_range_count"`
+	GrowingRangeCount         uint32       `json:"growing_range_count"`   // They have fewer voters than the replica count.
+	ShrinkingRangeCount       uint32       `json:"shrinking_range_count"` // They have more.
+	EffectiveGCRetentionMS    uint64       `json:"effective_gc_retention_ms"`
 	UnavailableRangeCount     uint32       `json:"unavailable_range_count"`
 	IsDirectoryComplete       bool         `json:"is_directory_complete"`
 	LockCount                 uint64       `json:"lock_count"`
@@ -41,15 +44,6 @@ type Status struct {
 	Problems                  []string     `json:"problems"`
 }
 
-// Settings are the settings that a cluster was created with.
-type Settings struct {
-	ReplicaCount       uint32 `json:"replica_count"`
-	RangeSizeBytes     uint64 `json:"range_size_bytes"`
-	GCRetentionMS      uint64 `json:"gc_retention_ms"`
-	OutcomeRetentionMS uint64 `json:"outcome_retention_ms"`
-	StoreRepairDelayMS uint64 `json:"store_repair_delay_ms"`
-}
-
 // Node is a store or a meta member. The statistics of a meta member are zero.
 type Node struct {
 	NodeID           kv.NodeID `json:"node_id"`
@@ -57,7 +51,8 @@ type Node struct {
 	HTTPAddress      string    `json:"http_address"`
 	Zone             string    `json:"zone"`
 	State            string    `json:"state"`
-	IsLive           bool      `json:"is_live"` // The node runs and is reachable, also while it is draining.
+	IsLive           bool      `json:"is_live"`            // The node runs and is reachable, also while it is draining.
+	MaintenanceTTLMS uint64    `json:"maintenance_ttl_ms"` // The remaining time of its maintenance, or 0.
 	LeaderCount      uint32    `json:"leader_count"`
 	ReplicaCount     uint32    `json:"replica_count"`
 	LockCount        uint64    `json:"lock_count"`
@@ -103,19 +98,16 @@ func (s *Session) fetchStatus(ctx context.Context) (*pb.GetStatusResponse, error
 
 // ConvertStatus returns the public form of response.
 func ConvertStatus(response *pb.GetStatusResponse) *Status {
-	settings := response.Settings
 	return &Status{
 		ClusterID: FormatClusterID(response.ClusterId), OracleLeaderAddress: response.OracleLeaderAddress,
 		RangeCount: response.RangeCount, UnderReplicatedRangeCount: response.UnderReplicatedRangeCount,
 		UnavailableRangeCount: response.UnavailableRangeCount, IsDirectoryComplete: response.IsDirectoryComplete,
 		LockCount: response.LockCount, ReadSafePoint: response.ReadSafePoint, GCSafePoint: response.GcSafePoint,
 		CreationTS: response.CreationTs, Upgrade: convertUpgrade(response),
-		Settings: Settings{
-			ReplicaCount: settings.GetReplicaCount(), RangeSizeBytes: settings.GetRangeSizeBytes(),
-			GCRetentionMS: settings.GetGcRetentionMs(), StoreRepairDelayMS: settings.GetStoreRepairDelayMs(),
-			OutcomeRetentionMS: kv.GetOutcomeRetentionMs(settings),
-		},
-		MetaMembers: convertSlice(response.MetaMembers, convertNode), Stores: convertSlice(response.Stores, convertNode),
+		Settings:          ConvertSettings(response.Settings),
+		GrowingRangeCount: response.GrowingRangeCount, ShrinkingRangeCount: response.ShrinkingRangeCount,
+		EffectiveGCRetentionMS: max(response.EffectiveGcRetentionMs, response.Settings.GetGcRetentionMs()),
+		MetaMembers:            convertSlice(response.MetaMembers, convertNode), Stores: convertSlice(response.Stores, convertNode),
 		Holds: convertSlice(response.Holds, func(hold *pb.Hold) Hold {
 			return Hold{Name: hold.Name, Timestamp: hold.Timestamp, RemainingTTLMS: hold.TtlMs}
 		}),
@@ -138,7 +130,8 @@ func convertNode(node *pb.NodeStatus) Node {
 	return Node{
 		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
 		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
-		IsLive: node.IsLive, LockCount: statistics.GetLockCount(),
+		MaintenanceTTLMS: node.MaintenanceTtlMs,
+		IsLive:           node.IsLive, LockCount: statistics.GetLockCount(),
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
 		ReadsPerSecond: statistics.GetReadsPerSecond(), CommitsPerSecond: statistics.GetCommitsPerSecond(),
 		ReadP99MS: statistics.GetReadP99Ms(), CommitP99MS: statistics.GetCommitP99Ms(),

@@ -46,6 +46,8 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireLeader(s, (*leader).declareNodeLost))
 	transport.HandleFunc(s.listener, transport.MethodDeclareMemberLost, s.declareMemberLost)
 	transport.HandleFunc(s.listener, transport.MethodReportMetaPositions, s.receivePositionReport)
+	transport.HandleFunc(s.listener, transport.MethodChangeSetting, requireConfirmedStart(s, (*leader).changeSetting))
+	transport.HandleFunc(s.listener, transport.MethodMaintainNode, requireConfirmedStart(s, (*leader).maintainNode))
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
 	transport.HandleFunc(s.listener, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
@@ -113,7 +115,10 @@ func (s *Server) convertError(err error) error {
 	return err
 }
 
-func (s *Server) getCluster(_ context.Context, _ *pb.Empty, response *pb.GetClusterResponse) error {
+func (s *Server) getCluster(_ context.Context, request *pb.GetClusterRequest, response *pb.GetClusterResponse) error {
+	if l := s.getLeader(); l != nil && !request.FollowsSettings {
+		l.retentionFloor.extendExpiry(l.clock.readUptimeMs(), staticClientTimeout)
+	}
 	if m := s.member.Load(); m != nil && m.machine.getState().AppliedIndex > 0 {
 		m.describeCluster(response)
 		response.MemberVersion = s.describeVersion()

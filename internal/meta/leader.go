@@ -36,6 +36,7 @@ type leader struct {
 
 	clock          uptimeClock
 	gcRound        gcRound
+	retentionFloor retentionFloor
 	witnesses      witnessState
 	lastTickOffset atomic.Int64 // The time from startTime to the last committed tick.
 
@@ -73,6 +74,7 @@ func startLeader(m *member, term uint64) *leader {
 	l.oracle = oracle.New(l, current.OracleBound, m.server.config.GetWallTime)
 	l.clock.uptime, l.clock.readTime = time.Duration(current.UptimeMs)*time.Millisecond, l.startTime
 	l.stores.restoreStores(current)
+	l.retentionFloor.extendExpiry(current.UptimeMs, retentionNoticeDelay)
 	l.nextRangeID.Store(current.NextRangeId)
 	l.executor = placement.NewExecutor(placement.ExecutorConfig{
 		Directory:    &l.directory,
@@ -92,6 +94,7 @@ func startLeader(m *member, term uint64) *leader {
 	}
 	for _, run := range []func(context.Context){
 		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessChanges,
+		l.runOracleHandover,
 		l.runUpgrade,
 	} {
 		m.goroutines.Go(func() { run(ctx) })
@@ -175,6 +178,7 @@ func (l *leader) runTicks(ctx context.Context) {
 		tick.Sample.UptimeMs = l.clock.readUptimeMs()
 		tick.Positions, tick.DownStores = l.stores.listChanges(current, tick.Sample.UptimeMs)
 		tick.Positions = append(tick.Positions, l.listMemberPositions()...)
+		tick.RetentionFloorExpiryUptimeMs = l.retentionFloor.getExpiry(current)
 		tick.IsFirstRangeReported = l.hasRangeReport.Load()
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint

@@ -103,7 +103,7 @@ func (l *leader) checkStoreRemoval(ctx context.Context, current state.State, nod
 // countUsableStores returns the number of stores that can take over the replicas of nodeID.
 func countUsableStores(stores []storeView, nodeID kv.NodeID) (usableCount uint32) {
 	for _, store := range stores {
-		if store.NodeID != nodeID && store.IsUp && !store.IsLeaving && !store.statistics.GetIsDiskFull() &&
+		if store.NodeID != nodeID && store.IsUp && !store.IsLeaving && !store.IsInMaintenance && !store.statistics.GetIsDiskFull() &&
 			!store.isFailingProbes() && !store.isInCrashLoop() {
 			usableCount++
 		}
@@ -117,6 +117,11 @@ func (l *leader) checkMemberRemoval(ctx context.Context, current state.State, no
 	for _, laggingID := range l.listLaggingMembers() {
 		if answers[nodeID] != nil && laggingID != nodeID {
 			delete(answers, laggingID)
+		}
+	}
+	for memberID := range answers {
+		if memberID != nodeID && current.IsInMaintenance(memberID) { // It may stop at any time.
+			delete(answers, memberID)
 		}
 	}
 	return checkRemainingVoters(current, answers, nodeID, false)

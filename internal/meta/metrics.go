@@ -35,18 +35,20 @@ func newMetrics(s *Server) *metrics {
 			}
 			return 1
 		})
-	addLeaderGauge("lagging_members", "Meta members that are down or acknowledge no entries.", func(l *leader) float64 {
-		return float64(len(slices.Compact(slices.Sorted(slices.Values(l.listLaggingMembers())))))
+	addLeaderGauge("lagging_members", "Meta members that are down or acknowledge no entries, except in maintenance.", func(l *leader) float64 {
+		nodeIDs := slices.Compact(slices.Sorted(slices.Values(l.listLaggingMembers())))
+		return float64(len(slices.DeleteFunc(nodeIDs, l.getState().IsInMaintenance)))
 	})
 	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
-	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up.",
-		func(l *leader) float64 { return float64(l.getSummary().UnderReplicatedCount) })
+	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up or in maintenance.",
+		func(l *leader) float64 { return float64(l.countUnexpectedlyUnderReplicated()) })
+	s.config.Metrics.MustRegister(maintenanceCollector{s})
 	addLeaderGauge("unavailable_ranges", "Ranges without a leader that can commit. An unreported span counts as one.",
 		func(l *leader) float64 { return float64(l.getSummary().UnavailableCount) })
 	addLeaderGauge("down_stores", "Stores that send no heartbeats, are unreachable, are in a crash loop or take no entries.",
 		func(l *leader) (storeCount float64) {
 			for _, store := range l.listStores(l.getState()) {
-				if !store.IsReplaced && (!store.IsReplicating() || store.isFailingProbes() || store.crashes.isRecurring()) {
+				if !store.IsReplaced && !store.IsInMaintenance && (!store.IsReplicating() || store.isFailingProbes() || store.crashes.isRecurring()) {
 					storeCount++
 				}
 			}

@@ -58,6 +58,8 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.Nod
 			b.addProblem("the removal of meta member %d cannot finish without a healthy majority of the others: keep it "+
 				"running, and restart or repair them", record.NodeId)
 		case record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
+		case live == nil && b.current.IsInMaintenance(record.NodeId):
+			b.addMaintenanceProblem("meta member", record)
 		case live == nil && checkRemainingVoters(b.current, liveMembers, record.NodeId, false) != nil:
 			b.addProblem("meta member %d at %s is down: restart it", record.NodeId, record.Address)
 		case live == nil:
@@ -128,6 +130,8 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 		b.addProblem("store %d at %s is down, and unavailable ranges need it: restart it with its data directory, "+
 			"unless it runs and its /health names another cause",
 			nodeID, address)
+	case !store.IsUp && store.IsInMaintenance:
+		b.addMaintenanceProblem("store", store.record)
 	case !store.IsUp && isDraining:
 		b.addProblem("store %d at %s is down during its removal: keep its data directory while it is listed", nodeID, address)
 	case !store.IsUp && !hasSuccessors:

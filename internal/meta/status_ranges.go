@@ -44,7 +44,8 @@ func (b statusBuilder) addRanges(ranges *directory.Directory, stores []storeView
 		b.addProblem("%s", describeMissingStores(b.current, stores))
 	}
 	b.addUnavailableRanges()
-	if rangeCount := b.health.UnderReplicatedCount - len(b.health.gaps); rangeCount > 0 {
+	b.addReplicaCountChange(ranges)
+	if rangeCount := b.health.UnderReplicatedCount - len(b.health.gaps) - int(b.GrowingRangeCount); rangeCount > 0 {
 		b.addProblem("%d ranges have fewer than replica_count=%d replicas on stores that are up: restart the stores "+
 			"that have stopped, or add others", rangeCount, b.Settings.ReplicaCount)
 	}

@@ -23,6 +23,7 @@ func estimateCreationTimestamp(current state.State) kv.Timestamp {
 func (b statusBuilder) addSafePoints(uptimeMs uint64, unsettled *pb.KeySpan) {
 	current := b.current
 	b.ReadSafePoint, b.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
+	b.EffectiveGcRetentionMs = current.GetEffectiveRetentionMs()
 	b.CreationTs = estimateCreationTimestamp(current)
 	holds := slices.SortedStableFunc(slices.Values(current.Holds), func(x, y *pb.HoldRecord) int {
 		return cmp.Compare(x.Timestamp, y.Timestamp)

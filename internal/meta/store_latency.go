@@ -121,7 +121,7 @@ func (l *leader) yieldToFasterMember(ctx context.Context, latency time.Duration)
 			continue
 		}
 		successorID := answer.Member.GetNodeId()
-		if l.group.TransferLeadership(ctx, successorID) == nil {
+		if !l.getState().IsInMaintenance(successorID) && l.group.TransferLeadership(ctx, successorID) == nil {
 			l.storeLatency.recordYield(latency)
 			l.server.logger.Warn("transferred the meta leadership to a member that reaches the stores faster",
 				"successor_id", successorID, "latency", latency, "successor_latency", peerLatency)

@@ -233,6 +233,7 @@ func (l *leader) listStores(current state.State) []storeView {
 	hasPredecessor := map[string]bool{} // By address: a replaced store with a lower id may return.
 	for record := range current.ListStores() {
 		store := placement.Store{NodeID: record.NodeId, Zone: record.Zone, IsReplaced: state.IsRetired(record)}
+		store.IsInMaintenance = current.IsInMaintenance(record.NodeId)
 		if !store.IsReplaced {
 			store.IsProvisional = hasPredecessor[record.Address]
 		} else if !slices.Contains(current.LostNodeIds, record.NodeId) {
@@ -267,8 +268,8 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	v.IsSpaceKnown, v.UsedBytes = statistics.GetReservedBytes() > 0, statistics.GetUsedBytes()
 	v.SpareBytes = int64(statistics.GetAvailableBytes()) - int64(statistics.GetReservedBytes())
 	v.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
-	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs)
-	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping()
+	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs) && !v.IsInMaintenance
+	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping() || v.IsInMaintenance
 	v.EvictsLeaders = v.IsLeaving || isImpaired
 	isReachable := v.hasAnsweredProbe || v.isFailingProbes() && statistics.GetReachablePeerCount() > 0
 	v.AcceptsRepairs = v.IsUp && statistics != nil && faultMs < suspectDelayMs && isReachable && !isImpaired

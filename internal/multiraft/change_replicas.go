@@ -101,10 +101,14 @@ func (g *Group) advanceChange(addNodeID, removeNodeID kv.NodeID, requiredIndex u
 		return true, nil
 	}
 	// A move that was planned on an older membership can find its target already added, and would only remove.
-	if voterCount := len(next.Voters); voterCount < min(len(g.membership.Voters), g.host.config.MinVoterCount) {
+	minVoterCount := 0
+	if g.host.config.GetMinVoterCount != nil {
+		minVoterCount = g.host.config.GetMinVoterCount()
+	}
+	if voterCount := len(next.Voters); voterCount < min(len(g.membership.Voters), minVoterCount) {
 		return false, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
 			"removing node_id=%d would leave group_id=%d with %d voters: expected at least %d: move the replica to a "+
-				"node that has none", removeNodeID, g.id, voterCount, g.host.config.MinVoterCount)
+				"node that has none", removeNodeID, g.id, voterCount, minVoterCount)
 	}
 	if len(changes) > 1 {
 		next.OutgoingVoters = slices.Clone(g.membership.Voters)

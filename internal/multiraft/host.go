@@ -73,9 +73,10 @@ type Config struct {
 	LogSegmentSize int64 // 0 selects the default.
 	MaxLogSize     int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
 	LogCacheSize   int64 // 0 selects the default.
-	MinVoterCount  int   // ChangeReplicas refuses to reduce a group to fewer voters.
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer
+	// GetMinVoterCount, if not nil, returns the voter count below which ChangeReplicas reduces no group. It must not block.
+	GetMinVoterCount func() int
 	// OnFailure is called once when the node must stop: a disk or state machine error, or ErrStaleDisk.
 	OnFailure func(error)
 }

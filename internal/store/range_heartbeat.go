@@ -246,6 +246,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 		s.reporter.requestHeartbeat()
 	}
 	s.metaPositions.mergePositions(response.MetaPositions, nil)
+	s.applySettings(response.Cluster.GetSettings())
 	s.host.SetDownPeers(response.DownNodeIds)
 	s.reporter.removalCheck.Store(response.RemovalCheck)
 	s.reporter.reachabilityFault.Store(new(response.ReachabilityFault))

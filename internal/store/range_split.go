@@ -125,13 +125,13 @@ func (v *rangeView) startSplit(reason string, findKey func() ([]byte, error)) {
 }
 
 // requestSizeEstimate makes the next measureRanges estimate the size.
-func (r *replica) requestSizeEstimate() { r.writtenBytes.Store(r.store.settings.RangeSizeBytes) }
+func (r *replica) requestSizeEstimate() { r.writtenBytes.Store(r.store.settings.Load().RangeSizeBytes) }
 
 // checkSize estimates the size of a led range after enough writes, and splits the range if it is too large.
 // It reports whether the estimate changed.
 func (v *rangeView) checkSize() bool {
 	const minReportedSize = 32 << 20 // A smaller range is reported as often as one of this size.
-	maxSize := v.store.settings.RangeSizeBytes
+	maxSize := v.store.settings.Load().RangeSizeBytes
 	if v.writtenBytes.Load() < min(maxSize, max(v.sizeBytes.Load(), minReportedSize))/32 {
 		return time.Since(v.diskSizeTime) >= diskSizeInterval && v.updateDiskSize(v.sizeBytes.Load())
 	}

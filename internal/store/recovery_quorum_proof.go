@@ -80,7 +80,7 @@ func (s *store) releaseFormerNodes() {
 	formerIDs := s.directory.GetIdentity().FormerNodeIDs
 	// Concurrent snapshots can exhaust a disk that is not full, and return the space when they fail.
 	spareSize := int64(s.availableBytes.Load()) - int64(s.budget.lowThreshold.Load())
-	if len(formerIDs) == 0 || !s.isDiskFull.Load() && spareSize/8 > int64(s.settings.RangeSizeBytes) {
+	if len(formerIDs) == 0 || !s.isDiskFull.Load() && spareSize/8 > int64(s.settings.Load().RangeSizeBytes) {
 		return
 	}
 	if err := s.verifyQuorums(s.ctx, formerIDs...); err != nil {

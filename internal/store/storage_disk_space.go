@@ -107,7 +107,7 @@ func (s *store) checkDiskSpace() {
 	b.spendableSize.Store(s.directory.GetSpendableSize())
 	b.lowThreshold.Store(uint64(2*s.directory.GetReserveSize() + pendingSize))
 	// A full store that falls behind needs snapshots. If those are too large for the reserve, low disks stop the writes first.
-	hasLargeRanges := spendingFactor*int64(s.settings.GetRangeSizeBytes()) > s.directory.GetReserveSize()
+	hasLargeRanges := spendingFactor*int64(s.settings.Load().GetRangeSizeBytes()) > s.directory.GetReserveSize()
 	b.isLow.Store(hasLargeRanges && availableBytes < b.lowThreshold.Load())
 	switch {
 	case !s.isDiskFull.Load() || b.exhaustedTS != 0 && s.mayRenewBudget():
@@ -116,7 +116,7 @@ func (s *store) checkDiskSpace() {
 	case s.getDiskState() != multiraft.DiskExhausted:
 		b.exhaustedTS = 0
 	case b.exhaustedTS == 0: // A store that leads no range fetches no timestamps.
-		b.exhaustedTS = max(s.meta.GetHighestTimestamp(), s.readSafePoint.Load()+s.settings.GcRetentionMs<<kv.LogicalBits)
+		b.exhaustedTS = max(s.meta.GetHighestTimestamp(), s.readSafePoint.Load()+s.settings.Load().GcRetentionMs<<kv.LogicalBits)
 	}
 	if s.isDiskFull.Swap(isFull) != isFull {
 		s.logger.Warn("disk space state changed", "is_full", isFull, "available_bytes", availableBytes)
@@ -143,7 +143,7 @@ func (s *store) mayRenewBudget() bool {
 func (v *rangeView) checkWriteSpace(growingSize int) error {
 	s, state := v.store, v.group.GetDiskState()
 	// An entry takes space in the log and in a table, and the other leaders send this store as much as it sends them.
-	b, factor := &s.budget, spendingFactor*int64(s.settings.ReplicaCount)
+	b, factor := &s.budget, spendingFactor*int64(s.settings.Load().ReplicaCount)
 	var keptSize int64
 	if !s.isDiskFull.Load() {
 		keptSize = s.directory.GetReserveSize()

@@ -37,7 +37,7 @@ type store struct {
 	config    node.Config
 	logger    *slog.Logger
 	nodeID    kv.NodeID
-	settings  *pb.ClusterSettings
+	settings  atomic.Pointer[pb.ClusterSettings] // From the last response of the meta leader. Never nil.
 	features  *version.Gate
 	directory *datadir.Directory
 	listener  *transport.Server
@@ -70,13 +70,14 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	meta *metaclient.Client, settings *pb.ClusterSettings, positions *metaPositions,
 ) *store {
 	s := &store{
-		config: config, nodeID: directory.GetIdentity().NodeID, settings: settings, directory: directory,
+		config: config, nodeID: directory.GetIdentity().NodeID, directory: directory,
 		listener: listener, pool: pool, meta: meta, router: routing.NewRouter(pool, meta), features: directory.GetFeatures(),
 		addresses: newAddressBook(meta), metrics: node.NewScopedRegisterer(config.Metrics),
 	}
 	s.logger = config.Logger.With("node_id", s.nodeID)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.replicas.mutex = syncutil.NewIOMutex()
+	s.settings.Store(settings)
 	s.metaPositions = positions
 	s.waiters.New = newWaiter
 	s.reporter.wake = make(chan struct{}, 1)

@@ -33,6 +33,8 @@ func getRequiredRole(method Method) security.Role {
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
 		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory, MethodPauseWrites:
 		return security.RoleClient
+	case MethodChangeSetting, MethodMaintainNode:
+		return security.RoleAdmin
 	case MethodFinalizeUpgrade,
 		MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost:

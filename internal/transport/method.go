@@ -48,7 +48,7 @@ const (
 
 // Methods that meta members serve.
 const (
-	MethodGetCluster       Method = 64 // Empty, GetClusterResponse.
+	MethodGetCluster       Method = 64 // GetClusterRequest, GetClusterResponse.
 	MethodInit             Method = 65 // InitRequest, GetClusterResponse.
 	MethodGetTimestamps    Method = 66 // GetTimestampsRequest, GetTimestampsResponse.
 	MethodAdvanceOracle    Method = 67 // AdvanceOracleRequest, Empty.
@@ -63,6 +63,8 @@ const (
 	MethodScatterRanges    Method = 76 // ScatterRangesRequest, ScatterRangesResponse.
 	MethodGetStatus        Method = 77 // Empty, GetStatusResponse.
 	MethodListRanges       Method = 78 // ListRangesRequest, ListRangesResponse.
+	MethodChangeSetting    Method = 85 // ChangeSettingRequest, ClusterSettings.
+	MethodMaintainNode     Method = 86 // MaintainNodeRequest, MaintainNodeResponse.
 	MethodAttestTerm       Method = 90 // AttestTermRequest, Empty.
 	MethodUpdateFences     Method = 91 // UpdateFencesRequest, UpdateFencesResponse.
 	MethodDeclareNodeLost  Method = 92 // DeclareNodeLostRequest, Empty.

@@ -617,35 +617,37 @@ func (x *PlacementLayout) GetLayers() []*PlacementLayer {
 
 // MetaState is the content of the checkpoint file and of a snapshot.
 type MetaState struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex         uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"` // 0 on a member that has joined and waits for its first snapshot.
-	AppliedTerm          uint64                 `protobuf:"varint,2,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	Membership           *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	Genesis              *Genesis               `protobuf:"bytes,4,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	Nodes                []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"` // nodes[i] has the id i + 1.
-	NextRangeId          uint64                 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
-	OracleBound          uint64                 `protobuf:"varint,7,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"` // No greater timestamp has been issued.
-	UptimeMs             uint64                 `protobuf:"varint,8,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	Positions            []*LogPosition         `protobuf:"bytes,9,rep,name=positions,proto3" json:"positions,omitempty"` // Ascending by node_id.
-	DownStores           []*DownStore           `protobuf:"bytes,10,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
-	ReadSafePoint        uint64                 `protobuf:"varint,11,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
-	GcSafePoint          uint64                 `protobuf:"varint,12,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
-	GcRoundUptimeMs      uint64                 `protobuf:"varint,13,opt,name=gc_round_uptime_ms,json=gcRoundUptimeMs,proto3" json:"gc_round_uptime_ms,omitempty"` // When read_safe_point last advanced.
-	Samples              []*TimestampSample     `protobuf:"bytes,14,rep,name=samples,proto3" json:"samples,omitempty"`                                             // Oldest first.
-	Holds                []*HoldRecord          `protobuf:"bytes,15,rep,name=holds,proto3" json:"holds,omitempty"`                                                 // Ascending by name.
-	FirstRange           *RangeDescriptor       `protobuf:"bytes,16,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
-	IsFirstRangeReported bool                   `protobuf:"varint,17,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
-	Layout               *PlacementLayout       `protobuf:"bytes,18,opt,name=layout,proto3" json:"layout,omitempty"`
-	HoldChanges          []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                // The last change of each name above hold_change_floor. Ascending by name.
-	HoldChangeFloor      uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"` // Changes with a request_ts up to it are refused.
-	FenceRecords         []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`             // Ascending by node_id.
-	LostNodeIds          []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`      // Stores for which no restarted store waits.
-	Witnesses            *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	FirstOracleBound     uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"` // It can be 0 in a cluster that was created with data directory format 1.
-	Padding              []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                              // Only in the state file, where it reserves disk space.
-	ClusterVersion       *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`         // Absent until the first finalization.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex                 uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"` // 0 on a member that has joined and waits for its first snapshot.
+	AppliedTerm                  uint64                 `protobuf:"varint,2,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	Membership                   *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	Genesis                      *Genesis               `protobuf:"bytes,4,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Nodes                        []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"` // nodes[i] has the id i + 1.
+	NextRangeId                  uint64                 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
+	OracleBound                  uint64                 `protobuf:"varint,7,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"` // No greater timestamp has been issued.
+	UptimeMs                     uint64                 `protobuf:"varint,8,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Positions                    []*LogPosition         `protobuf:"bytes,9,rep,name=positions,proto3" json:"positions,omitempty"` // Ascending by node_id.
+	DownStores                   []*DownStore           `protobuf:"bytes,10,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
+	ReadSafePoint                uint64                 `protobuf:"varint,11,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
+	GcSafePoint                  uint64                 `protobuf:"varint,12,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
+	GcRoundUptimeMs              uint64                 `protobuf:"varint,13,opt,name=gc_round_uptime_ms,json=gcRoundUptimeMs,proto3" json:"gc_round_uptime_ms,omitempty"` // When read_safe_point last advanced.
+	Samples                      []*TimestampSample     `protobuf:"bytes,14,rep,name=samples,proto3" json:"samples,omitempty"`                                             // Oldest first.
+	Holds                        []*HoldRecord          `protobuf:"bytes,15,rep,name=holds,proto3" json:"holds,omitempty"`                                                 // Ascending by name.
+	FirstRange                   *RangeDescriptor       `protobuf:"bytes,16,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
+	IsFirstRangeReported         bool                   `protobuf:"varint,17,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
+	Layout                       *PlacementLayout       `protobuf:"bytes,18,opt,name=layout,proto3" json:"layout,omitempty"`
+	Administration               *Administration        `protobuf:"bytes,110,opt,name=administration,proto3" json:"administration,omitempty"`
+	RetentionFloorExpiryUptimeMs uint64                 `protobuf:"varint,111,opt,name=retention_floor_expiry_uptime_ms,json=retentionFloorExpiryUptimeMs,proto3" json:"retention_floor_expiry_uptime_ms,omitempty"` // Until then, a client may still rely on a former GC retention.
+	HoldChanges                  []*HoldChange          `protobuf:"bytes,19,rep,name=hold_changes,json=holdChanges,proto3" json:"hold_changes,omitempty"`                                                            // The last change of each name above hold_change_floor. Ascending by name.
+	HoldChangeFloor              uint64                 `protobuf:"varint,20,opt,name=hold_change_floor,json=holdChangeFloor,proto3" json:"hold_change_floor,omitempty"`                                             // Changes with a request_ts up to it are refused.
+	FenceRecords                 []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`                                                         // Ascending by node_id.
+	LostNodeIds                  []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`                                                  // Stores for which no restarted store waits.
+	Witnesses                    *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	FirstOracleBound             uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"` // It can be 0 in a cluster that was created with data directory format 1.
+	Padding                      []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                              // Only in the state file, where it reserves disk space.
+	ClusterVersion               *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`         // Absent until the first finalization.
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *MetaState) Reset() {
@@ -804,6 +806,20 @@ func (x *MetaState) GetLayout() *PlacementLayout {
 	return nil
 }
 
+func (x *MetaState) GetAdministration() *Administration {
+	if x != nil {
+		return x.Administration
+	}
+	return nil
+}
+
+func (x *MetaState) GetRetentionFloorExpiryUptimeMs() uint64 {
+	if x != nil {
+		return x.RetentionFloorExpiryUptimeMs
+	}
+	return 0
+}
+
 func (x *MetaState) GetHoldChanges() []*HoldChange {
 	if x != nil {
 		return x.HoldChanges
@@ -915,16 +931,17 @@ func (x *WitnessSets) GetNextNodeIds() []uint32 {
 
 // MetaTick is proposed several times a second.
 type MetaTick struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Sample               *TimestampSample       `protobuf:"bytes,1,opt,name=sample,proto3" json:"sample,omitempty"`
-	Positions            []*LogPosition         `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"` // The positions that have advanced.
-	DownStores           []*DownStore           `protobuf:"bytes,3,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
-	SettledTs            uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
-	IsFirstRangeReported bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
-	PausesRetention      bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"` // A range is unavailable: the time since the last tick does not count towards the GC retention.
-	PausesHolds          bool                   `protobuf:"varint,71,opt,name=pauses_holds,json=pausesHolds,proto3" json:"pauses_holds,omitempty"`             // No hold can be renewed: the time since the last tick does not count towards any TTL.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                        protoimpl.MessageState `protogen:"open.v1"`
+	Sample                       *TimestampSample       `protobuf:"bytes,1,opt,name=sample,proto3" json:"sample,omitempty"`
+	Positions                    []*LogPosition         `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"` // The positions that have advanced.
+	DownStores                   []*DownStore           `protobuf:"bytes,3,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
+	SettledTs                    uint64                 `protobuf:"varint,4,opt,name=settled_ts,json=settledTs,proto3" json:"settled_ts,omitempty"` // No range holds a lock that started before settled_ts.
+	IsFirstRangeReported         bool                   `protobuf:"varint,5,opt,name=is_first_range_reported,json=isFirstRangeReported,proto3" json:"is_first_range_reported,omitempty"`
+	RetentionFloorExpiryUptimeMs uint64                 `protobuf:"varint,110,opt,name=retention_floor_expiry_uptime_ms,json=retentionFloorExpiryUptimeMs,proto3" json:"retention_floor_expiry_uptime_ms,omitempty"` // Raises that field of MetaState.
+	PausesRetention              bool                   `protobuf:"varint,70,opt,name=pauses_retention,json=pausesRetention,proto3" json:"pauses_retention,omitempty"`                                               // A range is unavailable: the time since the last tick does not count towards the GC retention.
+	PausesHolds                  bool                   `protobuf:"varint,71,opt,name=pauses_holds,json=pausesHolds,proto3" json:"pauses_holds,omitempty"`                                                           // No hold can be renewed: the time since the last tick does not count towards any TTL.
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *MetaTick) Reset() {
@@ -990,6 +1007,13 @@ func (x *MetaTick) GetIsFirstRangeReported() bool {
 		return x.IsFirstRangeReported
 	}
 	return false
+}
+
+func (x *MetaTick) GetRetentionFloorExpiryUptimeMs() uint64 {
+	if x != nil {
+		return x.RetentionFloorExpiryUptimeMs
+	}
+	return 0
 }
 
 func (x *MetaTick) GetPausesRetention() bool {
@@ -1081,6 +1105,7 @@ type MetaCommand struct {
 	//	*MetaCommand_DeleteHold
 	//	*MetaCommand_SetFirstRange
 	//	*MetaCommand_SetLayout
+	//	*MetaCommand_ChangeAdministration
 	//	*MetaCommand_RaiseReadSafePoint
 	//	*MetaCommand_LowerOracleBound
 	//	*MetaCommand_ReinstateStore
@@ -1220,6 +1245,15 @@ func (x *MetaCommand) GetSetLayout() *PlacementLayout {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_SetLayout); ok {
 			return x.SetLayout
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetChangeAdministration() *AdministrationChange {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_ChangeAdministration); ok {
+			return x.ChangeAdministration
 		}
 	}
 	return nil
@@ -1377,6 +1411,10 @@ type MetaCommand_SetLayout struct {
 	SetLayout *PlacementLayout `protobuf:"bytes,10,opt,name=set_layout,json=setLayout,proto3,oneof"`
 }
 
+type MetaCommand_ChangeAdministration struct {
+	ChangeAdministration *AdministrationChange `protobuf:"bytes,110,opt,name=change_administration,json=changeAdministration,proto3,oneof"`
+}
+
 type MetaCommand_RaiseReadSafePoint struct {
 	RaiseReadSafePoint uint64 `protobuf:"varint,11,opt,name=raise_read_safe_point,json=raiseReadSafePoint,proto3,oneof"`
 }
@@ -1444,6 +1482,8 @@ func (*MetaCommand_DeleteHold) isMetaCommand_Command() {}
 func (*MetaCommand_SetFirstRange) isMetaCommand_Command() {}
 
 func (*MetaCommand_SetLayout) isMetaCommand_Command() {}
+
+func (*MetaCommand_ChangeAdministration) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseReadSafePoint) isMetaCommand_Command() {}
 
@@ -1790,7 +1830,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1831,8 +1871,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x83\n" +
-	"\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x92\v\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1856,7 +1895,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vfirst_range\x18\x10 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\n" +
 	"firstRange\x125\n" +
 	"\x17is_first_range_reported\x18\x11 \x01(\bR\x14isFirstRangeReported\x126\n" +
-	"\x06layout\x18\x12 \x01(\v2\x1e.perkv.cluster.PlacementLayoutR\x06layout\x12<\n" +
+	"\x06layout\x18\x12 \x01(\v2\x1e.perkv.cluster.PlacementLayoutR\x06layout\x12E\n" +
+	"\x0eadministration\x18n \x01(\v2\x1d.perkv.cluster.AdministrationR\x0eadministration\x12F\n" +
+	" retention_floor_expiry_uptime_ms\x18o \x01(\x04R\x1cretentionFloorExpiryUptimeMs\x12<\n" +
 	"\fhold_changes\x18\x13 \x03(\v2\x19.perkv.cluster.HoldChangeR\vholdChanges\x12*\n" +
 	"\x11hold_change_floor\x18\x14 \x01(\x04R\x0fholdChangeFloor\x12?\n" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
@@ -1867,7 +1908,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersionJ\x04\b \x10!J\x04\b!\x10\"\"L\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
-	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xe1\x02\n" +
+	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xa9\x03\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -1875,13 +1916,15 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"downStores\x12\x1d\n" +
 	"\n" +
 	"settled_ts\x18\x04 \x01(\x04R\tsettledTs\x125\n" +
-	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12)\n" +
+	"\x17is_first_range_reported\x18\x05 \x01(\bR\x14isFirstRangeReported\x12F\n" +
+	" retention_floor_expiry_uptime_ms\x18n \x01(\x04R\x1cretentionFloorExpiryUptimeMs\x12)\n" +
 	"\x10pauses_retention\x18F \x01(\bR\x0fpausesRetention\x12!\n" +
 	"\fpauses_holds\x18G \x01(\bR\vpausesHoldsJ\x04\b\x1e\x10\x1f\"\xa1\x01\n" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xc8\t\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xa4\n" +
+	"\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1896,7 +1939,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0fset_first_range\x18\t \x01(\v2\x1e.perkv.cluster.RangeDescriptorH\x00R\rsetFirstRange\x12?\n" +
 	"\n" +
 	"set_layout\x18\n" +
-	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x123\n" +
+	" \x01(\v2\x1e.perkv.cluster.PlacementLayoutH\x00R\tsetLayout\x12Z\n" +
+	"\x15change_administration\x18n \x01(\v2#.perkv.cluster.AdministrationChangeH\x00R\x14changeAdministration\x123\n" +
 	"\x15raise_read_safe_point\x18\v \x01(\x04H\x00R\x12raiseReadSafePoint\x12.\n" +
 	"\x12lower_oracle_bound\x18F \x01(\x04H\x00R\x10lowerOracleBound\x12D\n" +
 	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12<\n" +
@@ -1967,34 +2011,36 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_perkvpb_meta_state_proto_goTypes = []any{
-	(NodePhase)(0),              // 0: perkv.cluster.NodePhase
-	(*NodeRecord)(nil),          // 1: perkv.cluster.NodeRecord
-	(*Genesis)(nil),             // 2: perkv.cluster.Genesis
-	(*HoldRecord)(nil),          // 3: perkv.cluster.HoldRecord
-	(*HoldChange)(nil),          // 4: perkv.cluster.HoldChange
-	(*TimestampSample)(nil),     // 5: perkv.cluster.TimestampSample
-	(*DownStore)(nil),           // 6: perkv.cluster.DownStore
-	(*PlacementGroup)(nil),      // 7: perkv.cluster.PlacementGroup
-	(*PlacementLayer)(nil),      // 8: perkv.cluster.PlacementLayer
-	(*PlacementLayout)(nil),     // 9: perkv.cluster.PlacementLayout
-	(*MetaState)(nil),           // 10: perkv.cluster.MetaState
-	(*WitnessSets)(nil),         // 11: perkv.cluster.WitnessSets
-	(*MetaTick)(nil),            // 12: perkv.cluster.MetaTick
-	(*NodeRegistration)(nil),    // 13: perkv.cluster.NodeRegistration
-	(*MetaCommand)(nil),         // 14: perkv.cluster.MetaCommand
-	(*ProbeMemberRequest)(nil),  // 15: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil), // 16: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil), // 17: perkv.cluster.JoinClusterResponse
-	(*ClusterSettings)(nil),     // 18: perkv.cluster.ClusterSettings
-	(*Membership)(nil),          // 19: perkv.cluster.Membership
-	(*LogPosition)(nil),         // 20: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),     // 21: perkv.cluster.RangeDescriptor
-	(*FenceRecord)(nil),         // 22: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),      // 23: perkv.cluster.ClusterVersion
-	(*NodeVersion)(nil),         // 24: perkv.cluster.NodeVersion
-	(*UpdateFencesRequest)(nil), // 25: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),  // 26: perkv.cluster.GetClusterResponse
-	(*EntryId)(nil),             // 27: perkv.cluster.EntryId
+	(NodePhase)(0),               // 0: perkv.cluster.NodePhase
+	(*NodeRecord)(nil),           // 1: perkv.cluster.NodeRecord
+	(*Genesis)(nil),              // 2: perkv.cluster.Genesis
+	(*HoldRecord)(nil),           // 3: perkv.cluster.HoldRecord
+	(*HoldChange)(nil),           // 4: perkv.cluster.HoldChange
+	(*TimestampSample)(nil),      // 5: perkv.cluster.TimestampSample
+	(*DownStore)(nil),            // 6: perkv.cluster.DownStore
+	(*PlacementGroup)(nil),       // 7: perkv.cluster.PlacementGroup
+	(*PlacementLayer)(nil),       // 8: perkv.cluster.PlacementLayer
+	(*PlacementLayout)(nil),      // 9: perkv.cluster.PlacementLayout
+	(*MetaState)(nil),            // 10: perkv.cluster.MetaState
+	(*WitnessSets)(nil),          // 11: perkv.cluster.WitnessSets
+	(*MetaTick)(nil),             // 12: perkv.cluster.MetaTick
+	(*NodeRegistration)(nil),     // 13: perkv.cluster.NodeRegistration
+	(*MetaCommand)(nil),          // 14: perkv.cluster.MetaCommand
+	(*ProbeMemberRequest)(nil),   // 15: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil),  // 16: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil),  // 17: perkv.cluster.JoinClusterResponse
+	(*ClusterSettings)(nil),      // 18: perkv.cluster.ClusterSettings
+	(*Membership)(nil),           // 19: perkv.cluster.Membership
+	(*LogPosition)(nil),          // 20: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),      // 21: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),       // 22: perkv.cluster.Administration
+	(*FenceRecord)(nil),          // 23: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),       // 24: perkv.cluster.ClusterVersion
+	(*NodeVersion)(nil),          // 25: perkv.cluster.NodeVersion
+	(*AdministrationChange)(nil), // 26: perkv.cluster.AdministrationChange
+	(*UpdateFencesRequest)(nil),  // 27: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),   // 28: perkv.cluster.GetClusterResponse
+	(*EntryId)(nil),              // 29: perkv.cluster.EntryId
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -2012,40 +2058,42 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	3,  // 12: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
 	21, // 13: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
 	9,  // 14: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	4,  // 15: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	22, // 16: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	11, // 17: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
-	23, // 18: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	5,  // 19: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	20, // 20: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 21: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 22: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	24, // 23: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	12, // 24: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 25: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 26: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	21, // 27: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 28: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	1,  // 29: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 30: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	25, // 31: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 32: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	23, // 33: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	24, // 34: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 35: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 36: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	26, // 37: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 38: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	20, // 39: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	10, // 40: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	27, // 41: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	24, // 42: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 43: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	22, // 15: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	4,  // 16: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
+	23, // 17: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	11, // 18: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
+	24, // 19: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	5,  // 20: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	20, // 21: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 22: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 23: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	25, // 24: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	12, // 25: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 26: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 27: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	21, // 28: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 29: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	26, // 30: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 31: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 32: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	27, // 33: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 34: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	24, // 35: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	25, // 36: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 37: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 38: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	28, // 39: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 40: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	20, // 41: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	10, // 42: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	29, // 43: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	25, // 44: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 45: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2056,6 +2104,7 @@ func file_perkvpb_meta_state_proto_init() {
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
+	file_perkvpb_meta_settings_proto_init()
 	file_perkvpb_version_proto_init()
 	file_perkvpb_meta_state_proto_msgTypes[13].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
@@ -2068,6 +2117,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_DeleteHold)(nil),
 		(*MetaCommand_SetFirstRange)(nil),
 		(*MetaCommand_SetLayout)(nil),
+		(*MetaCommand_ChangeAdministration)(nil),
 		(*MetaCommand_RaiseReadSafePoint)(nil),
 		(*MetaCommand_LowerOracleBound)(nil),
 		(*MetaCommand_ReinstateStore)(nil),

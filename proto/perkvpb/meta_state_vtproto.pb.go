@@ -231,6 +231,8 @@ func (m *MetaState) CloneVT() *MetaState {
 	r.FirstRange = m.FirstRange.CloneVT()
 	r.IsFirstRangeReported = m.IsFirstRangeReported
 	r.Layout = m.Layout.CloneVT()
+	r.Administration = m.Administration.CloneVT()
+	r.RetentionFloorExpiryUptimeMs = m.RetentionFloorExpiryUptimeMs
 	r.HoldChangeFloor = m.HoldChangeFloor
 	r.Witnesses = m.Witnesses.CloneVT()
 	r.FirstOracleBound = m.FirstOracleBound
@@ -339,6 +341,7 @@ func (m *MetaTick) CloneVT() *MetaTick {
 	r.Sample = m.Sample.CloneVT()
 	r.SettledTs = m.SettledTs
 	r.IsFirstRangeReported = m.IsFirstRangeReported
+	r.RetentionFloorExpiryUptimeMs = m.RetentionFloorExpiryUptimeMs
 	r.PausesRetention = m.PausesRetention
 	r.PausesHolds = m.PausesHolds
 	if rhs := m.Positions; rhs != nil {
@@ -491,6 +494,15 @@ func (m *MetaCommand_SetLayout) CloneVT() isMetaCommand_Command {
 	}
 	r := new(MetaCommand_SetLayout)
 	r.SetLayout = m.SetLayout.CloneVT()
+	return r
+}
+
+func (m *MetaCommand_ChangeAdministration) CloneVT() isMetaCommand_Command {
+	if m == nil {
+		return (*MetaCommand_ChangeAdministration)(nil)
+	}
+	r := new(MetaCommand_ChangeAdministration)
+	r.ChangeAdministration = m.ChangeAdministration.CloneVT()
 	return r
 }
 
@@ -1144,6 +1156,12 @@ func (this *MetaState) EqualVT(that *MetaState) bool {
 	if !this.ClusterVersion.EqualVT(that.ClusterVersion) {
 		return false
 	}
+	if !this.Administration.EqualVT(that.Administration) {
+		return false
+	}
+	if this.RetentionFloorExpiryUptimeMs != that.RetentionFloorExpiryUptimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1241,6 +1259,9 @@ func (this *MetaTick) EqualVT(that *MetaTick) bool {
 		return false
 	}
 	if this.PausesHolds != that.PausesHolds {
+		return false
+	}
+	if this.RetentionFloorExpiryUptimeMs != that.RetentionFloorExpiryUptimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1752,6 +1773,31 @@ func (this *MetaCommand_RaiseClusterVersion) EqualVT(thatIface isMetaCommand_Com
 		}
 		if q == nil {
 			q = &ClusterVersion{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *MetaCommand_ChangeAdministration) EqualVT(thatIface isMetaCommand_Command) bool {
+	that, ok := thatIface.(*MetaCommand_ChangeAdministration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ChangeAdministration, that.ChangeAdministration; p != q {
+		if p == nil {
+			p = &AdministrationChange{}
+		}
+		if q == nil {
+			q = &AdministrationChange{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2438,6 +2484,25 @@ func (m *MetaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionFloorExpiryUptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionFloorExpiryUptimeMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Administration != nil {
+		size, err := m.Administration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.ClusterVersion != nil {
 		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2796,6 +2861,13 @@ func (m *MetaTick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionFloorExpiryUptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionFloorExpiryUptimeMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PausesHolds {
 		i--
@@ -3331,6 +3403,27 @@ func (m *MetaCommand_RaiseClusterVersion) MarshalToSizedBufferVT(dAtA []byte) (i
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *MetaCommand_ChangeAdministration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_ChangeAdministration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ChangeAdministration != nil {
+		size, err := m.ChangeAdministration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4006,6 +4099,13 @@ func (m *MetaState) SizeVT() (n int) {
 		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Administration != nil {
+		l = m.Administration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetentionFloorExpiryUptimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionFloorExpiryUptimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4067,6 +4167,9 @@ func (m *MetaTick) SizeVT() (n int) {
 	}
 	if m.PausesHolds {
 		n += 3
+	}
+	if m.RetentionFloorExpiryUptimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionFloorExpiryUptimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4331,6 +4434,18 @@ func (m *MetaCommand_RaiseClusterVersion) SizeVT() (n int) {
 	_ = l
 	if m.RaiseClusterVersion != nil {
 		l = m.RaiseClusterVersion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *MetaCommand_ChangeAdministration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangeAdministration != nil {
+		l = m.ChangeAdministration.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6403,6 +6518,61 @@ func (m *MetaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Administration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Administration == nil {
+				m.Administration = &Administration{}
+			}
+			if err := m.Administration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionFloorExpiryUptimeMs", wireType)
+			}
+			m.RetentionFloorExpiryUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionFloorExpiryUptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6840,6 +7010,25 @@ func (m *MetaTick) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PausesHolds = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionFloorExpiryUptimeMs", wireType)
+			}
+			m.RetentionFloorExpiryUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionFloorExpiryUptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7694,6 +7883,47 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Command = &MetaCommand_RaiseClusterVersion{RaiseClusterVersion: v}
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeAdministration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*MetaCommand_ChangeAdministration); ok {
+				if err := oneof.ChangeAdministration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AdministrationChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &MetaCommand_ChangeAdministration{ChangeAdministration: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -10575,6 +10805,61 @@ func (m *MetaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Administration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Administration == nil {
+				m.Administration = &Administration{}
+			}
+			if err := m.Administration.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionFloorExpiryUptimeMs", wireType)
+			}
+			m.RetentionFloorExpiryUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionFloorExpiryUptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11012,6 +11297,25 @@ func (m *MetaTick) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PausesHolds = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionFloorExpiryUptimeMs", wireType)
+			}
+			m.RetentionFloorExpiryUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionFloorExpiryUptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11870,6 +12174,47 @@ func (m *MetaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Command = &MetaCommand_RaiseClusterVersion{RaiseClusterVersion: v}
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeAdministration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*MetaCommand_ChangeAdministration); ok {
+				if err := oneof.ChangeAdministration.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AdministrationChange{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &MetaCommand_ChangeAdministration{ChangeAdministration: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -24,17 +24,18 @@ const (
 )
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	HttpAddress   string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                   // "up", "down", "unreachable", "draining" or "replaced".
-	Statistics    *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`         // Stores only.
-	IsLive        bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"` // The node runs and is reachable. The state of a draining node does not tell.
-	Version       *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`             // Meta members only. The statistics have that of a store.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address          string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress      string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Zone             string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	State            string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`                                                    // "up", "down", "unreachable", "draining" or "replaced".
+	Statistics       *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`                                          // Stores only.
+	MaintenanceTtlMs uint64                 `protobuf:"varint,110,opt,name=maintenance_ttl_ms,json=maintenanceTtlMs,proto3" json:"maintenance_ttl_ms,omitempty"` // The remaining time of its maintenance, or 0.
+	IsLive           bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`                                  // The node runs and is reachable. The state of a draining node does not tell.
+	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                              // Meta members only. The statistics have that of a store.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -107,6 +108,13 @@ func (x *NodeStatus) GetStatistics() *StoreStatistics {
 		return x.Statistics
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMaintenanceTtlMs() uint64 {
+	if x != nil {
+		return x.MaintenanceTtlMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetIsLive() bool {
@@ -207,6 +215,9 @@ type GetStatusResponse struct {
 	Stores                    []*NodeStatus          `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
 	RangeCount                uint32                 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	UnderReplicatedRangeCount uint32                 `protobuf:"varint,6,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
+	GrowingRangeCount         uint32                 `protobuf:"varint,110,opt,name=growing_range_count,json=growingRangeCount,proto3" json:"growing_range_count,omitempty"`                  // Ranges with fewer voters than the replica count, up or not.
+	ShrinkingRangeCount       uint32                 `protobuf:"varint,111,opt,name=shrinking_range_count,json=shrinkingRangeCount,proto3" json:"shrinking_range_count,omitempty"`            // Ranges with more voters than the replica count.
+	EffectiveGcRetentionMs    uint64                 `protobuf:"varint,112,opt,name=effective_gc_retention_ms,json=effectiveGcRetentionMs,proto3" json:"effective_gc_retention_ms,omitempty"` // It exceeds the setting while a client may rely on a former value.
 	UnavailableRangeCount     uint32                 `protobuf:"varint,7,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
 	IsDirectoryComplete       bool                   `protobuf:"varint,8,opt,name=is_directory_complete,json=isDirectoryComplete,proto3" json:"is_directory_complete,omitempty"` // The reported ranges cover the key space.
 	LockCount                 uint64                 `protobuf:"varint,9,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
@@ -291,6 +302,27 @@ func (x *GetStatusResponse) GetRangeCount() uint32 {
 func (x *GetStatusResponse) GetUnderReplicatedRangeCount() uint32 {
 	if x != nil {
 		return x.UnderReplicatedRangeCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetGrowingRangeCount() uint32 {
+	if x != nil {
+		return x.GrowingRangeCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetShrinkingRangeCount() uint32 {
+	if x != nil {
+		return x.ShrinkingRangeCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetEffectiveGcRetentionMs() uint64 {
+	if x != nil {
+		return x.EffectiveGcRetentionMs
 	}
 	return 0
 }
@@ -479,7 +511,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x9b\x02\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xc9\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -489,7 +521,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12>\n" +
 	"\n" +
 	"statistics\x18\x06 \x01(\v2\x1e.perkv.cluster.StoreStatisticsR\n" +
-	"statistics\x12\x17\n" +
+	"statistics\x12,\n" +
+	"\x12maintenance_ttl_ms\x18n \x01(\x04R\x10maintenanceTtlMs\x12\x17\n" +
 	"\ais_live\x18< \x01(\bR\x06isLive\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xbc\x01\n" +
 	"\vRangeStatus\x12/\n" +
@@ -498,7 +531,7 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xf9\x06\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\x98\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -507,7 +540,10 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x06stores\x18\x04 \x03(\v2\x19.perkv.cluster.NodeStatusR\x06stores\x12\x1f\n" +
 	"\vrange_count\x18\x05 \x01(\rR\n" +
 	"rangeCount\x12?\n" +
-	"\x1cunder_replicated_range_count\x18\x06 \x01(\rR\x19underReplicatedRangeCount\x126\n" +
+	"\x1cunder_replicated_range_count\x18\x06 \x01(\rR\x19underReplicatedRangeCount\x12.\n" +
+	"\x13growing_range_count\x18n \x01(\rR\x11growingRangeCount\x122\n" +
+	"\x15shrinking_range_count\x18o \x01(\rR\x13shrinkingRangeCount\x129\n" +
+	"\x19effective_gc_retention_ms\x18p \x01(\x04R\x16effectiveGcRetentionMs\x126\n" +
 	"\x17unavailable_range_count\x18\a \x01(\rR\x15unavailableRangeCount\x122\n" +
 	"\x15is_directory_complete\x18\b \x01(\bR\x13isDirectoryComplete\x12\x1d\n" +
 	"\n" +

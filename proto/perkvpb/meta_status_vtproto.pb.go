@@ -33,6 +33,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Zone = m.Zone
 	r.State = m.State
 	r.Statistics = m.Statistics.CloneVT()
+	r.MaintenanceTtlMs = m.MaintenanceTtlMs
 	r.IsLive = m.IsLive
 	r.Version = m.Version.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -76,6 +77,9 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.OracleLeaderAddress = m.OracleLeaderAddress
 	r.RangeCount = m.RangeCount
 	r.UnderReplicatedRangeCount = m.UnderReplicatedRangeCount
+	r.GrowingRangeCount = m.GrowingRangeCount
+	r.ShrinkingRangeCount = m.ShrinkingRangeCount
+	r.EffectiveGcRetentionMs = m.EffectiveGcRetentionMs
 	r.UnavailableRangeCount = m.UnavailableRangeCount
 	r.IsDirectoryComplete = m.IsDirectoryComplete
 	r.LockCount = m.LockCount
@@ -208,6 +212,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.Version.EqualVT(that.Version) {
+		return false
+	}
+	if this.MaintenanceTtlMs != that.MaintenanceTtlMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -387,6 +394,15 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 	if !this.ClusterVersion.EqualVT(that.ClusterVersion) {
 		return false
 	}
+	if this.GrowingRangeCount != that.GrowingRangeCount {
+		return false
+	}
+	if this.ShrinkingRangeCount != that.ShrinkingRangeCount {
+		return false
+	}
+	if this.EffectiveGcRetentionMs != that.EffectiveGcRetentionMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -481,6 +497,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaintenanceTtlMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceTtlMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Version != nil {
 		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
@@ -652,6 +675,27 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EffectiveGcRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectiveGcRetentionMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ShrinkingRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShrinkingRangeCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.GrowingRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrowingRangeCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ClusterVersion != nil {
 		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
@@ -935,6 +979,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		l = m.Version.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaintenanceTtlMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceTtlMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1045,6 +1092,15 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GrowingRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrowingRangeCount))
+	}
+	if m.ShrinkingRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShrinkingRangeCount))
+	}
+	if m.EffectiveGcRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EffectiveGcRetentionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1351,6 +1407,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceTtlMs", wireType)
+			}
+			m.MaintenanceTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceTtlMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2027,6 +2102,63 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowingRangeCount", wireType)
+			}
+			m.GrowingRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowingRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShrinkingRangeCount", wireType)
+			}
+			m.ShrinkingRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShrinkingRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectiveGcRetentionMs", wireType)
+			}
+			m.EffectiveGcRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectiveGcRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2522,6 +2654,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceTtlMs", wireType)
+			}
+			m.MaintenanceTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceTtlMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3206,6 +3357,63 @@ func (m *GetStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowingRangeCount", wireType)
+			}
+			m.GrowingRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowingRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShrinkingRangeCount", wireType)
+			}
+			m.ShrinkingRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShrinkingRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectiveGcRetentionMs", wireType)
+			}
+			m.EffectiveGcRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectiveGcRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

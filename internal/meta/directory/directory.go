@@ -311,3 +311,17 @@ func (d *Directory) GetSummary(replicaCount int, isUp map[kv.NodeID]bool) Summar
 	}
 	return summary
 }
+
+// CountResizingRanges returns the number of ranges with fewer voters than replicaCount, and with more.
+func (d *Directory) CountResizingRanges(replicaCount int) (growingCount, shrinkingCount int) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, set := range d.copysets {
+		if len(set.voters) < replicaCount {
+			growingCount += set.rangeCount
+		} else if len(set.voters) > replicaCount {
+			shrinkingCount += set.rangeCount
+		}
+	}
+	return growingCount, shrinkingCount
+}

@@ -35,6 +35,8 @@ type Store struct {
 	AcceptsRepairs  bool // It takes a replica that no other store can take, even if it is draining, faulty or undialable.
 	AcceptsLeaders  bool
 	EvictsLeaders   bool // The store must hand over the ranges that it leads.
+	// IsInMaintenance means that the store may stop at any time, and is expected to return.
+	IsInMaintenance bool
 	// IsFaulty means that the store's replicas do not count although it is up: it is stalled, is in a crash loop, or
 	// acknowledges no entries.
 	IsFaulty bool
@@ -55,6 +57,9 @@ type Store struct {
 
 // IsReplicating reports whether the store's replicas count toward the replica count.
 func (s Store) IsReplicating() bool { return s.IsUp && !s.IsFaulty }
+
+// isDependable reports whether the store replicates, and is not expected to stop.
+func (s Store) isDependable() bool { return s.IsReplicating() && !s.IsInMaintenance }
 
 // isLost reports whether the store's replicas need a repair.
 func (s Store) isLost() bool { return s.IsLeaving && !s.IsReplicating() }

@@ -96,15 +96,15 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 		FailedTargets: map[kv.RangeID][]kv.NodeID{},
 	}
 	e.penalties.updatePenalties(stores, cluster.Now)
-	isUp, unreachablePeers := map[kv.NodeID]bool{0: true}, map[kv.NodeID][]kv.NodeID{}
+	isTarget, unreachablePeers := map[kv.NodeID]bool{0: true}, map[kv.NodeID][]kv.NodeID{}
 	for _, store := range stores {
-		isUp[store.NodeID], unreachablePeers[store.NodeID] = store.IsUp, store.UnreachablePeers
+		isTarget[store.NodeID], unreachablePeers[store.NodeID] = store.IsUp && !store.IsInMaintenance, store.UnreachablePeers
 	}
 	e.mutex.Lock()
 	for rangeID, running := range e.inFlight {
 		cluster.InFlight[rangeID] = running.Action
 		if slices.ContainsFunc(running.Steps, func(step Step) bool {
-			return !isUp[step.AddNodeID] || slices.Contains(unreachablePeers[running.Range.Leader], step.AddNodeID)
+			return !isTarget[step.AddNodeID] || slices.Contains(unreachablePeers[running.Range.Leader], step.AddNodeID)
 		}) {
 			running.cancel()
 		}
@@ -180,6 +180,18 @@ func (e *Executor) beginCopyCall(sourceID, targetID kv.NodeID) (endCall func()) 
 
 // Wait waits for the actions of all rounds.
 func (e *Executor) Wait() { e.goroutines.Wait() }
+
+// IsTransferringTo reports whether an action in flight may make nodeID the leader of a range that it does not lead.
+func (e *Executor) IsTransferringTo(nodeID kv.NodeID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, running := range e.inFlight {
+		if running.Leader == nodeID && running.Range.Leader != nodeID {
+			return true
+		}
+	}
+	return false
+}
 
 // IsCopyingTo reports whether an action in flight adds a replica on nodeID.
 func (e *Executor) IsCopyingTo(nodeID kv.NodeID) bool {

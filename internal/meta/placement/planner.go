@@ -293,7 +293,8 @@ func (p *planner) addAction(state *rangeState, reason Reason, voters []kv.NodeID
 }
 
 // listSteps returns the membership changes from state to voters. Unused learners leave first, then voters that are
-// down, and the leader last. A swap stays within one zone if it can, so that each step keeps the zones distinct.
+// down, faulty or in maintenance, and the leader last.
+// A swap stays within one zone if it can, so that each step keeps the zones distinct.
 func (p *planner) listSteps(state *rangeState, voters []kv.NodeID) []Step {
 	var steps []Step
 	for _, nodeID := range subtractNodes(directory.ListNodes(state.Descriptor.Membership.Learners), voters) {
@@ -304,10 +305,12 @@ func (p *planner) listSteps(state *rangeState, voters []kv.NodeID) []Step {
 		switch {
 		case !p.getStore(nodeID).IsUp:
 			return 0
-		case nodeID != state.leader:
+		case !p.getStore(nodeID).isDependable():
 			return 1
+		case nodeID != state.leader:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	slices.SortStableFunc(removed, func(a, b kv.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for _, nodeID := range removed {

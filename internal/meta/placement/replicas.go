@@ -238,7 +238,7 @@ func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 	if len(state.voters) > p.replicaCount {
 		query.current = slices.DeleteFunc(
 			slices.Clone(state.voters),
-			func(id kv.NodeID) bool { return !p.getStore(id).IsUp },
+			func(id kv.NodeID) bool { return !p.getStore(id).isDependable() },
 		)
 	}
 	learners := directory.ListNodes(state.Descriptor.Membership.Learners)

@@ -47,7 +47,7 @@ func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
 	if slices.ContainsFunc(d.Holds, isExpired) {
 		d.Holds = slices.DeleteFunc(slices.Clone(d.Holds), isExpired)
 	}
-	retentionMs := d.GetSettings().GcRetentionMs
+	retentionMs := d.GetEffectiveRetentionMs()
 	if len(d.Samples) == 0 || d.UptimeMs-d.Samples[len(d.Samples)-1].UptimeMs >= retentionMs/samplesPerRetention {
 		d.Samples = append(slices.Clip(d.Samples), tick.Sample)
 	}

@@ -36,7 +36,9 @@ func NewInitialState(genesis *pb.Genesis, index, term uint64) State {
 }
 
 // GetSettings returns the cluster's settings.
-func (s State) GetSettings() *pb.ClusterSettings { return s.GetGenesis().GetSettings() }
+func (s State) GetSettings() *pb.ClusterSettings {
+	return cmp.Or(s.GetAdministration().GetSettings(), s.GetGenesis().GetSettings())
+}
 
 // GetPosition returns the highest recorded position of nodeID, or nil.
 func (s State) GetPosition(nodeID kv.NodeID) *pb.LogPosition {
@@ -57,6 +59,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		DownStores: s.DownStores, ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint,
 		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
 		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
+		Administration: s.Administration, RetentionFloorExpiryUptimeMs: s.RetentionFloorExpiryUptimeMs,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
 		FirstOracleBound: s.FirstOracleBound,
 		FenceRecords:     s.FenceRecords, LostNodeIds: s.LostNodeIds,
@@ -95,6 +98,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		d.finishReplacement(command.FinishReplacement)
 	case *pb.MetaCommand_ChangeHold:
 		return d.changeHold(command.ChangeHold)
+	case *pb.MetaCommand_ChangeAdministration:
+		return d.changeAdministration(command.ChangeAdministration)
 	case *pb.MetaCommand_SetHold:
 		return d.setHold(command.SetHold)
 	case *pb.MetaCommand_DeleteHold:
@@ -130,6 +135,7 @@ func (d Draft) applyTick(tick *pb.MetaTick) {
 	}
 	d.UptimeMs = uptimeMs
 	d.DownStores = tick.DownStores
+	d.RetentionFloorExpiryUptimeMs = max(d.RetentionFloorExpiryUptimeMs, tick.RetentionFloorExpiryUptimeMs)
 	d.IsFirstRangeReported = d.IsFirstRangeReported || tick.IsFirstRangeReported
 	d.raisePositions(tick.Positions)
 	d.clearReturnedNodes()

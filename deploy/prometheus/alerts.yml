@@ -28,7 +28,9 @@ groups:
           description: "Free space, release old holds, or add a store."
 
       - alert: PerkvNodeDown
-        expr: up{job=~"perkv.*"} == 0
+        expr: >-
+          up{job=~"perkv.*"} == 0 unless on (job, instance)
+          label_replace(perkv_meta_maintenance_ttl_seconds, "instance", "$1", "http_address", "(.*)")
         for: 2m
         labels: {severity: warning}
         annotations:

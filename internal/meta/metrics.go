@@ -42,7 +42,9 @@ func newMetrics(s *Server) *metrics {
 	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
 	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up or in maintenance.",
 		func(l *leader) float64 { return float64(l.countUnexpectedlyUnderReplicated()) })
-	s.config.Metrics.MustRegister(maintenanceCollector{s})
+	if s.config.Metrics != nil {
+		s.config.Metrics.MustRegister(maintenanceCollector{s})
+	}
 	addLeaderGauge("unavailable_ranges", "Ranges without a leader that can commit. An unreported span counts as one.",
 		func(l *leader) float64 { return float64(l.getSummary().UnavailableCount) })
 	addLeaderGauge("down_stores", "Stores that send no heartbeats, are unreachable, are in a crash loop or take no entries.",

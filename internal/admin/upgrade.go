@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
@@ -96,7 +97,7 @@ func (s *Session) addMemberVersions(ctx context.Context, status *pb.GetStatusRes
 		calls.Go(func() {
 			cluster := &pb.GetClusterResponse{}
 			peer := s.Pool.GetPeer(member.Address, transport.LaneRequest)
-			if peer.Call(ctx, transport.MethodGetCluster, &pb.Empty{}, cluster, memberVersionTimeout) == nil {
+			if peer.Call(ctx, transport.MethodGetCluster, metaclient.NewClusterRequest(), cluster, memberVersionTimeout) == nil {
 				member.Version = cluster.MemberVersion
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -24,7 +25,7 @@ func (s *Server) registerWithLeader(
 	leader := pool.GetPeer(member.Cluster.GetLeaderAddress(), transport.LaneRequest)
 	if s.getExpectedClusterID() == 0 {
 		cluster := &pb.GetClusterResponse{}
-		if err := leader.Call(ctx, transport.MethodGetCluster, &pb.Empty{}, cluster, probeTimeout); err != nil {
+		if err := leader.Call(ctx, transport.MethodGetCluster, metaclient.NewClusterRequest(), cluster, probeTimeout); err != nil {
 			return nil, err
 		}
 		if err := checkJoinAddresses(cluster, answers, registration.Node.RegistrationToken); err != nil {

@@ -97,8 +97,8 @@ func (c *Client) newMember(address string) *member {
 	return &member{address: address, peer: c.pool.GetPeer(address, transport.LaneRequest)}
 }
 
-// newClusterRequest promises that the automatic hold of package client follows the GC retention of GetCluster.
-func newClusterRequest() *pb.GetClusterRequest { return &pb.GetClusterRequest{FollowsSettings: true} }
+// NewClusterRequest promises that the automatic hold of package client follows the GC retention of GetCluster.
+func NewClusterRequest() *pb.GetClusterRequest { return &pb.GetClusterRequest{FollowsSettings: true} }
 
 // GetCluster returns the most recent description of the cluster. The caller must not modify it.
 func (c *Client) GetCluster() *pb.GetClusterResponse { return c.cluster.Load() }

@@ -45,7 +45,7 @@ func (c *Client) StartClusterCheck(probeConfig transport.PoolConfig) {
 			}
 			for _, address := range addresses {
 				cluster := &pb.GetClusterResponse{}
-				probePool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, newClusterRequest(), cluster,
+				probePool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, NewClusterRequest(), cluster,
 					probeTimeout, func(err error) {
 						if err == nil {
 							check.recordAnswer(address, cluster.ClusterId)

@@ -48,7 +48,7 @@ func queryEndpoints(pool *transport.Pool, endpoints []string) <-chan endpointAns
 	pending := make(chan endpointAnswer, len(endpoints))
 	for _, address := range endpoints {
 		cluster := &pb.GetClusterResponse{}
-		pool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, newClusterRequest(), cluster,
+		pool.GetPeer(address, transport.LaneRequest).StartCall(transport.MethodGetCluster, NewClusterRequest(), cluster,
 			connectTimeout, func(err error) { pending <- endpointAnswer{address, cluster, err} })
 	}
 	return pending

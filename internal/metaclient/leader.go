@@ -68,7 +68,7 @@ func (c *Client) listMemberAddresses() (addresses []string) {
 // requestCluster calls accept, on a transport goroutine, if target answers as a member of this cluster.
 func (c *Client) requestCluster(target *member, accept func(*pb.GetClusterResponse)) {
 	cluster := &pb.GetClusterResponse{}
-	target.peer.StartCall(transport.MethodGetCluster, newClusterRequest(), cluster, probeTimeout, func(err error) {
+	target.peer.StartCall(transport.MethodGetCluster, NewClusterRequest(), cluster, probeTimeout, func(err error) {
 		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && len(cluster.Members) > 0 {
 			accept(cluster)
 		}
@@ -94,7 +94,7 @@ func (c *Client) runRefreshLoop() {
 func (c *Client) refreshMembers() {
 	if address := c.GetCluster().LeaderAddress; address != "" {
 		cluster := &pb.GetClusterResponse{}
-		err := c.newMember(address).peer.Call(c.lifetime, transport.MethodGetCluster, newClusterRequest(), cluster, probeTimeout)
+		err := c.newMember(address).peer.Call(c.lifetime, transport.MethodGetCluster, NewClusterRequest(), cluster, probeTimeout)
 		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && cluster.LeaderAddress == address {
 			c.cluster.Store(cluster)
 			return

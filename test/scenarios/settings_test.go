@@ -281,3 +281,15 @@ func TestLowerRetentionWaitsForAClientOfThePreviousRelease(t *testing.T) {
 		})
 	})
 }
+
+func TestSettingsAndMaintenanceNeedAFinalizedUpgrade(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{IsUnfinalized: true}, func(s *scenario.Scenario) {
+		change := &pb.ClusterSettings{GcRetentionMs: 5000}
+		requireRejection(s, changeSetting(s, change), "perkv upgrade finalize")
+		requireRejection(s, maintainNode(s, s.ListStores()[0], time.Minute), "perkv upgrade finalize")
+		s.Require(s.FinalizeUpgrade(s.Context))
+		s.Require(changeSetting(s, change))
+		s.Require(maintainNode(s, s.ListStores()[0], time.Minute))
+	})
+}

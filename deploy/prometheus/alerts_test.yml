@@ -7,6 +7,8 @@ tests:
     input_series:
       - {series: 'up{job="perkv-healthy"}', values: 1+0x1700}
       - {series: 'up{job="perkv-faulty"}', values: 0+0x1700}
+      - {series: 'up{job="perkv-healthy",instance="s1:7410"}', values: 0+0x1700}
+      - {series: 'perkv_meta_maintenance_ttl_seconds{job="perkv-healthy",instance="leader",http_address="s1:7410"}', values: 60+0x1700}
       - {series: 'process_start_time_seconds{job="perkv-healthy"}', values: 0+0x1675 1 2 3+0x23} # Three restarts just before 28h.
       - {series: 'process_start_time_seconds{job="perkv-faulty"}', values: 0+60x1700}
       - {series: 'perkv_meta_is_leader{job="perkv-healthy",instance="leader"}', values: 1+0x1700}

@@ -18,6 +18,7 @@ const (
 // segment is a part of a stream. Nil data marks the end of the stream.
 type segment struct {
 	data        []byte
+	sendTime    time.Time // When the link has transmitted data. Until then, a change of the Link applies to it.
 	arrivalTime time.Time
 }
 
@@ -144,21 +145,41 @@ func (c *connection) transmitLocked(data []byte) {
 	if c.isClosed || c.isReset {
 		return
 	}
-	link, remote := c.host.network.sampleLinkLocked(c.host.name, c.remote.host.name), c.remote
+	c.scheduleSegmentsLocked(data)
+	c.remote.unreadBytes += len(data)
+	c.remote.changed.Broadcast()
+}
+
+// scheduleSegmentsLocked queues data behind the previous writes, at the present latency and bandwidth of the link.
+func (c *connection) scheduleSegmentsLocked(data []byte) {
+	link := c.host.network.sampleLinkLocked(c.host.name, c.remote.host.name)
+	appendSegment := func(chunk []byte) {
+		c.remote.segments = append(c.remote.segments, segment{chunk, c.linkIdleTime, c.linkIdleTime.Add(link.Latency)})
+	}
 	if now := time.Now(); c.linkIdleTime.Before(now) {
 		c.linkIdleTime = now
 	}
 	if link.BytesPerSecond == 0 || data == nil {
-		remote.segments = append(remote.segments, segment{data, c.linkIdleTime.Add(link.Latency)})
-	} else {
-		for chunk := range slices.Chunk(data, segmentBytes) {
-			duration := time.Duration(len(chunk)) * time.Second / time.Duration(link.BytesPerSecond)
-			c.linkIdleTime = c.linkIdleTime.Add(duration)
-			remote.segments = append(remote.segments, segment{chunk, c.linkIdleTime.Add(link.Latency)})
-		}
+		appendSegment(data)
+		return
 	}
-	remote.unreadBytes += len(data)
-	remote.changed.Broadcast()
+	for chunk := range slices.Chunk(data, segmentBytes) {
+		c.linkIdleTime = c.linkIdleTime.Add(time.Duration(len(chunk)) * time.Second / time.Duration(link.BytesPerSecond))
+		appendSegment(chunk)
+	}
+}
+
+// rescheduleBacklogLocked applies the present Link to the segments that the link has not transmitted yet.
+func (c *connection) rescheduleBacklogLocked() {
+	now, segments := time.Now(), c.remote.segments
+	index := slices.IndexFunc(segments, func(s segment) bool { return s.sendTime.After(now) })
+	if index < 0 {
+		return
+	}
+	c.remote.segments, c.linkIdleTime = slices.Clip(segments[:index]), now
+	for _, unsent := range segments[index:] {
+		c.scheduleSegmentsLocked(unsent.data)
+	}
 }
 
 func (c *connection) Close() error {

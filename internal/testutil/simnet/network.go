@@ -83,9 +83,16 @@ func (n *Network) applyChange(change func()) {
 // SetDefaultLink configures every direction for which SetLink was not called.
 func (n *Network) SetDefaultLink(link Link) { n.applyChange(func() { n.defaultLink = link }) }
 
-// SetLink configures the direction from one host to another, for the bytes that are written from now on.
+// SetLink configures the direction from one host to another, for new writes and for the bytes that wait for bandwidth.
 func (n *Network) SetLink(from, to string, link Link) {
-	n.applyChange(func() { n.links[direction{from, to}] = link })
+	n.applyChange(func() {
+		n.links[direction{from, to}] = link
+		for connection := range n.connections {
+			if connection.host.name == from && connection.remote.host.name == to {
+				connection.rescheduleBacklogLocked()
+			}
+		}
+	})
 }
 
 // BlockLink silently stalls the bytes from one host to another. Dials between the two hang in both directions.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -146,5 +147,22 @@ func TestFilterActsOnWholeFrames(t *testing.T) {
 		checkInput(t, server, hello+createFrame(3)+createFrame(3)+createFrame(4)+createFrame(1), os.ErrDeadlineExceeded)
 		network.ReleaseHeldFrames()
 		checkInput(t, server, createFrame(0), os.ErrDeadlineExceeded)
+	})
+}
+
+func TestBacklogOfASlowLinkIsDeliveredAtTheRestoredBandwidth(t *testing.T) {
+	runWithConnection(t, func(t *testing.T, network *Network, client, server net.Conn) {
+		network.SetLink("a", "b", Link{BytesPerSecond: segmentBytes})
+		first, second := strings.Repeat("a", 10*segmentBytes), strings.Repeat("b", 10*segmentBytes)
+		writeText(t, client, first)
+		time.Sleep(2500 * time.Millisecond)
+		network.SetLink("a", "b", Link{Latency: time.Millisecond})
+		restoreTime := time.Now()
+		writeText(t, client, second)
+		checkError(t, client.Close(), nil)
+		checkInput(t, server, first+second, nil)
+		if elapsed := time.Since(restoreTime); elapsed != time.Millisecond {
+			t.Fatalf("delivery took %v: expected the restored latency of 1ms", elapsed)
+		}
 	})
 }

@@ -43,21 +43,20 @@ func (w *worker) runTransaction(keys []history.Key, crashRate float64) error {
 		commitTS, err = transaction.Commit(w.drawCrashPoint(ctx, crashRate))
 		return err
 	})
-	w.finishAttempt(prepared, commitTS, err)
-	return nil
+	return w.finishAttempt(prepared, commitTS, err)
 }
 
 // runRetriedTransaction uses RunTransaction, whose next attempt claims that the previous one has aborted.
 func (w *worker) runRetriedTransaction() error {
 	var prepared *attempt
-	var prepareErr error
+	var prepareErr, finishErr error
 	var commitTS client.Timestamp
 	invokeTime, keys := w.recorder.GetTime(), w.drawTransactionKeys()
 	err := w.callWithTimeout(func(ctx context.Context) (err error) {
 		commitTS, err = w.client.RunTransaction(w.drawCrashPoint(ctx, w.config.CrashRate), func(transaction *client.Transaction) error {
 			w.recordTimestamp(invokeTime, transaction)
 			if prepared != nil {
-				w.finishAttempt(prepared, 0, client.ErrConflict)
+				finishErr = errors.Join(finishErr, w.finishAttempt(prepared, 0, client.ErrConflict))
 			}
 			prepared, prepareErr = w.prepareAttempt(transaction, keys)
 			invokeTime = w.recorder.GetTime()
@@ -66,9 +65,9 @@ func (w *worker) runRetriedTransaction() error {
 		return err
 	})
 	if prepared != nil {
-		w.finishAttempt(prepared, commitTS, err)
+		finishErr = errors.Join(finishErr, w.finishAttempt(prepared, commitTS, err))
 	}
-	return ignoreReadFailure(prepareErr)
+	return errors.Join(ignoreReadFailure(prepareErr), finishErr)
 }
 
 func ignoreReadFailure(err error) error {
@@ -127,17 +126,21 @@ func (w *worker) bufferWrite(transaction *client.Transaction, key history.Key) (
 	return operation, transaction.LockKey([]byte(key))
 }
 
-func (w *worker) finishAttempt(prepared *attempt, commitTS client.Timestamp, err error) {
+// finishAttempt records commitTS and err as the outcome of prepared. It fails only if the client rejects a valid call.
+func (w *worker) finishAttempt(prepared *attempt, commitTS client.Timestamp, err error) error {
 	if errors.Is(err, client.ErrKeyExists) {
 		prepared.outcome.Failure = &history.Failure{}
 	}
 	w.recordOutcome(prepared.outcome, commitTS, err)
 	if !errors.Is(err, client.ErrCommitUnknown) && w.random.IntN(20) == 0 {
 		// ResolveCommit must confirm a definite outcome too. A token that is taken before Commit would prevent a retry.
-		if token, err := prepared.transaction.GetCommitToken(); err == nil {
-			w.queueResolution(prepared.outcome.ID, token)
+		token, err := prepared.transaction.GetCommitToken()
+		if err != nil {
+			return fmt.Errorf("get the commit token of id=%s after its outcome: %w", prepared.outcome.ID, err)
 		}
+		w.queueResolution(prepared.outcome.ID, token)
 	}
+	return nil
 }
 
 func (w *worker) drawCrashPoint(ctx context.Context, crashRate float64) context.Context {

@@ -78,8 +78,9 @@ func TestClusterStartAndStopFollowTheProcesses(t *testing.T) {
 	s.requireOutput("Stopped 6 nodes.", "cluster", "stop", "--directory", cluster.Directory)
 	s.requireOutput("Stopped 0 nodes.", "cluster", "stop", "--directory", cluster.Directory)
 	requireStopped(t, cluster)
-	sendSignal(t, unrelated.Process.Pid, syscall.SIGINT)
-	if err := unrelated.Wait(); err == nil || err.Error() != "signal: interrupt" {
+	// `cluster stop` would have sent SIGTERM or SIGKILL. SIGINT is ignored in a background job of a script.
+	sendSignal(t, unrelated.Process.Pid, syscall.SIGUSR1)
+	if err := unrelated.Wait(); err == nil || err.Error() != "signal: user defined signal 1" {
 		t.Errorf("the unrelated process ended with %v: expected the test's own signal", err)
 	}
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,8 @@ type Config struct {
 	// IsBusy reports whether requests wait for the CPUs. Background work is paced then, and while writes are applied.
 	// If IsBusy is nil, flushes and compactions are never paced.
 	IsBusy func() bool
+	// GetWorkTime returns the duration of the background work since startTime, for pacing. Nil selects time.Since.
+	GetWorkTime func(startTime time.Time) time.Duration
 	// WasOverloaded, if not nil, reports a present or recent overload. Compactions pause less then.
 	WasOverloaded func() bool
 	// IsDiskFull, if not nil, reports that garbage must be collected and compacted whatever that costs.

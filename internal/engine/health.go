@@ -37,6 +37,7 @@ type healthMonitor struct {
 	logger        *slog.Logger
 	onFailure     func(error)
 	isBusy        func() bool
+	getWorkTime   func(startTime time.Time) time.Duration
 	wasOverloaded func() bool
 
 	failure   atomic.Pointer[error]
@@ -62,8 +63,12 @@ type healthMonitor struct {
 }
 
 func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
+	if config.GetWorkTime == nil {
+		config.GetWorkTime = time.Since
+	}
 	return &healthMonitor{
 		lifetime: lifetime, logger: config.Logger, onFailure: config.OnFailure, isBusy: config.IsBusy,
+		getWorkTime:   config.GetWorkTime,
 		wasOverloaded: config.WasOverloaded,
 		failed:        make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
 		stall: writeStall{maxMemTableSize: MaxMemTableCount * config.GetMemTableSize()},

@@ -69,16 +69,7 @@ func NewPebbleOptions(memoryLimit int64, comparer *pebble.Comparer) *pebble.Opti
 	}
 	// Without the write-ahead log, an ingestion that is queued as a memtable is not durable when it returns.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// Row blocks are cheaper to write, but their writer takes channels from a process-wide pool, and a channel
-	// that one testing/synctest bubble created is a fatal error anywhere else. Pebble reads both formats.
-	isColumnar := hasSimulatedClock()
-	options.Experimental.EnableColumnarBlocks = func() bool { return isColumnar }
+	options.Experimental.EnableColumnarBlocks = func() bool { return false } // Row blocks are cheaper to write.
 	options.EnsureDefaults()
 	return options
-}
-
-// hasSimulatedClock reports whether the caller runs in a testing/synctest bubble, whose time has no monotonic reading.
-func hasSimulatedClock() bool {
-	now := time.Now()
-	return now == now.Round(0) //nolint:staticcheck // Time.Equal ignores the difference that is tested.
 }

@@ -41,7 +41,7 @@ func (h *healthMonitor) newPacer() pacer {
 // pauseIfDue sleeps if a check is due and the store has applied writes since the last one, or is busy. getUrgency
 // returns the fraction of the pause to omit, from 0 to 1.
 func (p *pacer) pauseIfDue(getUrgency func() float64) {
-	workTime := time.Since(p.checkTime)
+	workTime := p.health.getWorkTime(p.checkTime)
 	if workTime < PacingInterval {
 		return
 	}

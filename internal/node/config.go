@@ -40,6 +40,8 @@ type Config struct {
 	Build                string // Reported in the cluster status.
 	// MaxClusterVersion makes a test's node negotiate as an earlier release does. Zero selects version.Latest.
 	MaxClusterVersion version.Version
+	// GetWorkTime is engine.Config.GetWorkTime. A simulation sets it, because computation takes no virtual time.
+	GetWorkTime func(startTime time.Time) time.Duration
 }
 
 // CheckClusterID returns an error if storedID, which is 0 for an empty data directory, contradicts c.ClusterID.

@@ -34,6 +34,7 @@ type testCluster struct {
 	nodes                 map[kv.NodeID]*testNode
 	maxLogSize            int64
 	allowsMalformedFrames atomic.Bool
+	dropsPromises         atomic.Bool   // The filters of filterMessages drop the requests for promises too.
 	lostNodeID            atomic.Uint32 // No restarted node waits for it.
 	oracle                safetyOracle
 	splitOutcome          atomic.Int32 // The result of Split.ResolveOutcome.
@@ -41,8 +42,9 @@ type testCluster struct {
 
 // testNode outlives the crashes of its process.
 type testNode struct {
-	requiredPeerIDs  []kv.NodeID // If not nil, the peers of the next start, which a store would get from meta.
-	beforeStart      func(*Host) // If not nil, it runs between the calls of AddGroup and Start.
+	requiredPeerIDs  []kv.NodeID                 // If not nil, the peers of the next start, which a store would get from meta.
+	peerFences       map[kv.NodeID]*pb.PeerFence // The fences of requiredPeerIDs against the node.
+	beforeStart      func(*Host)                 // If not nil, it runs between the calls of AddGroup and Start.
 	resumption       *pb.ResumptionRecord
 	minSnapshotIndex uint64 // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
 
@@ -158,7 +160,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
 			response := &pb.UpdateFencesResponse{IsApplied: true}
 			for _, nodeID := range n.requiredPeerIDs {
-				response.Peers = append(response.Peers, &pb.StorePeer{NodeId: nodeID})
+				response.Peers = append(response.Peers, &pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]})
 			}
 			return response, nil
 		}
@@ -329,6 +331,9 @@ func (c *testCluster) changeReplicas(groupID uint64, addNodeID, removeNodeID kv.
 // filterMessages selects an action for each frame of Raft messages. The first message with a fault decides.
 func (c *testCluster) filterMessages(selectAction func(m *message) simnet.Action) {
 	c.network.SetFilter(func(_, _ string, info simnet.FrameInfo) simnet.Action {
+		if c.dropsPromises.Load() && isPromiseRequest(info) {
+			return simnet.Action{Drop: true}
+		}
 		var f frame
 		if info.Method != methodMessages || f.UnmarshalVTUnsafe(info.Payload) != nil {
 			return simnet.Action{}
@@ -340,6 +345,11 @@ func (c *testCluster) filterMessages(selectAction func(m *message) simnet.Action
 		}
 		return simnet.Action{}
 	})
+}
+
+func isPromiseRequest(info simnet.FrameInfo) bool {
+	var request pb.RaftPositionRequest
+	return info.Method == methodGetPosition && !info.IsReply() && request.UnmarshalVT(info.Payload) == nil && len(request.PromisedTerms) > 0
 }
 
 // countFrames counts the frames of each method from now on.

@@ -31,7 +31,6 @@ type election struct {
 	attemptCount      int  // Campaigns since a leader was last known.
 	isInProgress      bool // The term has had no leader yet, so votes may be waiting for a disk.
 	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
-	hasSkippedTerms   bool // See skipForgottenTerms.
 }
 
 // getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
@@ -128,6 +127,9 @@ func (g *Group) handleFollowerTick() bool {
 
 // startCampaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
 func (g *Group) startCampaign() {
+	if g.skippedTerm.Load() != 0 && g.lacksPromises(g.host.peerCheck.state.Load(), g.voters) {
+		g.requestPromises()
+	}
 	g.skipForgottenTerms()
 	if g.detachedLog != nil {
 		g.restoreLostEntries()
@@ -136,7 +138,7 @@ func (g *Group) startCampaign() {
 	g.election.remainingTicks = electionTicks + g.getRankDelay()
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
-		g.isSuspended(g.voters) || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
+		g.isSuspended(g.voters) || g.term < g.getForgottenTerm() || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
 		if g.queryMembers(); g.entryCopyCount == 0 {
 			g.copyFloorEntries()
 		}

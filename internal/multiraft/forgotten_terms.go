@@ -1,10 +1,6 @@
 package multiraft
 
-import (
-	"context"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "context"
 
 // An old disk has forgotten votes. A voter that has not answered since the restart may have led with one of them, so no
 // other leader may get the same term or an earlier one: that voter's entries would replace its commits.
@@ -12,39 +8,19 @@ import (
 // Half of skippedTermCount exceeds the number of elections that an undetected old disk can have forgotten.
 const skippedTermCount = 1 << 20
 
-// getForgottenTerm returns 0 if every required voter has answered, and otherwise the highest term that the others have
-// reported. Unless the replica is suspended or skips terms, one of those has voted for any leader that it has forgotten. Any
-// goroutine may call it.
-func (g *Group) getForgottenTerm(voters *voterSet) uint64 {
-	if unansweredMask, reportedTerm := g.summarizeAnswers(voters); unansweredMask != 0 {
-		return reportedTerm
-	}
-	return 0
-}
+// getForgottenTerm returns the highest term that the peers have reported. Unless the replica is suspended or skips terms, it has
+// voted in no later term before the restart. Any goroutine may call it, after isSuspended has returned false.
+func (g *Group) getForgottenTerm() uint64 { return g.host.peerCheck.state.Load().reportedTerms[g.id] }
 
-func (g *Group) summarizeAnswers(voters *voterSet) (unansweredMask, reportedTerm uint64) {
-	state := g.host.peerCheck.state.Load()
-	if !state.hasUnansweredPeer && !g.host.config.DiscardsConflicts {
-		return 0, 0
-	}
-	for i, p := range voters.peers {
-		if p == nil {
-			continue
-		}
-		result := state.peers[p.nodeID]
-		if result.isSkipped || result.isRequired && result.ends == nil {
-			unansweredMask |= 1 << i
-		}
-		reportedTerm = max(reportedTerm, result.ends[g.id].GetCurrentTerm())
-	}
-	return unansweredMask, reportedTerm
-}
-
-// skipForgottenTerms raises the term, once, if the replica continues without the answer of a voter. That voter may still be
+// skipForgottenTerms adopts the highest reported term. It also skips terms, once, if the replica continues without the answer of a voter. That voter may still be
 // collecting votes in a term that no other has seen. With Config.DiscardsConflicts it may also have led, because the evidence
 // that replaces its answer covers acknowledged entries, but not votes.
 func (g *Group) skipForgottenTerms() {
-	if !g.election.hasSkippedTerms && !g.isSuspended(g.voters) {
+	state := g.host.peerCheck.state.Load()
+	if term := state.reportedTerms[g.id]; term > g.term {
+		g.adoptTerm(term)
+	}
+	if (state.hasUnansweredPeer || g.host.config.DiscardsConflicts) && g.skippedTerm.Load() == 0 && !g.lacksAnswers(state, g.voters) {
 		g.skipUnansweredTerms()
 	}
 }
@@ -72,33 +48,33 @@ func (g *Group) SyncTermSkip(ctx context.Context) error {
 // awaitsMajority reports whether the required peers that have not answered are a majority of voters. One of them may know
 // terms that were skipped before, and that the replica has forgotten.
 func (g *Group) awaitsMajority(voters *voterSet) bool {
-	if voters.isUnknown() {
-		return false
-	}
-	state, awaitedMask := g.host.peerCheck.state.Load(), uint64(0)
-	for i, p := range voters.peers {
-		if p != nil && state.peers[p.nodeID].isRequired && state.peers[p.nodeID].ends == nil {
-			awaitedMask |= 1 << i
-		}
-	}
-	return voters.hasAnyMajority(awaitedMask)
+	return !voters.isUnknown() && voters.hasAnyMajority(g.host.peerCheck.state.Load().getAwaitedMask(voters))
 }
 
 func (g *Group) skipUnansweredTerms() {
-	if g.election.hasSkippedTerms || g.voters.selfMask == 0 {
+	if g.skippedTerm.Load() != 0 || g.voters.isUnknown() {
 		return
 	}
-	unansweredMask, reportedTerm := g.summarizeAnswers(g.voters)
-	if unansweredMask == 0 {
+	state := g.host.peerCheck.state.Load()
+	voters := g.getNewestVoters(state, g.voters)
+	unansweredMask := state.selectVoters(voters, func(result peerResult) bool { return result.isSkipped || result.isAwaited() })
+	if voters.selfMask == 0 || unansweredMask == 0 {
 		return
 	}
 	g.handleReady()
-	g.raiseTerm(max(g.term, reportedTerm) + skippedTermCount)
-	g.election.hasSkippedTerms = true
-	for _, voter := range g.voters.replicaIDs { // Otherwise each would learn the term from a failed campaign.
-		if voter != g.replicaID {
-			g.loop.sendMessage(new(g.newMessage(raftpb.MsgAppResp, voter)))
-		}
+	term := g.term
+	for _, result := range state.peers {
+		term = max(term, result.ends[g.id].GetCurrentTerm())
+	}
+	g.raiseTerm(term + skippedTermCount)
+	g.skippedTerm.Store(g.term)
+	g.requestPromises()
+}
+
+// adoptTerm makes the replica a follower in term, unless it has reached that term.
+func (g *Group) adoptTerm(term uint64) {
+	if g.handleReady(); term > g.term {
+		g.raiseTerm(term)
 	}
 }
 
@@ -112,9 +88,7 @@ func (g *Group) raiseTerm(term uint64) {
 // thus knows them before they have a candidate, and a node that has forgotten them does not skip to the same term again.
 func (g *Group) syncSkippedTerms(preVote *message) bool {
 	if preVote.term > g.term+skippedTermCount/2 {
-		if g.handleReady(); preVote.term-1 > g.term {
-			g.raiseTerm(preVote.term - 1)
-		}
+		g.adoptTerm(preVote.term - 1)
 	}
 	if g.term < max(g.election.syncedTerm, g.recovered.term)+skippedTermCount/2 {
 		return true

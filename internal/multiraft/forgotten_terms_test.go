@@ -11,11 +11,25 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/wal"
 )
 
-// forgetVote elects node 1 with the votes of voterIDs, replicates nothing, crashes every node, and restores the disk of node 2
+// forgetPosition gives the running nodes the state of ones that have restarted, have finished their comparison, and have had no
+// frame from nodeID since. They cannot detect its old disk.
+func (c *testCluster) forgetPosition(nodeID kv.NodeID) {
+	for _, otherID := range c.listNodeIDs(nodeID) {
+		if process := c.getProcess(otherID); process != nil {
+			p := process.host.getPeer(nodeID)
+			p.positionMutex.Lock()
+			p.position = wal.Position{}
+			p.positionMutex.Unlock()
+		}
+	}
+}
+
+// forgetVote elects node 1 with the votes of voterIDs, replicates nothing, crashes crashedIDs, and restores the disk of node 2
 // from before its vote. It returns the term of node 1.
-func (c *testCluster) forgetVote(voterIDs ...kv.NodeID) (term uint64) {
+func (c *testCluster) forgetVote(voterIDs, crashedIDs []kv.NodeID) (term uint64) {
 	c.bootstrapGroup(1, c.listNodeIDs()...)
 	for _, nodeID := range c.listNodeIDs() {
 		c.nodes[nodeID].crash(simnet.CrashSilently)
@@ -30,9 +44,10 @@ func (c *testCluster) forgetVote(voterIDs ...kv.NodeID) (term uint64) {
 		c.inspectGroup(1, 1, func(g *Group) { term, isLeader = g.term, g.isLeader() })
 		return isLeader
 	})
-	for _, nodeID := range c.listNodeIDs() {
+	for _, nodeID := range crashedIDs {
 		c.nodes[nodeID].crash(simnet.CrashSilently)
 	}
+	c.forgetPosition(2)
 	c.nodes[2].disk = oldDisk
 	c.network.SetFilter(nil)
 	return term
@@ -47,7 +62,7 @@ func (c *testCluster) requireLeaderAfterTerm(forgottenTerm uint64) {
 
 func TestTermOfADispensablePeerGetsNoSecondLeader(t *testing.T) {
 	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
-		term := c.forgetVote(1, 2)
+		term := c.forgetVote([]kv.NodeID{1, 2}, c.listNodeIDs())
 		c.discardsConflicts = true
 		c.lostNodeID.Store(1)
 		c.startNodes(2, 3)
@@ -58,9 +73,9 @@ func TestTermOfADispensablePeerGetsNoSecondLeader(t *testing.T) {
 // In TestForgottenVoteAmongFiveVotersElectsNoSecondLeader, only node 3 knows the term, and it sends no Raft message.
 func TestForgottenVoteAmongFiveVotersElectsNoSecondLeader(t *testing.T) {
 	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
-		term := c.forgetVote(1, 2, 3)
+		term := c.forgetVote([]kv.NodeID{1, 2, 3}, []kv.NodeID{1, 2})
 		c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: kv.GetNodeID(m.from) == 3} })
-		c.startNodes(2, 3, 4, 5)
+		c.startNodes(2)
 		c.requireLeaderAfterTerm(term)
 	})
 }
@@ -91,11 +106,10 @@ func (c *testCluster) forgetPendingVote(candidateID kv.NodeID, oldDisk *vfs.MemF
 	c.network.IsolateHost(getHostName(candidateID))
 	c.inspectGroup(1, candidateID, func(g *Group) { g.election.remainingTicks = 1 << 20 })
 	c.filterMessages(func(*message) simnet.Action { return simnet.Action{Drop: true} })
-	for _, nodeID := range c.listNodeIDs(candidateID) { // A running peer would remember the position of node 2.
-		c.nodes[nodeID].crash(simnet.CrashSilently)
-	}
+	c.nodes[2].crash(simnet.CrashSilently)
+	c.forgetPosition(2)
 	c.nodes[2].disk = oldDisk.CrashClone(vfs.CrashCloneCfg{})
-	c.startNodes(c.listNodeIDs(candidateID)...)
+	c.startNodes(2)
 	return term
 }
 
@@ -126,7 +140,8 @@ func TestPendingCandidateAmongFiveVotersSharesItsTermWithNoLeader(t *testing.T) 
 func TestPendingCandidateInSkippedTermsSharesItsTermWithNoLeader(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, c *testCluster) {
 		c.restartFiveVoters()
-		c.nodes[1].crash(simnet.CrashSilently)
+		c.network.IsolateHost(getHostName(1))
+		c.dropsPromises.Store(true)
 		c.nodes[2].crash(simnet.CrashSilently)
 		oldDisk := c.nodes[2].disk.CrashClone(vfs.CrashCloneCfg{})
 		c.startNodes(2)
@@ -136,7 +151,9 @@ func TestPendingCandidateInSkippedTermsSharesItsTermWithNoLeader(t *testing.T) {
 		c.waitUntil(10*time.Second, "skipped terms on node_id=5", func() bool {
 			return c.findMachine(1, 5).group.GetTerm() > skippedTermCount
 		})
+		c.network.HealPartitions()
 		pendingTerm := c.forgetPendingVote(5, oldDisk)
+		c.dropsPromises.Store(false)
 		if term := c.findTermWithoutNode(3); term <= pendingTerm {
 			t.Errorf("the leader has term=%d: expected more than term=%d, which node_id=5 can win", term, pendingTerm)
 		}

@@ -85,6 +85,8 @@ type groupRecovery struct {
 	hasDiverged    bool          // The replica takes no entries until it has installed a snapshot.
 	isCheckingLoss bool          // See startLossCheck.
 	ledTerm        uint64        // The last term in which the replica led, since the node started.
+	skippedTerm    atomic.Uint64 // The term to which the replica has skipped since the node started, or 0.
+	hasPromises    atomic.Bool   // See lacksPromises, which may set it on any goroutine.
 	// followedIndex bounds the entries that another leader may have committed with this replica's acknowledgement.
 	followedIndex  uint64
 	followedNodeID kv.NodeID // The leader that sent the entry at followedIndex, or 0 if that is unknown.

@@ -48,7 +48,8 @@ type peer struct {
 	positionMutex sync.Mutex
 	position      wal.Position // The highest that the peer has sent.
 
-	confirmQueue confirmQueue // Guarded by confirmer.mutex.
+	confirmQueue    confirmQueue // Guarded by confirmer.mutex.
+	promiseRequests promiseRequests
 
 	// The values about which the monitor last notified the loops. Only the monitor uses them.
 	notifiedStatus      peerStatus
@@ -70,7 +71,7 @@ func (h *Host) getPeer(nodeID kv.NodeID) *peer {
 	h.peerMutex.Lock()
 	defer h.peerMutex.Unlock()
 	if h.peers[nodeID] == nil {
-		h.peers[nodeID] = &peer{host: h, nodeID: nodeID}
+		h.peers[nodeID] = &peer{host: h, nodeID: nodeID, promiseRequests: promiseRequests{wakeup: make(chan struct{}, 1)}}
 	}
 	return h.peers[nodeID]
 }

@@ -18,7 +18,9 @@ import (
 // with that of each required peer, which is any peer that may share such a sync. No timeout ends the comparison.
 //
 // Invariant: a replica counts toward no quorum while it could form one with voters that have not answered, one of them
-// required. After an answer, the vote floors protect the entries that only the peer holds.
+// required. After an answer, the vote floors protect the entries that only the peer holds. A replica that continues without a
+// required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go).
+// Package restartmodel checks these rules.
 
 const (
 	positionQueryTimeout     = time.Second
@@ -34,11 +36,18 @@ type peerCheck struct {
 
 // checkState is immutable.
 type checkState struct {
-	peers              map[kv.NodeID]peerResult
-	membershipVersions map[uint64]uint64    // Of each group at the start.
-	reportedVoters     map[uint64]*voterSet // The newest that the answers have named for each group.
-	hasUnansweredPeer  bool                 // A required peer has not answered.
-	pendingNodeIDs     []kv.NodeID          // Required peers that have not answered, and peers with binding floors. Ascending.
+	peers             map[kv.NodeID]peerResult
+	startupGroups     map[uint64]startupGroup
+	reportedTerms     map[uint64]uint64    // The highest term of each group that a peer has reported with a new floor.
+	reportedVoters    map[uint64]*voterSet // The newest that the answers have named for each group.
+	hasUnansweredPeer bool                 // A required peer has not answered, or awaits a voter.
+	pendingNodeIDs    []kv.NodeID          // Required peers that have not answered, and peers with binding floors. Ascending.
+}
+
+// startupGroup describes the last committed membership of a group at the start.
+type startupGroup struct {
+	membershipVersion uint64
+	replicaCount      int
 }
 
 // peerResult is what the node has learnt from one peer. Its maps have group ids as keys.
@@ -49,6 +58,30 @@ type peerResult struct {
 	position      *pb.LogPosition           // Of the peer's own log.
 	ends          map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
 	floors        map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
+
+	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
+	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
+}
+
+func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
+
+// selectVoters returns the mask of the queried voters whose result satisfies isSelected. A peer that was not queried is newer
+// than the restart, or is lost.
+func (s *checkState) selectVoters(voters *voterSet, isSelected func(peerResult) bool) (mask uint64) {
+	for i, p := range voters.peers {
+		if p == nil {
+			continue
+		}
+		if result, isQueried := s.peers[p.nodeID]; isQueried && isSelected(result) {
+			mask |= 1 << i
+		}
+	}
+	return mask
+}
+
+// getAwaitedMask returns the required voters that have not answered.
+func (s *checkState) getAwaitedMask(voters *voterSet) uint64 {
+	return s.selectVoters(voters, peerResult.isAwaited)
 }
 
 func (r peerResult) hasBindingFloors() bool {
@@ -61,12 +94,13 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	defer c.mutex.Unlock()
 	previous := c.state.Load()
 	next := &checkState{
-		peers: map[kv.NodeID]peerResult{}, membershipVersions: previous.membershipVersions, reportedVoters: previous.reportedVoters,
+		peers: map[kv.NodeID]peerResult{}, startupGroups: previous.startupGroups,
+		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
 	}
 	maps.Copy(next.peers, previous.peers)
 	modify(next)
 	for nodeID, result := range next.peers {
-		if isUnanswered := result.isRequired && result.ends == nil; isUnanswered || result.hasBindingFloors() {
+		if isUnanswered := result.isAwaited() || result.awaitsVoter(); isUnanswered || result.hasBindingFloors() {
 			next.hasUnansweredPeer = next.hasUnansweredPeer || isUnanswered
 			next.pendingNodeIDs = append(next.pendingNodeIDs, nodeID)
 		}
@@ -78,10 +112,10 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 // startPeerCheck queries peers in the background, and waits up to absentPeerTimeout for the required
 // ones, so that a node with a stale disk usually never starts.
 func (h *Host) startPeerCheck(
-	ctx context.Context, peers map[kv.NodeID]peerResult, membershipVersions map[uint64]uint64,
+	ctx context.Context, peers map[kv.NodeID]peerResult, startupGroups map[uint64]startupGroup,
 ) error {
 	h.peerCheck.updateState(func(state *checkState) {
-		state.membershipVersions = membershipVersions
+		state.startupGroups = startupGroups
 		maps.Copy(state.peers, peers)
 	})
 	for nodeID := range peers {
@@ -98,12 +132,15 @@ func (h *Host) startPeerCheck(
 }
 
 // compareLogs queries the peer until the local log has reached its floors, or its answer is no longer needed. It
-// continues while a replica is suspended, since a later answer may name the voters that end the doubt.
+// continues while a replica is suspended, since a later answer may name the voters that end the doubt. While a required peer
+// has not answered, it then waits for requests for promises, which a later split or snapshot may cause.
 func (p *peer) compareLogs() {
 	h, check := p.host, &p.host.peerCheck
 	result := check.state.Load().peers[p.nodeID]
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
 	for result.isRequired || result.hasFencedEnds || check.state.Load().hasUnansweredPeer {
+		var reportedTerms map[uint64]uint64
+		promisedTerms := p.collectPromises()
 		// A node that cannot finish its recovery still answers, and may be declared lost.
 		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
@@ -111,10 +148,11 @@ func (p *peer) compareLogs() {
 				h.stopWithError(err)
 				return
 			}
-			result.applyAnswer(response)
+			check.state.Load().markRecoveringEnds(response)
+			reportedTerms = result.applyAnswer(response, promisedTerms)
 		} else if h.isPeerLost(p.nodeID) {
 			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
-			result.isRequired, result.isSkipped, result.floors = false, true, nil
+			result.isRequired, result.isSkipped, result.floors, result.provisionalEnds = false, true, nil, nil
 			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
 			return
 		}
@@ -123,9 +161,20 @@ func (p *peer) compareLogs() {
 		check.updateState(func(state *checkState) {
 			state.peers[p.nodeID] = result
 			state.mergeReportedVoters(voters)
+			state.reportedTerms = mergeTerms(state.reportedTerms, reportedTerms)
 		})
-		isAnswered := result.ends != nil || !check.state.Load().hasUnansweredPeer
-		if isAnswered && len(result.floors) == 0 && !h.needsNewerAnswers() || backoff.Wait(h.ctx) != nil {
+		var retryTimer <-chan time.Time
+		hasUnansweredPeer := check.state.Load().hasUnansweredPeer
+		isAnswered := result.ends != nil && len(result.provisionalEnds) == 0 || !hasUnansweredPeer
+		if !isAnswered || len(result.floors) > 0 || h.needsNewerAnswers() {
+			retryTimer = time.After(backoff.DrawDelay())
+		} else if !hasUnansweredPeer {
+			return
+		}
+		select {
+		case <-retryTimer:
+		case <-p.promiseRequests.wakeup:
+		case <-h.ctx.Done():
 			return
 		}
 	}
@@ -169,21 +218,41 @@ func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPosi
 	return target.callPosition(request, reply)
 }
 
-// applyAnswer never raises a floor: later entries were not acknowledged before the restart. It lowers one if a leader
-// has replaced the peer's entries, and drops one whose holder cannot be elected.
-func (r *peerResult) applyAnswer(response *pb.RaftPositionResponse) {
-	ends, previousFloors := indexLogEnds(response.LogEnds), r.floors
-	if r.ends == nil {
-		previousFloors = ends
-	}
-	r.position, r.ends, r.floors = response.ReceiverPosition, ends, map[uint64]*pb.RaftLogEnd{}
-	for groupID, floor := range previousFloors {
-		if end := ends[groupID]; end != nil && isLogEndAfter(end, floor.Term, floor.Index) {
+// applyAnswer sets the floors from the first answer, from one that follows a provisional end, and from one that follows
+// promisedTerms. It returns the terms that came with those floors. It raises no other floor: later entries were not acknowledged
+// before the restart. It lowers one if a leader has replaced the peer's entries, and drops one whose holder cannot be elected.
+func (r *peerResult) applyAnswer(response *pb.RaftPositionResponse, promisedTerms map[uint64]uint64) (terms map[uint64]uint64) {
+	previous := *r
+	r.position, r.ends = response.ReceiverPosition, indexLogEnds(response.LogEnds)
+	r.floors, r.provisionalEnds, terms = map[uint64]*pb.RaftLogEnd{}, map[uint64]*pb.RaftLogEnd{}, map[uint64]uint64{}
+	r.promisedTerms = mergeTerms(previous.promisedTerms, promisedTerms)
+	for groupID, end := range r.ends {
+		switch floor := previous.floors[groupID]; {
+		case previous.ends == nil || previous.provisionalEnds[groupID] != nil || promisedTerms[groupID] != 0:
+			r.floors[groupID], terms[groupID] = end, end.CurrentTerm
+			if end.IsSuspended {
+				r.provisionalEnds[groupID] = end
+			}
+		case floor == nil:
+		case end.IsSuspended || isLogEndAfter(end, floor.Term, floor.Index):
 			r.floors[groupID] = floor
-		} else if end != nil {
+		default:
 			r.floors[groupID] = end
 		}
 	}
+	return terms
+}
+
+// mergeTerms returns the higher term of each group in two maps. It modifies neither.
+func mergeTerms(terms, newTerms map[uint64]uint64) map[uint64]uint64 {
+	if len(newTerms) == 0 {
+		return terms
+	}
+	merged := maps.Clone(newTerms)
+	for groupID, term := range terms {
+		merged[groupID] = max(merged[groupID], term)
+	}
+	return merged
 }
 
 func (h *Host) isPeerLost(nodeID kv.NodeID) bool {
@@ -196,7 +265,15 @@ func (h *Host) isPeerLost(nodeID kv.NodeID) bool {
 // isSuspended reports whether the replica, whose voters are given, must count toward no quorum. Any goroutine may call
 // it.
 func (g *Group) isSuspended(voters *voterSet) bool {
-	state := g.host.peerCheck.state.Load()
+	return g.isSuspendedIn(g.host.peerCheck.state.Load(), voters)
+}
+
+func (g *Group) isSuspendedIn(state *checkState, voters *voterSet) bool {
+	return state.hasUnansweredPeer && (g.lacksAnswers(state, voters) || g.lacksPromises(state, voters))
+}
+
+// lacksAnswers reports whether the replica is suspended whatever its voters promise.
+func (g *Group) lacksAnswers(state *checkState, voters *voterSet) bool {
 	if !state.hasUnansweredPeer {
 		return false
 	}
@@ -204,15 +281,16 @@ func (g *Group) isSuspended(voters *voterSet) bool {
 		return !g.host.isRecovered.Load()
 	}
 	// The replica cannot learn a newer membership from a leader while it is suspended. Its floors cover the older ones.
-	if reported := state.reportedVoters[g.id]; reported != nil && reported.version > voters.version && reported.selfMask != 0 {
-		return g.hasUnknownMajority(state, voters) && g.hasUnknownMajority(state, reported)
+	newest := g.getNewestVoters(state, voters)
+	if !g.hasUnknownMajority(state, newest) {
+		return false
 	}
-	return g.hasUnknownMajority(state, voters)
+	return voters.selfMask == 0 || state.getAwaitedMask(newest) != 0 || g.hasUnknownMajority(state, voters)
 }
 
 // hasUnknownMajority reports whether the replica may have formed a majority of voters whose logs it does not know.
 func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
-	isUnconfirmed := voters.version <= state.membershipVersions[g.id] || voters == state.reportedVoters[g.id]
+	isUnconfirmed := voters.version <= state.startupGroups[g.id].membershipVersion || voters == state.reportedVoters[g.id]
 	unknownMask, isInDoubt := voters.selfMask, false
 	for i, p := range voters.peers {
 		if p == nil {
@@ -226,18 +304,14 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 		case result.ends[g.id] == nil && isUnconfirmed:
 			// The disk may have lost the change that replaced this voter with the unanswered peer.
 			unknownMask, isInDoubt = unknownMask|1<<i, true
+		case result.isRequired && result.provisionalEnds[g.id].GetAwaitsVoter():
+			isInDoubt = true
 		}
 	}
-	return isInDoubt && voters.selfMask != 0 && voters.hasAnyMajority(unknownMask)
+	return isInDoubt && voters.selfMask != 0 && voters.hasAnyMajorityWithSuspects(unknownMask, state.getProvisionalMask(g.id, voters))
 }
 
-// hasAnyMajority reports whether mask holds a majority of the incoming or of the outgoing voters.
-func (s *voterSet) hasAnyMajority(mask uint64) bool {
-	return kv.Quorum{IncomingMask: s.quorum.IncomingMask}.IsReached(mask) ||
-		s.quorum.OutgoingMask != 0 && kv.Quorum{IncomingMask: s.quorum.OutgoingMask}.IsReached(mask)
-}
-
-// ListAwaitedPeers returns the required peers that have not answered, if a replica is suspended because of them.
+// ListAwaitedPeers returns the required peers that have not answered or await a voter, if a replica is suspended.
 func (h *Host) ListAwaitedPeers() []kv.NodeID {
 	state := h.peerCheck.state.Load()
 	if !state.hasUnansweredPeer {
@@ -248,7 +322,9 @@ func (h *Host) ListAwaitedPeers() []kv.NodeID {
 	for _, g := range h.groups {
 		if g.isSuspended(g.view.Load().voters) {
 			return slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
-				func(nodeID kv.NodeID) bool { return state.peers[nodeID].ends != nil })
+				func(nodeID kv.NodeID) bool {
+					return !state.peers[nodeID].isAwaited() && !state.peers[nodeID].awaitsVoter()
+				})
 		}
 	}
 	return nil

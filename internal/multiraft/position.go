@@ -27,6 +27,10 @@ func convertPosition(nodeID kv.NodeID, position wal.Position) *pb.LogPosition {
 	}
 }
 
+func convertToLogPosition(position *pb.LogPosition) wal.Position {
+	return wal.Position{Incarnation: position.GetIncarnation(), Nonce: position.GetNonce(), Sequence: position.GetSequence()}
+}
+
 // GetPosition returns the synced position of the local log.
 func (h *Host) GetPosition() *pb.LogPosition {
 	return convertPosition(h.config.NodeID, h.getLogPosition())
@@ -93,7 +97,7 @@ func (p *peer) recordPosition(f *frame) bool {
 	return true
 }
 
-func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest, reply *pb.RaftPositionResponse) error {
+func (h *Host) servePosition(ctx context.Context, request *pb.RaftPositionRequest, reply *pb.RaftPositionResponse) error {
 	if h.ctx.Err() != nil { // The server outlives a host that has found its disk old, and whose records may mislead.
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has stopped: %v", h.config.NodeID, context.Cause(h.ctx))
 	}
@@ -106,6 +110,11 @@ func (h *Host) servePosition(_ context.Context, request *pb.RaftPositionRequest,
 	}
 	p := h.getPeer(request.FromNodeId)
 	p.setAddress([]byte(request.FromAddress))
+	if len(request.PromisedTerms) > 0 {
+		ends, err := h.promiseTerms(ctx, p, request.PromisedTerms)
+		reply.LogEnds, reply.ReceiverPosition = ends, h.GetPosition()
+		return err
+	}
 	reply.Position, reply.ReceiverPosition, reply.IsRecovering = p.getPosition(), h.GetPosition(), !h.isRecovered.Load()
 	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering || len(request.GroupIds) > 0)
 	if groupIDs := slices.Sorted(slices.Values(request.GroupIds)); len(groupIDs) > 0 {
@@ -124,33 +133,33 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 			return err
 		}
 	}
-	peers, membershipVersions, err := h.listStartupPeers()
+	peers, startupGroups, err := h.listStartupPeers()
 	if err != nil {
 		return classifyFailure(err)
 	}
 	if h.fencer == nil {
-		return h.startPeerCheck(ctx, peers, membershipVersions)
+		return h.startPeerCheck(ctx, peers, startupGroups)
 	}
 	// An old disk does not list the peers that the node got later.
 	if peers, err = h.fencer.loadRecord(ctx); err != nil {
 		return err
 	}
-	if err := h.startPeerCheck(ctx, peers, membershipVersions); err != nil {
+	if err := h.startPeerCheck(ctx, peers, startupGroups); err != nil {
 		return err
 	}
 	return h.fencer.saveRecord(ctx)
 }
 
-// listStartupPeers returns the other nodes of each group's last committed membership, and the version of each
+// listStartupPeers returns the other nodes of each group's last committed membership, and a summary of each
 // membership. It returns none on a first start. The loops are not running yet.
-func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]uint64, error) {
+func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]startupGroup, error) {
 	h.groupMutex.Lock()
 	checkpoints := h.startupCheckpoints
 	h.startupCheckpoints = map[uint64]Checkpoint{}
 	h.groupMutex.Unlock()
-	peers, membershipVersions := map[kv.NodeID]peerResult{}, map[uint64]uint64{}
+	peers, startupGroups := map[kv.NodeID]peerResult{}, map[uint64]startupGroup{}
 	if h.openedPosition.Incarnation == 0 {
-		return peers, membershipVersions, nil
+		return peers, startupGroups, nil
 	}
 	for groupID, checkpoint := range checkpoints {
 		log, membership := h.log.GetGroup(groupID), checkpoint.Membership
@@ -163,13 +172,13 @@ func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]uint64, 
 		}); err != nil {
 			return nil, nil, err
 		}
-		membershipVersions[groupID] = getVersionNumber(membership)
+		startupGroups[groupID] = startupGroup{getVersionNumber(membership), len(kv.ListReplicas(membership))}
 		for _, member := range kv.ListReplicas(membership) {
 			peers[kv.GetNodeID(member)] = peerResult{isRequired: true}
 		}
 	}
 	delete(peers, h.config.NodeID)
-	return peers, membershipVersions, nil
+	return peers, startupGroups, nil
 }
 
 // EntryApplier is the part of a StateMachine that ReplayLog needs.

@@ -7,20 +7,18 @@ func (h *Host) needsNewerAnswers() bool {
 	return h.fencer != nil && h.peerCheck.state.Load().hasUnansweredPeer && (!h.isRecovered.Load() || len(h.ListAwaitedPeers()) > 0)
 }
 
-// listReportedVoters returns the voters in ends that are newer than those of the local replica. It returns none without
-// a fencer, because the node then queries only the voters that its own disk lists.
+// listReportedVoters returns the voters in ends that are newer than those of the local replica.
 func (h *Host) listReportedVoters(ends map[uint64]*pb.RaftLogEnd) map[uint64]*voterSet {
-	if h.fencer == nil {
-		return nil
-	}
 	h.groupMutex.RLock()
 	defer h.groupMutex.RUnlock()
-	reported := map[uint64]*voterSet{}
+	reported, startupGroups := map[uint64]*voterSet{}, h.peerCheck.state.Load().startupGroups
 	for groupID, end := range ends {
-		if g := h.groups[groupID]; g != nil {
-			if local := g.view.Load().voters; !local.isUnknown() && getVersionNumber(end.Membership) > local.version {
-				reported[groupID] = g.newVoterSet(end.Membership)
-			}
+		g, version := h.groups[groupID], getVersionNumber(end.Membership)
+		if g == nil || version <= startupGroups[groupID].membershipVersion { // The replay supplies such voters.
+			continue
+		}
+		if local := g.view.Load().voters; local.isUnknown() || version > local.version {
+			reported[groupID] = g.newVoterSet(end.Membership)
 		}
 	}
 	return reported
@@ -37,4 +35,14 @@ func (s *checkState) mergeReportedVoters(reported map[uint64]*voterSet) {
 		}
 	}
 	s.reportedVoters = reported
+}
+
+// getNewestVoters returns the reported voters if they are newer than local and include the replica, and otherwise local.
+// Without a fencer the node queries only the members that its own disk lists, so a voter keeps its own membership.
+func (g *Group) getNewestVoters(state *checkState, local *voterSet) *voterSet {
+	reported := state.reportedVoters[g.id]
+	if reported == nil || reported.version <= local.version || reported.selfMask == 0 || g.host.fencer == nil && local.selfMask != 0 {
+		return local
+	}
+	return reported
 }

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"github.com/perkv/perkv/internal/wal"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -29,9 +28,7 @@ func (h *Host) applyStopRecord(fenceVersion uint64) bool {
 		return false
 	}
 	for _, position := range record.PeerPositions {
-		h.getPeer(position.NodeId).recordPosition(&frame{
-			position: wal.Position{Incarnation: position.Incarnation, Nonce: position.Nonce, Sequence: position.Sequence},
-		})
+		h.getPeer(position.NodeId).recordPosition(&frame{position: convertToLogPosition(position)})
 	}
 	return true
 }

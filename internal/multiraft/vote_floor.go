@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"iter"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -35,13 +37,16 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool) (ends []*pb.RaftLogE
 		if !includesAll && !g.isRestoring.Load() && !voters.isSharedWith(p) && (!voters.isUnknown() || g.recovered.lastIndex == 0) {
 			continue
 		}
-		if g.recovered.vote == g.replicaID {
+		if g.recovered.vote == g.replicaID { // Only the previous release reads CampaignTerm.
 			end.CampaignTerm = g.recovered.term
 		}
 		if !voters.isUnknown() {
 			end.Membership = voters.membership
 		}
 		end.CurrentTerm = max(g.recovered.term, g.GetTerm())
+		if !includesAll {
+			g.describeRecovery(voters, end)
+		}
 		ends = append(ends, end)
 	}
 	return ends
@@ -74,15 +79,25 @@ func isLogEndAfter(end *pb.RaftLogEnd, term, index uint64) bool {
 	return end.Term > term || end.Term == term && end.Index > index
 }
 
+// listBindingFloors yields the floors of groupID that restrict its votes.
+func (s *checkState) listBindingFloors(groupID uint64) iter.Seq[*pb.RaftLogEnd] {
+	return func(yield func(*pb.RaftLogEnd) bool) {
+		if len(s.pendingNodeIDs) == 0 {
+			return
+		}
+		for _, result := range s.peers {
+			// A peer that is not required may hold what the node has acknowledged to one that has not answered.
+			if floor := result.floors[groupID]; floor != nil && (result.hasBindingFloors() || s.hasUnansweredPeer) && !yield(floor) {
+				return
+			}
+		}
+	}
+}
+
 // hasVoteFloor reports whether isMatch holds for one of the group's floors. Any goroutine may call it.
 func (g *Group) hasVoteFloor(isMatch func(*pb.RaftLogEnd) bool) bool {
-	state := g.host.peerCheck.state.Load()
-	if len(state.pendingNodeIDs) == 0 {
-		return false
-	}
-	for _, result := range state.peers {
-		// A peer that is not required may hold what the node has acknowledged to one that has not answered.
-		if floor := result.floors[g.id]; floor != nil && (result.hasBindingFloors() || state.hasUnansweredPeer) && isMatch(floor) {
+	for floor := range g.host.peerCheck.state.Load().listBindingFloors(g.id) {
+		if isMatch(floor) {
 			return true
 		}
 	}
@@ -101,17 +116,17 @@ func (g *Group) isBelowVoteFloor(term, index uint64) bool {
 
 // maySupportTerm reports whether the replica may acknowledge or attest for a leader of term. Any goroutine may call it.
 func (g *Group) maySupportTerm(voters *voterSet, term uint64) bool {
-	if term < max(g.getForgottenTerm(voters), g.host.config.Resumption.GetVoteFloor().GetTerm()) {
+	if g.isSuspended(voters) || term < max(g.getForgottenTerm(), g.host.config.Resumption.GetVoteFloor().GetTerm()) {
 		return false
 	}
-	return !g.isSuspended(voters) && !g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool { return floor.Term > term })
+	return !g.hasVoteFloor(func(floor *pb.RaftLogEnd) bool { return floor.Term > term })
 }
 
 // mayAttestTerm reports whether the replica knows no term above term, and cannot have forgotten one.
 func (g *Group) mayAttestTerm(term uint64) bool {
 	view := g.view.Load()
-	if view.voters.isUnknown() && g.host.peerCheck.state.Load().hasUnansweredPeer {
-		return false // The disk may have lost the whole replica.
+	if (view.voters.isUnknown() || view.voters.selfMask == 0) && g.host.peerCheck.state.Load().hasUnansweredPeer {
+		return false // The disk may have lost the whole replica, or its promotion.
 	}
 	return view.canAttest(term) && g.maySupportTerm(view.voters, term)
 }
@@ -121,24 +136,20 @@ func (g *Group) admitAfterRestart(m *message) bool {
 	switch m.kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, msgCommitNotice, raftpb.MsgTimeoutNow:
 		// A term below the replica's own gets the rejection that deposes the sender.
-		return m.term < g.term || g.maySupportTerm(g.voters, m.term)
+		return m.term < g.term || !g.mayHaveForgottenPromotion(m.from) && g.maySupportTerm(g.voters, m.term)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		// m.commit is the candidate's membership version. A newer membership may include an unanswered peer.
 		hasUnknownVoters := m.commit > g.voters.version && g.host.peerCheck.state.Load().hasUnansweredPeer
-		return !hasUnknownVoters && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || !g.mayHaveVoted(m))
+		return !hasUnknownVoters && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
 	default:
 		return true
 	}
 }
 
-// mayHaveVoted reports whether the disk may have lost a vote for another candidate in the term of request.
-func (g *Group) mayHaveVoted(request *message) bool {
-	for nodeID, result := range g.host.peerCheck.state.Load().peers {
-		if result.ends[g.id].GetCampaignTerm() == request.term && nodeID != kv.GetNodeID(request.from) {
-			return true
-		}
-	}
-	return request.term <= g.getForgottenTerm(g.voters)
+// mayHaveForgottenPromotion reports whether the replica is a learner that leaderID may count as a voter. The answer of the
+// leader's node names its voters.
+func (g *Group) mayHaveForgottenPromotion(leaderID kv.ReplicaID) bool {
+	return g.voters.selfMask == 0 && !g.voters.isUnknown() && g.host.peerCheck.state.Load().peers[kv.GetNodeID(leaderID)].isAwaited()
 }
 
 // newVoteRequest puts the version of the candidate's voters in the commit field, which package raft does not use.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -68,4 +69,20 @@ func (s *voterSet) hasReachableQuorum() bool {
 		}
 	}
 	return s.hasQuorum(mask)
+}
+
+// hasAnyMajority reports whether mask holds a majority of the incoming or of the outgoing voters.
+func (s *voterSet) hasAnyMajority(mask uint64) bool { return s.hasAnyMajorityWithSuspects(mask, 0) }
+
+// hasAnyMajorityWithSuspects is hasAnyMajority after the addition of voters of suspectMask, which may have old disks. It adds as
+// many as form a minority with the local replica.
+func (s *voterSet) hasAnyMajorityWithSuspects(mask, suspectMask uint64) bool {
+	for _, voterMask := range [...]uint64{s.quorum.IncomingMask, s.quorum.OutgoingMask} {
+		voterCount := bits.OnesCount64(voterMask)
+		suspectCount := min(bits.OnesCount64(suspectMask&voterMask&^mask), max((voterCount-1)/2-1, 0))
+		if bits.OnesCount64(mask&voterMask)+suspectCount > voterCount/2 {
+			return true
+		}
+	}
+	return false
 }

@@ -21,9 +21,12 @@ type Backoff struct {
 }
 
 // Wait sleeps for the next delay. It returns ctx.Err() if ctx ends first.
-func (b *Backoff) Wait(ctx context.Context) error {
+func (b *Backoff) Wait(ctx context.Context) error { return Sleep(ctx, b.DrawDelay()) }
+
+// DrawDelay returns the next delay, for a caller that waits for other events too.
+func (b *Backoff) DrawDelay() time.Duration {
 	b.interval = min(max(2*b.interval, b.Initial), b.Maximum)
-	return Sleep(ctx, b.interval/2+rand.N(b.interval/2+1))
+	return b.interval/2 + rand.N(b.interval/2+1)
 }
 
 // Sleep waits for duration. It returns ctx.Err() if ctx ends first.

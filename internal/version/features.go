@@ -8,3 +8,7 @@ var WritePause = Feature{Version2}
 
 // LiveAdministration is the change of settings on a running cluster, and the maintenance of nodes.
 var LiveAdministration = Feature{Version2}
+
+// TermPromises gates nothing: a store asks for promises from its first start. The fix is complete once every node syncs them,
+// which finalization proves.
+var TermPromises = newSafetyFix(Version2, "old disks among five replicas cannot lose a commit")

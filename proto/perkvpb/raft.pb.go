@@ -150,12 +150,15 @@ func (x *RaftHeartbeat) GetWasStuckLeader() bool {
 
 // RaftPositionRequest asks which position of from_node_id the receiver remembers.
 type RaftPositionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromNodeId    uint32                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	ToNodeId      uint32                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	FromAddress   string                 `protobuf:"bytes,3,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
-	IsForRelay    bool                   `protobuf:"varint,30,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"` // The receiver is not to_node_id, and passes the request on.
-	GroupIds      []uint64               `protobuf:"varint,31,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`  // If not empty, the response has the log ends of these groups, whoever votes in them.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FromNodeId  uint32                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	ToNodeId    uint32                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	FromAddress string                 `protobuf:"bytes,3,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
+	IsForRelay  bool                   `protobuf:"varint,30,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"` // The receiver is not to_node_id, and passes the request on.
+	GroupIds    []uint64               `protobuf:"varint,31,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`  // If not empty, the response has the log ends of these groups, whoever votes in them.
+	// For each of group_ids, the term that the receiver syncs before it responds. The response then has only the terms of
+	// the log ends. A receiver that ignores this field reports its current terms.
+	PromisedTerms map[uint64]uint64 `protobuf:"bytes,130,rep,name=promised_terms,json=promisedTerms,proto3" json:"promised_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +224,13 @@ func (x *RaftPositionRequest) GetIsForRelay() bool {
 func (x *RaftPositionRequest) GetGroupIds() []uint64 {
 	if x != nil {
 		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *RaftPositionRequest) GetPromisedTerms() map[uint64]uint64 {
+	if x != nil {
+		return x.PromisedTerms
 	}
 	return nil
 }
@@ -295,15 +305,18 @@ func (x *RaftPositionResponse) GetIsRecovering() bool {
 
 // RaftLogEnd is the last entry in the log of a replica.
 type RaftLogEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	CampaignTerm  uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
-	CurrentTerm   uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
-	IsLost        bool                   `protobuf:"varint,21,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"` // The replica has lost entries up to this end.
-	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`         // The last that the replica has applied. A fence omits it.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupId      uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId    uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index        uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	CampaignTerm uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
+	CurrentTerm  uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
+	IsLost       bool                   `protobuf:"varint,21,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"` // The replica has lost entries up to this end.
+	Membership   *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`         // The last that the replica has applied. A fence omits it.
+	// The remaining fields are set only in groups of five or more voters.
+	IsSuspended   bool `protobuf:"varint,130,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"` // The replica has restarted, and cannot tell yet whether its disk has lost entries.
+	AwaitsVoter   bool `protobuf:"varint,131,opt,name=awaits_voter,json=awaitsVoter,proto3" json:"awaits_voter,omitempty"` // The replica is suspended, and a required voter has not responded to it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +405,20 @@ func (x *RaftLogEnd) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *RaftLogEnd) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *RaftLogEnd) GetAwaitsVoter() bool {
+	if x != nil {
+		return x.AwaitsVoter
+	}
+	return false
 }
 
 // RaftSnapshotRequest is one step of a snapshot transfer: the start, a chunk, or the end.
@@ -675,7 +702,7 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
 	"disk_state\x18\n" +
 	" \x01(\rR\tdiskState\x12(\n" +
-	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\"\xb7\x01\n" +
+	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\"\xd8\x02\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -684,12 +711,16 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\x12 \n" +
 	"\fis_for_relay\x18\x1e \x01(\bR\n" +
 	"isForRelay\x12\x1b\n" +
-	"\tgroup_ids\x18\x1f \x03(\x04R\bgroupIds\"\xf2\x01\n" +
+	"\tgroup_ids\x18\x1f \x03(\x04R\bgroupIds\x12]\n" +
+	"\x0epromised_terms\x18\x82\x01 \x03(\v25.perkv.cluster.RaftPositionRequest.PromisedTermsEntryR\rpromisedTerms\x1a@\n" +
+	"\x12PromisedTermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
 	"\x14RaftPositionResponse\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
 	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\x8c\x02\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xd4\x02\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
@@ -702,7 +733,9 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\ais_lost\x18\x15 \x01(\bR\x06isLost\x129\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
-	"membership\"\xf2\x01\n" +
+	"membership\x12\"\n" +
+	"\fis_suspended\x18\x82\x01 \x01(\bR\visSuspended\x12\"\n" +
+	"\fawaits_voter\x18\x83\x01 \x01(\bR\vawaitsVoter\"\xf2\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -746,7 +779,7 @@ func file_perkvpb_raft_proto_rawDescGZIP() []byte {
 	return file_perkvpb_raft_proto_rawDescData
 }
 
-var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_perkvpb_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftHeartbeat)(nil),        // 0: perkv.cluster.RaftHeartbeat
 	(*RaftPositionRequest)(nil),  // 1: perkv.cluster.RaftPositionRequest
@@ -755,22 +788,24 @@ var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftSnapshotRequest)(nil),  // 4: perkv.cluster.RaftSnapshotRequest
 	(*RaftSnapshotStart)(nil),    // 5: perkv.cluster.RaftSnapshotStart
 	(*RaftSnapshotResponse)(nil), // 6: perkv.cluster.RaftSnapshotResponse
-	(*LogPosition)(nil),          // 7: perkv.cluster.LogPosition
-	(*Membership)(nil),           // 8: perkv.cluster.Membership
+	nil,                          // 7: perkv.cluster.RaftPositionRequest.PromisedTermsEntry
+	(*LogPosition)(nil),          // 8: perkv.cluster.LogPosition
+	(*Membership)(nil),           // 9: perkv.cluster.Membership
 }
 var file_perkvpb_raft_proto_depIdxs = []int32{
-	7, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
-	7, // 1: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
-	3, // 2: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
-	7, // 3: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
-	8, // 4: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
-	5, // 5: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	8, // 6: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
+	7, // 1: perkv.cluster.RaftPositionRequest.promised_terms:type_name -> perkv.cluster.RaftPositionRequest.PromisedTermsEntry
+	8, // 2: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
+	3, // 3: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
+	8, // 4: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
+	9, // 5: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
+	5, // 6: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	9, // 7: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }
@@ -785,7 +820,7 @@ func file_perkvpb_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_raft_proto_rawDesc), len(file_perkvpb_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

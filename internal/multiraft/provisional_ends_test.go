@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// commitOnHolders commits a value on holderIDs alone, among them the leader, node 1, and rolls rolledBackIDs back to before it.
+func (c *testCluster) commitOnHolders(holderIDs, rolledBackIDs []kv.NodeID) {
+	leader, images := c.bootstrapGroup(1, c.listNodeIDs()...), map[kv.NodeID]diskImage{}
+	for _, nodeID := range rolledBackIDs {
+		images[nodeID] = c.copyDisk(nodeID)
+	}
+	c.filterMessages(func(m *message) simnet.Action {
+		return simnet.Action{Drop: !slices.Contains(holderIDs, kv.GetNodeID(m.to))}
+	})
+	checkNoError(c.t, leader.proposeValue("acknowledged"))
+	time.Sleep(time.Millisecond) // Every holder syncs the value.
+	for _, nodeID := range holderIDs {
+		c.nodes[nodeID].crash(simnet.CrashSilently)
+	}
+	for nodeID, image := range images {
+		c.rollBackNode(nodeID, image)
+	}
+	c.network.SetFilter(nil)
+}
+
+func (c *testCluster) requireCommitAfterStart(holderIDs ...kv.NodeID) {
+	c.t.Helper()
+	time.Sleep(5 * time.Second)
+	if leader := c.findLeader(1); leader != nil {
+		c.t.Fatalf("node_id=%d leads: expected no leader without node_ids=%v", leader.getNodeID(), holderIDs)
+	}
+	c.startNodes(holderIDs...)
+	c.waitForConvergence(1, 10*time.Second)
+	checkValues(c.t, c.findMachine(1, 2), "acknowledged")
+}
+
+func TestTwoOldDisksWaitForTheAbsentHolders(t *testing.T) {
+	for voterCount, absentIDs := range map[int][]kv.NodeID{5: {1}, 6: {1, 4}} {
+		for _, isMeta := range []bool{false, true} {
+			t.Run(fmt.Sprintf("voter_count=%d,is_meta=%t", voterCount, isMeta), func(t *testing.T) {
+				runCluster(t, voterCount, func(_ *testing.T, c *testCluster) {
+					c.setRole(isMeta)
+					c.commitOnHolders(append([]kv.NodeID{2, 3}, absentIDs...), []kv.NodeID{2, 3})
+					c.startNodes(2, 3)
+					c.requireCommitAfterStart(absentIDs...)
+				})
+			})
+		}
+	}
+}
+
+// Node 2 needs no response from node 3, which has fenced it before the commit. Only the leader, node 1, waits for node 3.
+func TestOldDiskWaitsForTheHolderThatItsRolledBackLeaderAwaits(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.commitOnHolders([]kv.NodeID{1, 2, 3}, []kv.NodeID{1, 2})
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+		c.startNodes(1, 2)
+		c.requireCommitAfterStart(3)
+	})
+}
+
+// Only the leader, node 1, gets a response from the holder, which then crashes again.
+func TestOldDiskTakesTheFloorOfItsRolledBackLeader(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.commitOnHolders([]kv.NodeID{1, 2, 3}, []kv.NodeID{1, 2})
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+		c.filterMessages(func(*message) simnet.Action { return simnet.Action{Drop: true} })
+		c.startNodes(1, 3)
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.startNodes(2)
+		c.waitUntil(5*time.Second, "the end of the suspension", func() bool {
+			return c.getProcess(2).host.isRecovered.Load() && !c.isSuspended(1, 2)
+		})
+		c.network.SetFilter(nil)
+		c.requireCommitAfterStart(3)
+	})
+}
+
+func TestFiveVotersRecoverFromAPowerLossWithoutALostOne(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.commitOnHolders(c.listNodeIDs(), nil)
+		c.startNodes(c.listNodeIDs(1)...)
+		c.lostNodeID.Store(1)
+		checkValues(t, c.waitForLeader(1, 10*time.Second), "acknowledged")
+	})
+}

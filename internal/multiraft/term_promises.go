@@ -1,0 +1,169 @@
+package multiraft
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A required voter that has not responded may be a leader or a candidate, which still counts an acknowledgement or a vote that
+// the disk has lost. The other voters' log ends do not cover a quorum that it completes later. For example, B acknowledges an
+// entry to A, loses it, and finds it on none of C, D and E. A then commits it with C, while B, D and E elect a leader.
+//
+// The replica therefore skips terms, and asks the other voters for a promise: a voter syncs the skipped term, after which it
+// rejects every earlier leader and candidate. The log end that it reports after that replaces its vote floor.
+//
+// Invariants:
+//  1. While a required voter has not responded, a replica counts toward no quorum until it and the voters without a promise
+//     are no majority.
+//  2. A promise passes no fence, so the position in a later fence covers it, as it covers a Raft message.
+
+// maxPromisedTerm leaves room for later terms, as the bound on the term of a snapshot does.
+const maxPromisedTerm = math.MaxInt64 - 1
+
+// promiseRequests holds the terms, by group id, that the next call asks one peer to promise.
+type promiseRequests struct {
+	mutex  sync.Mutex
+	terms  map[uint64]uint64
+	wakeup chan struct{}
+}
+
+func (r *promiseRequests) addTerm(groupID, term uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.terms == nil {
+		r.terms = map[uint64]uint64{}
+	}
+	r.terms[groupID] = term
+	syncutil.SendSignal(r.wakeup)
+}
+
+func (r *promiseRequests) takeTerms() map[uint64]uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	terms := r.terms
+	r.terms = nil
+	return terms
+}
+
+// lacksPromises reports whether invariant 1 suspends the replica. Any goroutine may call it.
+func (g *Group) lacksPromises(state *checkState, voters *voterSet) bool {
+	if voters.isUnknown() || g.hasPromises.Load() {
+		return false
+	}
+	if voters = g.getNewestVoters(state, voters); voters.selfMask == 0 || state.getAwaitedMask(voters) == 0 {
+		return false
+	}
+	if voters.hasAnyMajorityWithSuspects(voters.selfMask|g.getUnpromisedMask(state, voters), state.getProvisionalMask(g.id, voters)) {
+		return true
+	}
+	g.hasPromises.Store(true) // A voter that joins later has no part in a quorum of the earlier terms.
+	return false
+}
+
+// getUnpromisedMask returns the queried voters that have not promised the skipped term.
+func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
+	skippedTerm := g.skippedTerm.Load()
+	return state.selectVoters(voters, func(result peerResult) bool {
+		return skippedTerm == 0 || result.promisedTerms[g.id] < skippedTerm
+	})
+}
+
+// requestPromises sends the skipped term to the voters that have not promised it. The Raft message spares each a failed
+// campaign, and raises the term of a voter that ignores RaftPositionRequest.PromisedTerms.
+func (g *Group) requestPromises() {
+	state := g.host.peerCheck.state.Load()
+	voters := g.getNewestVoters(state, g.voters)
+	requestMask := uint64(0)
+	if g.lacksPromises(state, g.voters) {
+		requestMask = g.getUnpromisedMask(state, voters) &^ state.getAwaitedMask(voters)
+	}
+	for i, p := range voters.peers {
+		if p != nil {
+			g.loop.sendMessage(new(g.newMessage(raftpb.MsgAppResp, voters.replicaIDs[i])))
+		}
+		if requestMask>>i&1 != 0 {
+			p.promiseRequests.addTerm(g.id, g.skippedTerm.Load())
+		}
+	}
+}
+
+// collectPromises sends the pending requests, and returns the terms that the peer has promised, by group id. A replica that
+// still lacks a promise repeats its request at its next election timeout.
+func (p *peer) collectPromises() map[uint64]uint64 {
+	h, terms := p.host, p.promiseRequests.takeTerms()
+	if len(terms) == 0 {
+		return nil
+	}
+	request, response := &pb.RaftPositionRequest{
+		FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address,
+		GroupIds: slices.Collect(maps.Keys(terms)), PromisedTerms: terms,
+	}, &pb.RaftPositionResponse{}
+	if p.callPosition(request, response) != nil {
+		return nil
+	}
+	// The order is that of handleFrames: a new fence either has the position, or voids the promises.
+	if !p.recordPosition(&frame{position: convertToLogPosition(response.ReceiverPosition)}) || p.isFenced.Load() {
+		return nil
+	}
+	promisedTerms := map[uint64]uint64{}
+	for _, end := range response.LogEnds {
+		if term := terms[end.GroupId]; term != 0 && end.CurrentTerm >= term {
+			promisedTerms[end.GroupId] = term
+		}
+	}
+	return promisedTerms
+}
+
+// promiseTerms raises the local replicas to terms, whose keys are group ids, and returns their terms once those are durable. It
+// omits a group without a replica, and every group while the node has fenced requester.
+func (h *Host) promiseTerms(ctx context.Context, requester *peer, terms map[uint64]uint64) ([]*pb.RaftLogEnd, error) {
+	if !h.isRunning() {
+		return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has not started, and cannot sync a term", h.config.NodeID)
+	}
+	termsByLoop := map[*loop]map[uint64]uint64{}
+	for groupID, term := range terms {
+		if term > maxPromisedTerm {
+			return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "group_id=%d has promised term=%d: expected at most %d",
+				groupID, term, uint64(maxPromisedTerm))
+		}
+		l := h.getLoop(groupID)
+		if termsByLoop[l] == nil {
+			termsByLoop[l] = map[uint64]uint64{}
+		}
+		termsByLoop[l][groupID] = term
+	}
+	results := make(chan []*pb.RaftLogEnd, len(termsByLoop))
+	for l, loopTerms := range termsByLoop {
+		l.postTask(func() {
+			var ends []*pb.RaftLogEnd
+			for groupID, term := range loopTerms {
+				if g := l.groups[groupID]; g != nil && !g.isRemoved && !requester.isFenced.Load() {
+					g.adoptTerm(term)
+					ends = append(ends, &pb.RaftLogEnd{GroupId: groupID, ReplicaId: g.replicaID, CurrentTerm: g.term})
+				}
+			}
+			l.runAfterSync(func() { results <- ends })
+		})
+	}
+	ctx, cancel := context.WithTimeout(ctx, positionQueryTimeout)
+	defer cancel()
+	var allEnds []*pb.RaftLogEnd
+	for range termsByLoop {
+		select {
+		case ends := <-results:
+			allEnds = append(allEnds, ends...)
+		case <-ctx.Done():
+			return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has not synced the promised terms: %v", h.config.NodeID, ctx.Err())
+		}
+	}
+	return allEnds, nil
+}

@@ -1,0 +1,126 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/testutil/scenario"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	methodRaftMessages = transport.FirstRaftMethod
+	methodRaftPosition = transport.FirstRaftMethod + 4
+)
+
+func runWithFiveReplicas(t *testing.T, script func(*scenario.Scenario)) {
+	t.Helper()
+	scenario.Run(t, testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{ReplicaCount: 5}}, script)
+}
+
+// lockKeyForCommit locks "a", whose value is "old", and returns a function that commits "new" without a call to meta.
+func lockKeyForCommit(s *scenario.Scenario) (commit func() error) {
+	transaction := s.BeginTransaction("a", "new", 3*time.Second).LockKeys("a")
+	commitTS := s.GetTimestamp()
+	time.Sleep(time.Second) // Every store has the lock, and its position is recorded.
+	return func() error {
+		_, err := s.Admin.Coordinator.CommitPrimary(s.WithTimeout(700*time.Millisecond), transaction.StartTS, commitTS, []byte("a"))
+		return err
+	}
+}
+
+// One of five voters acknowledges a commit record, loses that sync and restarts. The three other followers respond to it. Only
+// then does the leader's delayed append reach one of them, which completes the leader's quorum.
+func TestLeaderCountsNoAcknowledgementThatARestartedVoterHasLost(t *testing.T) {
+	t.Parallel()
+	for _, isDiskOld := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_disk_old=", isDiskOld), func(t *testing.T) {
+			runWithFiveReplicas(t, func(s *scenario.Scenario) { commitAcrossARestart(s, isDiskOld) })
+		})
+	}
+}
+
+func commitAcrossARestart(s *scenario.Scenario, isDiskOld bool) {
+	s.SetValues("old", "a")
+	leader := s.FindLeader("a")
+	followers := scenario.ExcludeNodes(s.ListStores(), leader)
+	restarted, delayed := followers[0], followers[1]
+	commit := lockKeyForCommit(s)
+	image := restarted.CopyDisk()
+
+	var leaderSide atomic.Pointer[[]string]
+	var responseCount atomic.Int32
+	leaderSide.Store(&[]string{leader.Name, restarted.Name})
+	s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
+		side := *leaderSide.Load()
+		switch {
+		case from == testcluster.AdminHost || to == testcluster.AdminHost:
+		case from == leader.Name && to == delayed.Name && frame.Method == methodRaftMessages:
+			return simnet.Action{Delay: 400 * time.Millisecond}
+		case slices.Contains(side, from) != slices.Contains(side, to):
+			return simnet.Action{Drop: true}
+		case to == restarted.Name && frame.Method == methodRaftPosition && frame.Kind == transport.FrameReply:
+			if responseCount.Add(1) == 3 {
+				leaderSide.Store(&[]string{leader.Name, delayed.Name})
+			}
+		}
+		return simnet.Action{}
+	})
+	commitResult := make(chan error, 1)
+	go func() { commitResult <- commit() }()
+	time.Sleep(20 * time.Millisecond)
+	leaderSide.Store(&[]string{leader.Name})
+	if restarted.CutPower(0); isDiskOld {
+		restarted.RestoreDisk(image)
+	}
+	s.Require(restarted.Start())
+	s.Require(<-commitResult)
+	s.ExpectValues("new", "a")
+	time.Sleep(10 * time.Second) // The restarted voter and two others can elect a leader meanwhile.
+	requireValueOrNoResponse(s, "a", "new")
+}
+
+func requireValueOrNoResponse(s *scenario.Scenario, key, expected string) {
+	s.T.Helper()
+	value, _, err := s.Admin.Coordinator.GetValue(s.WithTimeout(5*time.Second), s.GetTimestamp(), []byte(key))
+	if err == nil && string(value) != expected {
+		s.T.Fatalf("key=%q has value=%q after an acknowledged commit: expected %q", key, value, expected)
+	}
+}
+
+// Two of five voters lose a commit, whose third holder is down. Each finds the commit on none of the running voters.
+func TestTwoOldDisksAmongFiveReplicasLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	runWithFiveReplicas(t, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		leader := s.FindLeader("a")
+		rolledBack := scenario.ExcludeNodes(s.ListStores(), leader)[:2]
+		commit := lockKeyForCommit(s)
+		firstImage, secondImage := rolledBack[0].CopyDisk(), rolledBack[1].CopyDisk()
+		holders := []string{leader.Name, rolledBack[0].Name, rolledBack[1].Name}
+		s.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
+			isAdminFrame := from == testcluster.AdminHost || to == testcluster.AdminHost
+			return simnet.Action{Drop: !isAdminFrame && slices.Contains(holders, from) != slices.Contains(holders, to)}
+		})
+		s.Require(commit())
+		s.ExpectValues("new", "a")
+		leader.CutPower(0)
+		rolledBack[0].CutPower(0)
+		rolledBack[1].CutPower(0)
+		rolledBack[0].RestoreDisk(firstImage)
+		rolledBack[1].RestoreDisk(secondImage)
+		s.Network.SetFilter(nil)
+		s.Require(rolledBack[0].Start())
+		s.Require(rolledBack[1].Start())
+		time.Sleep(10 * time.Second) // The four running voters can elect a leader meanwhile.
+		requireValueOrNoResponse(s, "a", "new")
+		s.WaitForProblem(fmt.Sprint("wait for store ", s.FindNodeID(leader)))
+		s.Require(leader.Start())
+	})
+}

@@ -97,7 +97,7 @@ func TestCountIncludesRepeatedKeysAndIdenticalRequests(t *testing.T) {
 // The calls of one ExecuteCalls run in any order, so the commit may overtake the mutations.
 func TestMergedCommitWritesAllMutationsOrNone(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
-		for _, value := range strings.Split("abcdefghijklmnop", "") {
+		for value := range strings.SplitSeq("abcdefghijklmnop", "") {
 			begun := h.beginWithMutations(newSetMutation("debit/"+value, value))
 			mutations := []*pb.Mutation{newSetMutation("credit/"+value, value)}
 			h.countMutations(begun.TransactionId, mutations)

@@ -73,6 +73,7 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	var group sync.WaitGroup
 	group.Go(func() { s.changeRanges(ctx, s.newRandom(streamAdmin)) })
 	group.Go(func() { s.runExternalCoordinator(ctx, s.newRandom(streamExternalCoordinator)) })
+	group.Go(func() { s.pauseWritesOnce(ctx) })
 	for index := range 1 + random.Uint64N(maxInjectorCount) {
 		group.Go(func() { s.runInjector(ctx, s.newRandom(streamFaults+index), faults, maxPause) })
 	}

@@ -1,4 +1,4 @@
-# Partly open: `DeleteRange` from clients other than client-go
+# `DeleteRange` from clients other than client-go
 
 - **Found by:** a model's review of [the fix for abandoned calls](abandoned-delete-range.md); tests then reproduced both cases.
 
@@ -21,12 +21,11 @@
 - **Test:** `TestDeleteRangeWithTheEpochOfAnAbandonedCallDeletesEveryRow`. `TestDeleteRangeWithCachedEpochSucceedsOnlyAfterReload` demanded the wrong
   answer, a success after one refusal. It now demands the same rows after eight.
 
-## Open: a cached epoch after eight refusals
+## Fixed: a cached epoch after eight refusals
 
 - **Symptom:** as above, if a row was written between each of eight successive look-ups and its request.
-- **Why no answer is right:** a request identifies no call, and client-go's retry sends the same messages as a new call with a cached epoch. For a row between
+- **Cause:** a request identifies no call, and client-go's retry sends the same messages as a new call with a cached epoch. For a row between
   the epoch and the arrival, deleting it loses data if the request was delayed, and keeping it is wrong for a new call. Refusing is safe, but need never end.
 - **Failed attempt:** refusing without a limit. client-go's own `DeleteRange` then had not returned after 20 s, instead of 1 s, beside 350 writes a second
   over a round trip of 20 ms. An error after the limit would fail the same calls, which 68fe341 serves correctly.
-- **Workaround:** look up the region at the start of each call, as client-go does.
-- **Test:** `TestDeleteRangeWithTheEpochOfAStarvedCallDeletesEveryRow` is an expected failure.
+- **Fix:** [never succeed beside such a row, and pause the writes](../delete-range-progress.md). That entry names the new tests.

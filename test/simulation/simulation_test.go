@@ -255,6 +255,7 @@ func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
 			return err
 		})
 	}
+	s.runCheck("write into the paused span", s.writeIntoPausedSpan)
 	s.runCheck("read the final state", s.drivers[0].ReadFinalState)
 	s.runCheck("compare the replicas", s.cluster.CheckAllRanges)
 	s.runCheck("wait until the GC safe point advances", s.waitForSafePoint)

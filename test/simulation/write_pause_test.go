@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -13,7 +14,7 @@ import (
 const streamWritePause = math.MaxUint32
 
 // pauseWritesOnce pauses a span as a TiKV DeleteRange does, at a random time of the fault phase. In half of the runs the
-// front end never resumes the writes. The history must stay valid, and the final writes must find the span writable.
+// front end never resumes the writes. The history must stay valid, and the span must become writable again.
 func (s *simulation) pauseWritesOnce(ctx context.Context) {
 	random, coordinator := s.newRandom(streamWritePause), s.cluster.Admin.Coordinator
 	if retry.Sleep(ctx, drawDuration(random, 0, s.faultPhaseDuration)) != nil || !coordinator.CanPauseWrites() {
@@ -25,4 +26,12 @@ func (s *simulation) pauseWritesOnce(ctx context.Context) {
 		time.Sleep(drawDuration(random, 0, 500*time.Millisecond))
 		resume()
 	}
+}
+
+// writeIntoPausedSpan sets a key above those of the history. The final commits only lock keys, which no pause delays.
+func (s *simulation) writeIntoPausedSpan(ctx context.Context) error {
+	_, err := s.clients[0].RunTransaction(ctx, func(transaction *client.Transaction) error {
+		return transaction.SetValue([]byte("\xff/after-pause"), []byte("1"))
+	})
+	return err
 }

@@ -122,7 +122,7 @@ func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
 			}
 			result := mix.awaitResult()
 			t.Logf("rate=%.0f %s", config.Rate, formatResult(result))
-			knownbug.ExpectFailure(t, "a fault at the peak delays or fails calls", checkFailover(0, result))
+			knownbug.TolerateMissedTarget(t, "a fault at the peak delays or fails calls", checkFailover(0, result))
 		})
 	}
 }
@@ -288,7 +288,7 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 	if result.TransferMaxMS > handoverTargetMS {
 		violation = fmt.Errorf("timeline=%+v: expected no transfer above %d ms", result.Timeline, handoverTargetMS)
 	}
-	knownbug.ExpectFailure(t, "a rolling restart sometimes delays a transfer", violation)
+	knownbug.TolerateMissedTarget(t, "a rolling restart sometimes delays a transfer", violation)
 }
 
 func formatResult(result *workload.Result) string {

@@ -60,7 +60,7 @@ func TestOrphanedLocksBarelyDelayReadsOrTransfers(t *testing.T) {
 	if pair := runPair(0, workload.SkewUniform); pair[1].TransfersPerSecond < 0.9*pair[0].TransfersPerSecond {
 		violation = errors.Join(violation, errors.New("expected the closed loop to keep 90% of its throughput"))
 	}
-	knownbug.ExpectFailure(t, "orphaned locks sometimes cost more than their limits", violation)
+	knownbug.TolerateMissedTarget(t, "orphaned locks sometimes cost more than their limits", violation)
 }
 
 func TestTenThousandOrphansAreSettledWithinFiveSeconds(t *testing.T) {

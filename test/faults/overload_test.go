@@ -96,5 +96,5 @@ func TestOP5OverloadKeepsThroughputAndRecovers(t *testing.T) {
 				fmt.Errorf("after the recovery %+v: expected at most twice transfer_p99_ms=%.1f", sample, normalP99MS))
 		}
 	}
-	knownbug.ExpectFailure(t, "an overload sometimes commits too little or recovers late", violation)
+	knownbug.TolerateMissedTarget(t, "an overload sometimes commits too little or recovers late", violation)
 }

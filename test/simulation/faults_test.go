@@ -20,9 +20,16 @@ type fault struct {
 	isExclusive bool // No other fault is active meanwhile.
 }
 
-func listFaults() []fault {
+func listDelayAndOldDiskFaults() []fault {
 	return []fault{
 		{"lose, delay and duplicate frames", (*simulation).disturbFrames, false},
+		{"old disk", (*simulation).restoreOldDisk, false},
+	}
+}
+
+// listFaults returns the faults that listDelayAndOldDiskFaults omits.
+func listFaults() []fault {
+	return []fault{
 		{"block links", (*simulation).blockLinks, false},
 		{"partition", (*simulation).partitionHosts, false},
 		{"reset connections", (*simulation).resetConnections, false},
@@ -39,7 +46,6 @@ func listFaults() []fault {
 		{"full disk", (*simulation).fillDisks, false},
 		{"add or remove a node", (*simulation).changeNodes, false},
 		{"empty disk", (*simulation).wipeDisk, false},
-		{"old disk", (*simulation).restoreOldDisk, false},
 		{"corrupt disk", (*simulation).corruptDisk, false},
 		{"no majority", (*simulation).isolateMajority, true},
 	}
@@ -124,8 +130,14 @@ func (s *simulation) disturbFrames(random *rand.Rand) {
 	s.network.SetFilter(nil)
 }
 
-// blockDirections stalls each direction for which isBlocked is true.
+// blockDirections calls holdDirections for the duration of a fault.
 func (s *simulation) blockDirections(random *rand.Rand, isBlocked func(from, to string) bool) {
+	defer s.holdDirections(isBlocked)()
+	sleepDuringFault(random)
+}
+
+// holdDirections stalls each direction for which isBlocked is true. The stalled bytes are delivered after release.
+func (s *simulation) holdDirections(isBlocked func(from, to string) bool) (release func()) {
 	var blocked [][2]string
 	hosts := s.listHosts()
 	for _, from := range hosts {
@@ -137,9 +149,10 @@ func (s *simulation) blockDirections(random *rand.Rand, isBlocked func(from, to 
 		}
 	}
 	s.cluster.Logger.Warn("simulation: block", "links", blocked)
-	sleepDuringFault(random)
-	for _, direction := range blocked {
-		s.network.UnblockLink(direction[0], direction[1])
+	return func() {
+		for _, direction := range blocked {
+			s.network.UnblockLink(direction[0], direction[1])
+		}
 	}
 }
 
@@ -310,11 +323,14 @@ func (s *simulation) fillDisks(random *rand.Rand) {
 	}
 }
 
-// changeNodes adds a node, or removes one if its role has five.
+// changeNodes adds a node, or removes one if its role has two more nodes than a range has replicas, or five meta members.
 func (s *simulation) changeNodes(random *rand.Rand) {
 	role := drawRole(random)
-	nodes := s.listActiveNodesOfRole(role)
-	if len(nodes) < 5 {
+	nodes, maxCount := s.listActiveNodesOfRole(role), 5
+	if role == testcluster.RoleStore {
+		maxCount = s.shape.replicaCount + 2
+	}
+	if len(nodes) < maxCount {
 		if _, err := s.cluster.AddNode(role); err != nil {
 			s.t.Errorf("add a %s: %v", role, err)
 		}
@@ -334,15 +350,6 @@ func (s *simulation) drainNode(n *testcluster.Node) {
 	}
 	s.updateNode(n, func(state *nodeFaults) { state.isDraining = true })
 	s.cluster.Logger.Warn("simulation: remove", "host", n.Name, "error", s.cluster.RemoveNode(ctx, nodeID))
-}
-
-// beginDamage permits one loss of a disk for each role. More could take the majority of a group.
-func (s *simulation) beginDamage(role testcluster.Role) bool {
-	s.faults.mutex.Lock()
-	defer s.faults.mutex.Unlock()
-	wasDamaged := s.faults.damagedRoles[role]
-	s.faults.damagedRoles[role] = true
-	return !wasDamaged
 }
 
 func (s *simulation) wipeDisk(random *rand.Rand) {

@@ -30,7 +30,7 @@ type faultState struct {
 
 	mutex        sync.Mutex
 	nodes        map[*testcluster.Node]*nodeFaults
-	damagedRoles map[testcluster.Role]bool // A node of the role may lack data that it has acknowledged.
+	damageCounts map[testcluster.Role]int // The nodes of the role that may lack data that they have acknowledged.
 }
 
 // nodeFaults says why a node may exit, or must stay down.
@@ -53,19 +53,27 @@ func (s *simulation) updateNode(n *testcluster.Node, update func(*nodeFaults)) {
 	update(s.faults.nodes[n])
 }
 
-// injectFaults runs a random subset of the faults, and administrative changes, for faultPhaseDuration.
-// A subset reaches deeper states than a uniform mix of all faults does.
+// drawFaults returns a random subset of the faults, which reaches deeper states than a uniform mix of all faults does.
+// A third of the seeds have only old disks and delayed messages, whose combinations would otherwise be rare.
+func drawFaults(random *rand.Rand) []fault {
+	faults := listDelayAndOldDiskFaults()
+	if random.IntN(3) > 0 {
+		faults = append(faults, listFaults()...)
+	}
+	random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
+	return faults[:2+random.IntN(len(faults)-1)]
+}
+
+// injectFaults runs the result of drawFaults, and administrative changes, for faultPhaseDuration.
 func (s *simulation) injectFaults(random *rand.Rand) {
 	s.faults.slots = semaphore.NewWeighted(maxInjectorCount)
-	s.faults.nodes, s.faults.damagedRoles = map[*testcluster.Node]*nodeFaults{}, map[testcluster.Role]bool{}
+	s.faults.nodes, s.faults.damageCounts = map[*testcluster.Node]*nodeFaults{}, map[testcluster.Role]int{}
 	for _, n := range s.cluster.ListNodes() {
 		nodeID, err := s.cluster.GetNodeID(s.t.Context(), n)
 		s.requireNoError("get a node id", err)
 		s.faults.nodes[n] = &nodeFaults{nodeID: nodeID}
 	}
-	faults := listFaults()
-	random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
-	faults = faults[:2+random.IntN(len(faults)-1)]
+	faults := drawFaults(random)
 	maxPause := drawElement(random, 500*time.Millisecond, 3*time.Second)
 
 	ctx, cancel := context.WithTimeout(context.Background(), s.faultPhaseDuration)

@@ -19,11 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/internal/history"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed to run")
-	seedCount       = flag.Uint64("seed-count", 8, "number of consecutive seeds")
+	seedCount       = flag.Uint64("seed-count", getDefaultSeedCount(), "number of consecutive seeds")
 	repeatCount     = flag.Uint64("repeat-count", 1, "number of runs of each seed")
 	duration        = flag.Duration("duration", 0, "if positive, run consecutive seeds for this long instead")
 	processCount    = flag.Int("process-count", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
@@ -34,6 +35,14 @@ var (
 	historyPattern  = flag.String("history", "", "for TestSavedHistory: a glob pattern of history files")
 	runDirectory    = flag.String("run-directory", "", "for TestOneSeed: an existing directory for its history and log")
 )
+
+// getDefaultSeedCount covers every element of clusterShapes in the integration tier.
+func getDefaultSeedCount() uint64 {
+	if testtier.HasIntegrationTag {
+		return max(8, uint64(len(clusterShapes)))
+	}
+	return 1
+}
 
 func TestSeeds(t *testing.T) {
 	var group errgroup.Group

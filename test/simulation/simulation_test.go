@@ -15,8 +15,10 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/history/driver"
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -35,9 +37,16 @@ const (
 	clientCount          = 3
 )
 
+// clusterShape is the initial number of voters in each Raft group.
+type clusterShape struct{ replicaCount, metaCount int }
+
+// clusterShapes is indexed by the seed. Its length is coprime with the period of the thread count in runSeedProcess.
+var clusterShapes = []clusterShape{{3, 3}, {3, 3}, {5, 5}, {3, 6}, {5, 3}, {3, 5}, {5, 6}}
+
 type simulation struct {
 	t         *testing.T
 	seed      uint64
+	shape     clusterShape
 	cluster   *testcluster.Cluster
 	network   *simnet.Network
 	recorder  *history.Recorder
@@ -84,6 +93,14 @@ func createFile(t *testing.T, directory, name string) *os.File {
 func runSimulation(t *testing.T, seed uint64, directory string) {
 	logFile, historyFile := createFile(t, directory, "cluster.log"), createFile(t, directory, "history.jsonl")
 	var summary string
+	// A failure in the bubble ends the test. The history is checked then too, because a violation may be the cause.
+	defer func() {
+		result := checkHistory(t, historyFile.Name())
+		if result.CommitCount == 0 || result.CheckedKeyCount == 0 {
+			t.Errorf("the history proves nothing: %v", result)
+		}
+		fmt.Printf("%s%s %v\n", summaryPrefix, summary, result)
+	}()
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{t: t, seed: seed, network: simnet.New(seed), recorder: history.NewRecorder(historyFile, "write")}
 		startTime, random := time.Now(), s.newRandom(streamConfig)
@@ -93,15 +110,9 @@ func runSimulation(t *testing.T, seed uint64, directory string) {
 		s.createDrivers(random)
 		s.runWorkload(random)
 		rangeCount := s.checkRecoveredCluster()
-		summary = fmt.Sprintf("virtual_time=%v ranges=%d faults=%d", time.Since(startTime).Round(time.Second), rangeCount,
-			s.faults.injectedCount.Load())
+		summary = fmt.Sprintf("replicas=%d members=%d virtual_time=%v ranges=%d faults=%d", s.shape.replicaCount,
+			s.shape.metaCount, time.Since(startTime).Round(time.Second), rangeCount, s.faults.injectedCount.Load())
 	})
-	// A failure in the bubble ends the test, so the history is checked here only after a complete run.
-	result := checkHistory(t, historyFile.Name())
-	if result.CommitCount == 0 || result.CheckedKeyCount == 0 {
-		t.Errorf("the history proves nothing: %v", result)
-	}
-	fmt.Printf("%s%s %v\n", summaryPrefix, summary, result)
 }
 
 func (s *simulation) requireNoError(step string, err error) {
@@ -116,15 +127,18 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 	s.link = simnet.Link{Latency: latency, Jitter: latency * drawElement[time.Duration](random, 0, 1, 2)}
 	s.network.SetDefaultLink(s.link)
 	s.syncDelay = drawElement(random, 200*time.Microsecond, time.Millisecond, 5*time.Millisecond)
+	s.shape = clusterShapes[s.seed%uint64(len(clusterShapes))]
 	config := testcluster.Config{
-		MetaCount:  drawElement(random, 3, 3, 3, 3, 5),
-		StoreCount: drawElement(random, 3, 4, 4, 5),
+		MetaCount:  s.shape.metaCount,
+		StoreCount: s.shape.replicaCount + drawElement(random, 0, 1, 1, 2),
 		Settings: &pb.ClusterSettings{
+			ReplicaCount:       uint32(s.shape.replicaCount),
 			RangeSizeBytes:     drawElement[uint64](random, 64<<10, 256<<10, 64<<20),
 			GcRetentionMs:      drawElement[uint64](random, 2000, 5000, 10_000),
 			StoreRepairDelayMs: drawElement[uint64](random, 2000, 5000, 60_000),
 		},
 		Seed: s.seed, SyncDelay: s.syncDelay, Network: s.network, LogOutput: logFile,
+		ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.GetWorkTime = simulateWorkTime },
 	}
 	if *isDebugLog {
 		config.LogLevel = slog.LevelDebug
@@ -132,8 +146,13 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 	var err error
 	s.cluster, err = testcluster.Start(config)
 	s.requireNoError("start the cluster", err)
-	s.cluster.Logger.Info("simulation: start", "seed", s.seed, "settings", config.Settings, "link", s.link,
-		"sync_delay", s.syncDelay)
+	s.cluster.Logger.Info("simulation: start", "seed", s.seed, "meta_count", config.MetaCount, "store_count", config.StoreCount,
+		"settings", config.Settings, "link", s.link, "sync_delay", s.syncDelay)
+}
+
+// simulateWorkTime adds a random CPU time to the virtual time since startTime, so that flushes, compactions and GC are paced.
+func simulateWorkTime(startTime time.Time) time.Duration {
+	return time.Since(startTime) + rand.N(engine.PacingInterval*3/2)
 }
 
 func getClientHost(index int) string { return fmt.Sprint("client", index) }

@@ -2,4 +2,5 @@
 
 package testtier
 
-const hasIntegrationTag = false
+// HasIntegrationTag reports whether the build has the tag integration.
+const HasIntegrationTag = false

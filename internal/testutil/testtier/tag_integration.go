@@ -2,4 +2,5 @@
 
 package testtier
 
-const hasIntegrationTag = true
+// HasIntegrationTag reports whether the build has the tag integration.
+const HasIntegrationTag = true

@@ -13,7 +13,7 @@ import (
 func RequireIntegration(t testing.TB) {
 	t.Helper()
 	isSelectedByName := flag.Lookup("test.run").Value.String() != ""
-	if testing.Short() || !hasIntegrationTag && !isSelectedByName {
+	if testing.Short() || !HasIntegrationTag && !isSelectedByName {
 		t.Skip("integration test: run it with -tags integration, or select it with -run")
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
@@ -31,6 +33,14 @@ func (s *simulation) beginDamage(role testcluster.Role) (isPermitted bool) {
 // permitNewNodeID exempts n, whose disk is damaged, from checkNodeIDs.
 func (s *simulation) permitNewNodeID(n *testcluster.Node) {
 	s.updateNode(n, func(state *nodeFaults) { state.nodeID = 0 })
+}
+
+func copyDisks(nodes []*testcluster.Node) map[*testcluster.Node]*vfs.MemFS {
+	images := map[*testcluster.Node]*vfs.MemFS{}
+	for _, n := range nodes {
+		images[n] = n.CopyDisk()
+	}
+	return images
 }
 
 // drawImageAge ranges from a few syncs to more than the GC retention and the repair delay.

@@ -23,6 +23,7 @@ type fault struct {
 func listDelayAndOldDiskFaults() []fault {
 	return []fault{
 		{"lose, delay and duplicate frames", (*simulation).disturbFrames, false},
+		{"partial replication", (*simulation).replicatePartially, false},
 		{"old disk", (*simulation).restoreOldDisk, false},
 	}
 }

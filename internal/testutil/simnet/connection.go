@@ -109,6 +109,9 @@ func (c *connection) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	for _, unit := range units {
+		if observer := c.host.network.observer.Load(); observer != nil && unit.info.Kind != 0 {
+			(*observer)(c.host.name, c.remote.host.name, unit.info)
+		}
 		var action Action
 		if filter != nil && unit.info.Kind != 0 {
 			action = filter(c.host.name, c.remote.host.name, unit.info)

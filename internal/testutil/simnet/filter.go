@@ -41,6 +41,12 @@ type heldFrame struct {
 // SetFilter replaces the filter. Nil removes it.
 func (n *Network) SetFilter(filter Filter) { n.applyChange(func() { n.filter = filter }) }
 
+// Observer sees the same frames as a Filter, before it and independently of it.
+type Observer func(from, to string, frame FrameInfo)
+
+// SetObserver replaces the observer.
+func (n *Network) SetObserver(observer Observer) { n.observer.Store(&observer) }
+
 // ReleaseHeldFrames transmits the held frames in their original order, and returns their number.
 func (n *Network) ReleaseHeldFrames() (frameCount int) {
 	n.applyChange(func() {

@@ -8,6 +8,7 @@ package simnet
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/transport"
@@ -36,6 +37,7 @@ type Network struct {
 	isolated    map[string]bool
 	paused      map[string]bool
 	filter      Filter
+	observer    atomic.Pointer[Observer]
 	heldFrames  []heldFrame
 	nextPort    int
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -29,8 +30,13 @@ const (
 	quotedLogSize   = 3 << 10
 )
 
+var previousBinary = flag.String("previous-perkv", "", "path of the previous release's binary (default: build it from the git history)")
+
 // buildPreviousRelease returns the path of the binary of previousRelease. It skips the test outside a clone with that commit.
 func buildPreviousRelease(t *testing.T) string {
+	if *previousBinary != "" {
+		return *previousBinary
+	}
 	if output, err := exec.Command("git", "cat-file", "-e", previousRelease+"^{commit}").CombinedOutput(); err != nil {
 		t.Skipf("the test builds commit %s, so it needs git and a full clone (`git fetch --unshallow`): %v: %s", previousRelease, err, output)
 	}

@@ -223,7 +223,7 @@ func TestFinalizationSurvivesAPowerLossAtEachWriteOfTheConversion(t *testing.T) 
 			s.SetValues("old", "a")
 			nodes := []*testcluster.Node{s.ListStores()[0], s.ListMetaMembers()[0]}
 			for _, n := range nodes {
-				n.CutPowerAtWrite(writeCount, "identity.json", 50)
+				n.CutPowerAtWrite(1+writeCount, "identity.json", 50)
 			}
 			s.Require(beginFinalization(s.Context, s))
 			for len(nodes) > 0 {

@@ -82,6 +82,7 @@ func (s *simulation) injectFaults(random *rand.Rand) {
 	group.Go(func() { s.changeRanges(ctx, s.newRandom(streamAdmin)) })
 	group.Go(func() { s.runExternalCoordinator(ctx, s.newRandom(streamExternalCoordinator)) })
 	group.Go(func() { s.pauseWritesOnce(ctx) })
+	group.Go(func() { s.runUpgrade(ctx) })
 	for index := range 1 + random.Uint64N(maxInjectorCount) {
 		group.Go(func() { s.runInjector(ctx, s.newRandom(streamFaults+index), faults, maxPause) })
 	}
@@ -144,7 +145,7 @@ func (s *simulation) startNode(n *testcluster.Node) {
 	var isRemoved, needsNewDisk bool
 	s.updateNode(n, func(state *nodeFaults) {
 		switch exitErr := n.TakeExitError(); {
-		case state.isRemoved, exitErr == nil:
+		case state.isRemoved, exitErr == nil, s.isVersionRejection(exitErr):
 		case fsutil.IsOutOfSpace(exitErr) && strings.Contains(exitErr.Error(), "data directory") &&
 			strings.Contains(exitErr.Error(), "identity.json"): // A new directory cannot be created on a full disk.
 		case state.isDraining && kv.HasCode(exitErr, pb.Code_CODE_NODE_REMOVED):

@@ -56,6 +56,7 @@ type simulation struct {
 	clients   []*client.Client
 	drivers   []*driver.Driver
 	faults    faultState
+	upgrade   upgradeState
 
 	faultPhaseDuration time.Duration
 }
@@ -140,6 +141,8 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 		Seed: s.seed, SyncDelay: s.syncDelay, Network: s.network, LogOutput: logFile,
 		ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.GetWorkTime = simulateWorkTime },
 	}
+	config.IsUnfinalized = s.startsUnfinalized()
+	s.startReleaseCheck()
 	if *isDebugLog {
 		config.LogLevel = slog.LevelDebug
 	}
@@ -215,6 +218,7 @@ func (s *simulation) runWorkload(random *rand.Rand) {
 	s.injectFaults(random)
 	stopDrivers()
 	s.waitUntilRecovered()
+	s.finishUpgrade()
 	time.Sleep(settlingDuration)
 	s.recorder.Append(faultPhase)
 

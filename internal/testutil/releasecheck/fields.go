@@ -11,7 +11,7 @@ import (
 // releasedFields lists the field numbers of each message that the previous release replicates or stores.
 var releasedFields = map[protoreflect.Name][]protoreflect.FieldNumber{
 	"ChecksumCommand":       {1, 2},
-	"ClusterSettings":       {1, 2, 3, 4},
+	"ClusterSettings":       {1, 2, 3, 4, 150}, // Only `init` sets field 150, in a Genesis, which the previous release keeps verbatim.
 	"DownStore":             {1, 2},
 	"EntryId":               {1, 2},
 	"FenceRecord":           {1, 2, 3, 4, 5, 6},

@@ -98,7 +98,7 @@ func TestDeclaredFieldsExist(t *testing.T) {
 	}
 	goValues := map[string]any{
 		"Report": report{}, "Status": admin.Status{}, "Settings": admin.Settings{}, "ClusterNode": admin.Node{},
-		"Hold": admin.Hold{}, "Range": admin.Range{}, "HotKey": admin.HotKey{},
+		"Upgrade": admin.Upgrade{}, "Hold": admin.Hold{}, "Range": admin.Range{}, "HotKey": admin.HotKey{},
 	}
 	interfaces := regexp.MustCompile(`interface (\w+) \{([^}]+)\}`).FindAllStringSubmatch(string(declarations), -1)
 	if len(interfaces) != len(goValues) {
@@ -106,7 +106,7 @@ func TestDeclaredFieldsExist(t *testing.T) {
 	}
 	for _, declaration := range interfaces {
 		var jsonNames []string
-		for field := range reflect.TypeOf(goValues[declaration[1]]).Fields() {
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(goValues[declaration[1]])) {
 			jsonNames = append(jsonNames, strings.Split(field.Tag.Get("json"), ",")[0])
 		}
 		for _, field := range regexp.MustCompile(`(\w+)\??:`).FindAllStringSubmatch(declaration[2], -1) {

@@ -17,6 +17,7 @@ export interface Status {
   read_safe_point: string;
   gc_safe_point: string;
   settings: Settings;
+  upgrade: Upgrade;
   meta_members: ClusterNode[];
   stores: ClusterNode[];
   holds: Hold[];
@@ -31,6 +32,13 @@ export interface Settings {
   outcome_retention_ms: number;
 }
 
+export interface Upgrade {
+  cluster_version: number;
+  is_finalized: boolean;
+  summary: string;
+  inactive_safety_fixes: string[];
+}
+
 export interface ClusterNode {
   node_id: number;
   address: string;
@@ -38,6 +46,7 @@ export interface ClusterNode {
   zone: string;
   state: string;
   is_live: boolean;
+  version: string;
   leader_count: number;
   replica_count: number;
   lock_count: number;

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -54,6 +55,9 @@ func (m *member) describeWait() string {
 	if len(nodeIDs) == 0 || m.leaderNodeID.Load() != 0 {
 		return ""
 	}
+	if cause := describeIncompatibleMember(m.server.pool, m.getNewestState().GetNode(nodeIDs[0])); cause != "" {
+		return fmt.Sprintf("the restarted meta member %d waits, because %s", m.nodeID, cause)
+	}
 	remedy := "start that member"
 	if storeIDs := m.listUnansweredWitnesses(); len(storeIDs) > 0 {
 		remedy += fmt.Sprintf(" or the stores %v", storeIDs)
@@ -73,4 +77,15 @@ func (m *member) explainMissingLeader() string {
 		return ""
 	}
 	return ": " + wait
+}
+
+// describeIncompatibleMember returns "" unless a process runs at the address of record, and fails the handshake. Its disk is
+// presumably valid, so the advice must not discard it.
+func describeIncompatibleMember(pool *transport.Pool, record *pb.NodeRecord) string {
+	err := pool.GetPeer(record.GetAddress(), transport.LaneRequest).GetHandshakeError()
+	if err == nil {
+		return ""
+	}
+	return fmt.Sprintf("meta member %d runs with an incompatible binary or TLS configuration (%v): restart it with the same release "+
+		"and certificate authority as the other members, and keep its data directory", record.NodeId, err)
 }

@@ -61,7 +61,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.addMissingWitnesses(&l.witnesses)
 	b.addAwaitedStores(stores)
 	b.addRanges(&l.directory, stores)
-	b.addMembers(liveMembers, l.listLaggingMembers())
+	b.addMembers(liveMembers, l.listLaggingMembers(), l.server.pool)
 	b.addStores(&l.directory, stores)
 	b.addMaintenance()
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))

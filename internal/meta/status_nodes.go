@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -34,7 +35,7 @@ func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
 	return status
 }
 
-func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.NodeID) {
+func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.NodeID, pool *transport.Pool) {
 	for record := range b.current.ListMembers() {
 		if b.current.IsExcludedMember(record.NodeId) {
 			continue
@@ -46,7 +47,7 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.Nod
 		}
 		status.Version = live.GetVersion()
 		b.MetaMembers = append(b.MetaMembers, status)
-		switch {
+		switch incompatibility := describeIncompatibleMember(pool, record); {
 		case live.GetDiskFault() != "":
 			b.addProblem("the disk of meta member %d at %s is %s: repair it before you stop or remove another member",
 				record.NodeId, record.Address, live.DiskFault)
@@ -60,6 +61,8 @@ func (b statusBuilder) addMembers(liveMembers memberAnswers, laggingIDs []kv.Nod
 		case record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
 		case live == nil && b.current.IsInMaintenance(record.NodeId):
 			b.addMaintenanceProblem("meta member", record)
+		case live == nil && incompatibility != "":
+			b.addProblem("%s", incompatibility)
 		case live == nil && checkRemainingVoters(b.current, liveMembers, record.NodeId, false) != nil:
 			b.addProblem("meta member %d at %s is down: restart it", record.NodeId, record.Address)
 		case live == nil:

@@ -91,7 +91,11 @@ func (p *Peer) newDownError(err error) error {
 		}
 		return coded
 	}
-	return p.newError(pb.Code_CODE_NOT_SENT, "not connected: %v", err)
+	coded := p.newError(pb.Code_CODE_NOT_SENT, "not connected: %v", err)
+	if errors.Is(err, errWireVersion) {
+		return &markedError{coded, errWireVersion}
+	}
+	return coded
 }
 
 // openSocket dials the Peer's address. The server of this process gets a pipe, which needs no system call and no TLS.

@@ -55,7 +55,7 @@ func checkHello(hello []byte, localClusterID uint64) (uint64, error) {
 	case !bytes.HasPrefix(hello, []byte(Magic)):
 		return 0, fmt.Errorf("peer is not a perkv node: it sent %q, expected the prefix %q", hello, Magic)
 	case version != WireVersion:
-		return 0, fmt.Errorf("peer uses wire format version %d: this process supports version %d", version, WireVersion)
+		return 0, fmt.Errorf("%w %d: this process supports version %d", errWireVersion, version, WireVersion)
 	case flags&flagRequiresTLS != 0:
 		return 0, newTLSMismatchError("TLS", "plaintext")
 	case flags&flagIsFull != 0:

@@ -15,6 +15,9 @@ var callLanes = []Lane{LaneRequest, LaneBulk}
 // errHandshakeDenied marks a CODE_PERMISSION_DENIED that concerns one connection, and not the caller's role.
 var errHandshakeDenied = errors.New("handshake denied")
 
+// errWireVersion starts the error for a peer with another wire format.
+var errWireVersion = errors.New("peer uses wire format version")
+
 // markedError is a *pb.Error that also matches a sentinel error.
 type markedError struct {
 	coded    *pb.Error
@@ -102,4 +105,15 @@ func (p *Peer) isHandshakeDenied() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return errors.Is(p.downError, errHandshakeDenied)
+}
+
+// GetHandshakeError returns the failure of the last connection attempt if a server is running, but has another wire format or
+// incompatible TLS settings. Otherwise it returns nil.
+func (p *Peer) GetHandshakeError() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if errors.Is(p.downError, errHandshakeDenied) || errors.Is(p.downError, errWireVersion) {
+		return p.downError
+	}
+	return nil
 }

@@ -119,6 +119,18 @@ testPage("a killed store is shown as down until it restarts", async (page) => {
   await waitForText(page, "#health", "Healthy");
 });
 
+testPage("an unfinalized upgrade shows the versions and the next step", async (page) => {
+  const response = await page.waitForResponse((candidate) => candidate.url().endsWith("api/status") && candidate.ok());
+  /** @type {Report} */
+  const { status } = await response.json();
+  assert(status?.stores[0] && await page.locator("#upgrade").isHidden());
+  status.stores[0].version = "v9.8.7";
+  status.upgrade = { cluster_version: 1, is_finalized: false, summary: "not finalized", inactive_safety_fixes: ["a fix"] };
+  await page.route("**/api/status", (route) => route.fulfill({ json: { time_ms: Date.now(), status } }));
+  await waitForText(page, "#stores", "v9.8.7");
+  await waitForText(page, "#upgrade", /version 1, not finalized.*at finalization: a fix/s);
+});
+
 testPage("1000 stores can be paged and sorted and filtered", async (page) => {
   const response = await page.waitForResponse((candidate) => candidate.url().endsWith("api/status") && candidate.ok());
   /** @type {Report} */

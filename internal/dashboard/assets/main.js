@@ -95,6 +95,14 @@ function renderFigures(status, sample) {
   ]);
 }
 
+/** @param {Status} status */
+function renderUpgrade({ upgrade }) {
+  const lines = [`Cluster version ${upgrade.cluster_version}, ${upgrade.summary}`,
+    ...upgrade.inactive_safety_fixes.map((fix) => `Takes effect at finalization: ${fix}`)];
+  const list = Object.assign(getElement("upgrade"), { hidden: upgrade.is_finalized });
+  updateChildren(list, lines.map((line) => createElement("li", "", line)));
+}
+
 function renderCharts() {
   renderChart(getElement("throughput-chart"), samples, { reads: "Reads", commits: "Commits" });
   renderChart(getElement("latency-chart"), samples, { readP99: "Read", commitP99: "Commit" });
@@ -139,6 +147,7 @@ function renderStatus(status, sample) {
   Object.assign(getElement("content"), { hidden: false, className: "" });
   updateChildren(getElement("cluster"), [new Text(`Cluster ${status.cluster_id}`)]);
   getElement("update-time").textContent = `Updated ${formatTime(sample.timeMS)}`;
+  renderUpgrade(status);
   renderFigures(status, sample);
   renderCharts();
   stores = status.stores;

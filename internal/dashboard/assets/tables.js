@@ -33,6 +33,7 @@ const nodeColumns = [
   { title: "Address", getValue: (node) => node.address },
   { title: "Zone", getValue: (node) => node.zone || "–" },
   { title: "State", getValue: (node) => node.state, renderCell: renderState },
+  defineKeyColumn("Version", (/** @type {ClusterNode} */ node) => node.version || "–"),
 ];
 
 /** @type {Table<ClusterNode>} */

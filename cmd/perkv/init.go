@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/perkv/perkv/internal/admin"
+	clusterversion "github.com/perkv/perkv/internal/version"
 )
 
 type initCommand struct {
@@ -28,10 +30,13 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := c.limitTime(ctx)
 	defer cancel()
-	clusterID, err := admin.InitCluster(ctx, c.Endpoints, tlsConfig, settings)
+	created, err := admin.InitCluster(ctx, c.Endpoints, tlsConfig, settings)
 	if err != nil {
 		return fmt.Errorf("initialize the cluster at --endpoints: %w", err)
 	}
-	formattedID := admin.FormatClusterID(clusterID)
+	if active := clusterversion.DecodePair(created.ClusterVersion).Active; active < clusterversion.Latest {
+		fmt.Fprintf(os.Stderr, "A meta member runs an old binary, so the cluster starts at version %d: see `perkv upgrade status`.\n", active)
+	}
+	formattedID := admin.FormatClusterID(created.ClusterId)
 	return c.printLine(map[string]string{"cluster_id": formattedID}, "Created cluster %s.", formattedID)
 }

@@ -117,6 +117,14 @@ groups:
           summary: "The GC safe point is more than 26 hours overdue, so old versions accumulate."
           description: "The dashboard shows what limits it. Release that hold, or make every range available."
 
+      - alert: PerkvUpgradeNotFinalized
+        expr: max by (job) (max_over_time(perkv_meta_is_upgrade_pending[5m])) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade has not been finalized for a day, so its safety fixes are not all in effect."
+          description: "Run `perkv upgrade status`, and then finalize or return every node to the old binary."
+
       - alert: PerkvCertificateExpiring
         expr: perkv_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -7,6 +7,8 @@ tests:
     input_series:
       - {series: 'up{job="perkv-healthy"}', values: 1+0x1700}
       - {series: 'up{job="perkv-faulty"}', values: 0+0x1700}
+      - {series: 'perkv_meta_is_upgrade_pending{job="perkv-healthy"}', values: 1+0x600 0+0x1100}
+      - {series: 'perkv_meta_is_upgrade_pending{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'up{job="perkv-healthy",instance="s1:7410"}', values: 0+0x1700}
       - {series: 'perkv_meta_maintenance_ttl_seconds{job="perkv-healthy",instance="leader",http_address="s1:7410"}', values: 60+0x1700}
       - {series: 'process_start_time_seconds{job="perkv-healthy"}', values: 0+0x1675 1 2 3+0x23} # Three restarts just before 28h.
@@ -71,5 +73,6 @@ tests:
           - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvSlowRequests",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCompactionsBehind",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvUpgradeNotFinalized",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCertificateExpiring",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvGarbageCollectionStalled",alertstate="firing",job="perkv-faulty"}', value: 1}

@@ -57,11 +57,11 @@ func (s *Session) Close() {
 	s.Connection.Close()
 }
 
-// InitCluster creates a cluster from the meta members that the first reachable endpoint lists, and returns its id. It
+// InitCluster creates a cluster from the meta members that the first reachable endpoint lists, and returns its description. It
 // waits, until ctx ends, for members that are still starting. CODE_KEY_EXISTS means that the cluster already exists.
 func InitCluster(
 	ctx context.Context, endpoints []string, tlsConfig *tls.Config, settings *pb.ClusterSettings,
-) (uint64, error) {
+) (*pb.GetClusterResponse, error) {
 	pool := transport.NewPool(transport.PoolConfig{Network: transport.TCPNetwork{}, TLS: tlsConfig})
 	defer pool.Close()
 	response := &pb.GetClusterResponse{}
@@ -85,9 +85,9 @@ func InitCluster(
 		return finalErr
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return response.ClusterId, finalErr
+	return response, finalErr
 }
 
 // FindNode returns the node of nodes whose id or address is name.

@@ -155,14 +155,14 @@ func (s *starter) initCluster(ctx context.Context, settings *pb.ClusterSettings)
 	if err := s.waitForNodes(ctx, metaNodes, nil); err != nil {
 		return err
 	}
-	clusterID, err := admin.InitCluster(ctx, s.cluster.Endpoints, s.tlsConfig, settings)
+	created, err := admin.InitCluster(ctx, s.cluster.Endpoints, s.tlsConfig, settings)
 	if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) { // An earlier start was killed; probeCluster records the id.
 		return nil
 	} else if err != nil {
 		time.Sleep(exitReportDelay) // A member that exits breaks its connections first, and its log has the cause.
 		return cmp.Or(s.ensureAllRunning(metaNodes), fmt.Errorf("initialize the cluster: %w", err))
 	}
-	s.cluster.ClusterID = admin.FormatClusterID(clusterID)
+	s.cluster.ClusterID = admin.FormatClusterID(created.ClusterId)
 	return s.cluster.saveManifest()
 }
 

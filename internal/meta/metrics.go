@@ -62,6 +62,12 @@ func newMetrics(s *Server) *metrics {
 			safePoint := cmp.Or(current.GcSafePoint, estimateCreationTimestamp(current))
 			return kv.GetTime(safePoint).Sub(time.Unix(0, 0)).Seconds()
 		})
+	addLeaderGauge("is_upgrade_pending", "1 until the cluster version of this binary is finalized.", func(l *leader) float64 {
+		if l.getState().GetVersion().Active < s.config.GetMaxClusterVersion() {
+			return 1
+		}
+		return 0
+	})
 	addLeaderGauge("gc_retention_seconds", "The GC retention.", func(l *leader) float64 {
 		return float64(l.getState().GetSettings().GcRetentionMs) / 1000
 	})

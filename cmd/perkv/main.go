@@ -40,6 +40,7 @@ type commandLine struct {
 	Node     nodeCommand     `cmd:"" group:"Administration" help:"Remove nodes, and prepare them for maintenance."`
 	Settings settingsCommand `cmd:"" group:"Administration" help:"Show and change the settings of a running cluster."`
 	Upgrade  upgradeCommand  `cmd:"" group:"Administration" help:"Show the nodes' versions, and finalize a rolling upgrade."`
+	Incident incidentCommand `cmd:"" group:"Administration" help:"List and acknowledge events that may have lost data."`
 	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
 	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy one snapshot of the cluster to a directory."`
 	Restore  restoreCommand  `cmd:"" group:"Administration" help:"Load a backup into an empty cluster."`

@@ -19,6 +19,14 @@ groups:
           summary: "{{ $value }} or more ranges have no leader that can commit."
           description: "`perkv status` names them. Restart the stores that are down, with their data directories."
 
+      - alert: PerkvPossibleDataLoss
+        expr: max by (job) (perkv_meta_unacknowledged_incidents) > 0
+        keep_firing_for: 1m # The gauge is 0 while meta has no leader.
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} incidents may have lost acknowledged data."
+          description: "`perkv incident list` names the keys. Reconcile them as docs/operations.md describes, then run `perkv incident acknowledge`."
+
       - alert: PerkvDiskFull
         expr: perkv_store_is_disk_full == 1 or perkv_member_is_disk_full == 1
         for: 30s

@@ -30,6 +30,9 @@ tests:
       - {series: 'perkv_meta_unavailable_ranges{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_under_replicated_ranges{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_under_replicated_ranges{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_unacknowledged_incidents{job="perkv-healthy"}', values: 1+0x1600 0+0x99} # Acknowledged.
+      - {series: 'perkv_meta_unacknowledged_incidents{job="perkv-faulty",instance="leader"}', values: 1+0x1679 0+0x20} # A failover at 28h.
+      - {series: 'perkv_meta_unacknowledged_incidents{job="perkv-faulty",instance="follower"}', values: 0+0x1700}
       - {series: 'perkv_meta_lagging_members{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_lagging_members{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-healthy"}', values: 0+0x1700}
@@ -62,6 +65,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="PerkvNoMetaLeader",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvRangesUnavailable",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvPossibleDataLoss",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvDiskFull",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvNodeDown",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvNodeRestarting",alertstate="firing",job="perkv-faulty"}', value: 1}

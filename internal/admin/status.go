@@ -39,6 +39,7 @@ type Status struct {
 	MetaMembers               []Node       `json:"meta_members"`
 	Stores                    []Node       `json:"stores"`
 	Holds                     []Hold       `json:"holds"`
+	Incidents                 []Incident   `json:"incidents"`
 	HottestRanges             []Range      `json:"hottest_ranges"`
 	HottestKeys               []HotKey     `json:"hottest_keys"`
 	Problems                  []string     `json:"problems"`
@@ -111,6 +112,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		Holds: convertSlice(response.Holds, func(hold *pb.Hold) Hold {
 			return Hold{Name: hold.Name, Timestamp: hold.Timestamp, RemainingTTLMS: hold.TtlMs}
 		}),
+		Incidents:     convertSlice(response.Incidents, convertIncident),
 		HottestRanges: convertSlice(response.HottestRanges, convertRange),
 		HottestKeys: convertSlice(response.HottestKeys, func(key *pb.HotKey) HotKey {
 			return HotKey{Key: EscapeBytes(key.Key), WritesPerSecond: key.WritesPerSecond}

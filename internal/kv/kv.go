@@ -110,3 +110,7 @@ func HasOverlap(a, b *pb.RangeDescriptor) bool {
 
 // GetNextKey returns the smallest key above key, in new memory.
 func GetNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
+
+// MaxUnvalidatedCommitLead is how far a caller's commit timestamp may exceed a store's highest timestamp without a request
+// to the oracle. A wrong one within it delays the writes of its keys by at most 1 s.
+const MaxUnvalidatedCommitLead = 1000 << LogicalBits

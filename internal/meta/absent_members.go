@@ -26,6 +26,9 @@ func (s *Server) declareMemberLost(_ context.Context, request *pb.DeclareNodeLos
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta member %s does not wait for node_id=%d",
 			s.config.AdvertiseAddress, request.NodeId)
 	}
+	if err := m.recordLostMember(request.NodeId); err != nil {
+		return err
+	}
 	s.logger.Warn("continuing without a meta member that was declared lost", "peer_id", request.NodeId)
 	m.diskCheck.lostNodeIDs.Store(request.NodeId, true)
 	return nil

@@ -48,6 +48,8 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodReportMetaPositions, s.receivePositionReport)
 	transport.HandleFunc(s.listener, transport.MethodChangeSetting, requireConfirmedStart(s, (*leader).changeSetting))
 	transport.HandleFunc(s.listener, transport.MethodMaintainNode, requireConfirmedStart(s, (*leader).maintainNode))
+	transport.HandleFunc(s.listener, transport.MethodReportIncident, requireWitnesses(s, (*leader).receiveIncidentReport))
+	transport.HandleFunc(s.listener, transport.MethodAcknowledgeIncidents, requireLeader(s, (*leader).acknowledgeIncidents))
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
 	transport.HandleFunc(s.listener, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))

@@ -72,7 +72,7 @@ func (l *leader) receiveHeartbeat(
 			response.ReleasedNodeIds = nil
 		}
 	}
-	return nil
+	return l.checkStoreTimestamps(ctx, request)
 }
 
 // needsFirstRange reports whether the sender is an initial replica of the first range that may not exist yet. Such a

@@ -48,7 +48,8 @@ type leader struct {
 type leaderOracle struct {
 	oracle       *oracle.Oracle
 	directive    atomic.Pointer[directive] // Never nil.
-	requestCount atomic.Uint64             // Timestamp requests since the last update of the throttle.
+	rollback     oracleRollback
+	requestCount atomic.Uint64 // Timestamp requests since the last update of the throttle.
 }
 
 // leaderPlacement is the part of a leader that tracks stores and ranges, and moves replicas.

@@ -32,6 +32,8 @@ const (
 type machine struct {
 	directory     *datadir.Directory
 	setLeadership func(multiraft.Leadership)
+	// preserveState runs on the event loop before the snapshot received replaces the applied state.
+	preserveState func(group *multiraft.Group, received state.State) error
 	group         atomic.Pointer[multiraft.Group]
 	applied       atomic.Pointer[pb.MetaState]
 	checkpoint    atomic.Pointer[pb.MetaState] // What the state file holds after the next Flush.
@@ -179,6 +181,9 @@ func (s *snapshotSink) Finish() error {
 }
 
 func (s *snapshotSink) Install(group *multiraft.Group) (multiraft.StateMachine, error) {
+	if err := s.machine.preserveState(group, state.State{MetaState: &s.received}); err != nil {
+		return nil, err
+	}
 	s.machine.group.Store(group)
 	return s.machine, s.machine.replaceState(&s.received)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/datadir"
+	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
@@ -35,6 +36,7 @@ type member struct {
 	nodeID     kv.NodeID
 	machine    *machine
 	host       *multiraft.Host
+	outbox     *incident.Outbox
 	ctx        context.Context
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
@@ -85,6 +87,8 @@ func (s *Server) runMember(ctx context.Context) error {
 	m.ctx, m.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer m.stop(nil)
 	m.machine = newMachine(s.directory, stored, m.setLeadership)
+	m.machine.preserveState = m.preserveDivergedState
+	m.outbox = incident.OpenOutbox(s.directory, m.areIncidentsActive, s.logger)
 	hostMetrics := node.NewScopedRegisterer(s.config.Metrics)
 	defer hostMetrics.UnregisterAll()
 	if err := m.openHost(hostMetrics); err != nil {
@@ -148,7 +152,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
 		Resumption:        resumption,
-		DiscardsConflicts: true, // Every leader has the witnessed entries.
+		DiscardsConflicts: true, // See preserveDivergedState.
 	})
 	if err != nil || stored.AppliedIndex == 0 {
 		return err
@@ -187,6 +191,7 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 	m.isStarted.Store(true)
 	m.goroutines.Go(func() { m.runLatencyProbes(m.ctx) })
 	m.goroutines.Go(m.sampleFollowers)
+	m.goroutines.Go(func() { m.outbox.DeliverReports(m.ctx, m.sendIncidentReport) })
 	for retry.Sleep(ctx, watchInterval) == nil {
 		_, isDiskFull := m.server.directory.CheckSpace()
 		m.isDiskFull.Store(isDiskFull)

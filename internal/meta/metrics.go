@@ -39,6 +39,8 @@ func newMetrics(s *Server) *metrics {
 		nodeIDs := slices.Compact(slices.Sorted(slices.Values(l.listLaggingMembers())))
 		return float64(len(slices.DeleteFunc(nodeIDs, l.getState().IsInMaintenance)))
 	})
+	addLeaderGauge("unacknowledged_incidents", "Events that may have lost acknowledged data, until an operator acknowledges them.",
+		func(l *leader) float64 { return float64(len(l.getState().ListUnacknowledgedIncidents())) })
 	addLeaderGauge("ranges", "Reported ranges.", func(l *leader) float64 { return float64(l.getSummary().RangeCount) })
 	addLeaderGauge("under_replicated_ranges", "Ranges with too few voters on stores that are up or in maintenance.",
 		func(l *leader) float64 { return float64(l.countUnexpectedlyUnderReplicated()) })

@@ -71,5 +71,6 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 				record.NodeId, record.Address)
 		}
 	}
+	b.addIncidents()
 	return nil
 }

@@ -93,7 +93,10 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 			peers[other.NodeId] = result
 		}
 	}
-	return peers, h.CheckPosition(response.RecordedPosition)
+	if err := h.CheckPosition(response.RecordedPosition); err != nil {
+		return nil, err
+	}
+	return peers, f.recordPeersLostBeforeStart(isLogComplete)
 }
 
 func (f *fencer) isPeerLost(nodeID kv.NodeID) bool {

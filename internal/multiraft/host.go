@@ -62,6 +62,8 @@ type Config struct {
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
 	DiscardsConflicts bool
+	// RecordDiscard, if not nil, durably records a Discard, which takes effect only if that succeeds. It may run on an event loop.
+	RecordDiscard func(Discard) error
 	// Resumption, if not nil, lets a node keep its id after ErrRolledBack. Every later start needs it too.
 	Resumption *pb.ResumptionRecord
 	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
@@ -115,6 +117,8 @@ type Host struct {
 	groups             map[uint64]*Group
 	tombstones         map[uint64]kv.ReplicaID
 	startupCheckpoints map[uint64]Checkpoint // Of the groups that were added before Start.
+	// startupMemberships holds the last committed membership of those groups. It is constant once the peer check has begun.
+	startupMemberships map[uint64]*pb.Membership
 
 	peerMutex sync.RWMutex
 	peers     map[kv.NodeID]*peer
@@ -134,6 +138,7 @@ func OpenHost(config Config) (*Host, error) {
 		groups:             map[uint64]*Group{},
 		tombstones:         map[uint64]kv.ReplicaID{},
 		startupCheckpoints: map[uint64]Checkpoint{},
+		startupMemberships: map[uint64]*pb.Membership{},
 		peers:              map[kv.NodeID]*peer{},
 		confirmer:          newConfirmer(),
 		snapshots:          newSnapshotTransfers(),

@@ -150,7 +150,7 @@ func (p *peer) compareLogs() {
 			}
 			check.state.Load().markRecoveringEnds(response)
 			reportedTerms = result.applyAnswer(response, promisedTerms)
-		} else if h.isPeerLost(p.nodeID) {
+		} else if h.isPeerLost(p.nodeID) && p.recordSkippedLog(result) == nil {
 			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
 			result.isRequired, result.isSkipped, result.floors, result.provisionalEnds = false, true, nil, nil
 			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })

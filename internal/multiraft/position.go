@@ -173,6 +173,7 @@ func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]startupG
 			return nil, nil, err
 		}
 		startupGroups[groupID] = startupGroup{getVersionNumber(membership), len(kv.ListReplicas(membership))}
+		h.startupMemberships[groupID] = membership
 		for _, member := range kv.ListReplicas(membership) {
 			peers[kv.GetNodeID(member)] = peerResult{isRequired: true}
 		}
@@ -192,7 +193,12 @@ type EntryApplier interface {
 func (h *Host) ReplayLog(groupID, appliedIndex uint64, applier EntryApplier) error {
 	log := h.log.GetGroup(groupID)
 	_, _, commit := log.GetHardState()
-	return classifyFailure(visitEntries(log, appliedIndex, commit, func(entry *raftpb.Entry) error {
+	return classifyFailure(replayEntries(log, appliedIndex, commit, applier))
+}
+
+// replayEntries passes each entry of log whose index is in (appliedIndex, lastIndex] to applier.
+func replayEntries(log *wal.GroupLog, appliedIndex, lastIndex uint64, applier EntryApplier) error {
+	return visitEntries(log, appliedIndex, lastIndex, func(entry *raftpb.Entry) error {
 		if entry.GetType() != raftpb.EntryConfChangeV2 {
 			return applier.ApplyCommands(entry.GetIndex(), entry.GetTerm(), appendCommands(nil, entry.Data))
 		}
@@ -201,7 +207,7 @@ func (h *Host) ReplayLog(groupID, appliedIndex uint64, applier EntryApplier) err
 			return err
 		}
 		return applier.ApplyMembership(entry.GetIndex(), entry.GetTerm(), membership)
-	}))
+	})
 }
 
 // appendCommands appends the commands that the data of an entry encodes.

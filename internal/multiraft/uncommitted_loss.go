@@ -9,6 +9,7 @@ import (
 // No peer can replace a lost entry that no intact replica has, and the end of the detached log is a vote floor for all of them.
 // But every commit is on a majority. So if the voters that report a more recent log form no majority with this replica, its log
 // has every commit, and it can discard its detached logs. A voter that is absent or lost proves nothing.
+// The proof assumes that the other voters' disks have lost nothing, which no node can verify, so each discard is recorded.
 
 // lossCheckRoundCount is 2 because a leader commits without its own sync. It can commit an entry with a voter that has already
 // answered, and then lose that entry in a crash before it answers itself.
@@ -47,12 +48,21 @@ func (g *Group) startLossCheck() {
 				return
 			}
 			if g.hasLostEntries() && g.lastIndex == check.lastIndex && g.containsEntry(check.lastIndex, check.lastTerm) {
-				g.host.logger.Warn("discarding lost log entries that no majority had", "group_id", g.id, "first_index", g.lastIndex+1)
-				g.removeDetachedLogs()
-				g.checkReplayEnd()
+				g.discardLostEntries()
 			}
 		})
 	})
+}
+
+// discardLostEntries changes nothing if the record of the discard fails. The next campaign then repeats the check.
+func (g *Group) discardLostEntries() {
+	entries := DiscardedEntries{GroupID: g.id, Membership: g.membership, FirstIndex: g.lastIndex + 1}
+	entries.Term, entries.LastIndex = g.detachedLog.GetEnd()
+	if g.host.recordDiscard(Discard{Cause: DiscardCorruptEntries, Groups: []DiscardedEntries{entries}}) == nil {
+		g.host.logger.Warn("discarding lost log entries that no majority had", "group_id", g.id, "first_index", entries.FirstIndex)
+		g.removeDetachedLogs()
+		g.checkReplayEnd()
+	}
 }
 
 // mayLackCommit queries voters, and returns false if they have committed no entry after the log, and cannot do so with an

@@ -52,3 +52,7 @@ func (t *lockTable) notifyWatchers(lock *Lock) {
 		lock.notifyWatchers()
 	}
 }
+
+// GetHighestCommitTS returns an upper bound on the commit timestamps that the range has applied. After a split, it may be one
+// of the parent range.
+func (r *Range) GetHighestCommitTS() kv.Timestamp { return r.publishedCommitTS.Load() }

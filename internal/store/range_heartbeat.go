@@ -114,7 +114,7 @@ func (r *reporter) takeReports(request *pb.StoreHeartbeatRequest) (reported []*r
 			keySize += view.descriptor.SizeVT()
 			request.Ranges = append(request.Ranges, &pb.RangeReport{
 				Range: view.descriptor, Term: view.leadership.Term, SizeBytes: view.sizeBytes.Load(), Load: view.load.getRate(),
-				DiskSizeBytes: view.diskSizeBytes.Load(),
+				DiskSizeBytes: view.diskSizeBytes.Load(), HighestCommitTs: view.columns.GetHighestCommitTS(),
 			})
 		}
 	}
@@ -146,7 +146,7 @@ func (s *store) sendHeartbeat() error {
 		NodeId: s.nodeID, Address: s.config.AdvertiseAddress, Position: s.host.GetPosition(),
 		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
 		MetaPositions: s.metaPositions.listPositions(), PeerPositions: s.host.ListPeerPositions(),
-		HeardPeerIds: s.host.ListHeardPeers(),
+		HeardPeerIds: s.host.ListHeardPeers(), HighestIssuedTs: s.meta.GetHighestTimestamp(),
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/fsutil"
+	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/multiraft"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -19,6 +20,7 @@ type recoveryState struct {
 	stopRecord    *pb.StopRecord                   // Not nil if the process reopens the store, which has then lost no sync.
 	quarantined   []multiraft.UninitializedReplica // Constant once the host has started.
 	metaPositions *metaPositions
+	outbox        *incident.Outbox
 }
 
 // recoverReplicas opens the engine and the log, and starts the replicas once it has compared the disk with recorded.
@@ -45,6 +47,7 @@ func (s *store) recoverReplicas(ctx context.Context, recorded *pb.LogPosition) e
 	if err := s.directory.MarkInitialized(); err != nil {
 		return err
 	}
+	s.startOutbox()
 	return s.host.Start(ctx, recorded)
 }
 
@@ -67,6 +70,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,
 		Resumption:        resumption,
+		RecordDiscard:     s.recordDiscard,
 		StopRecord:        s.loadStopRecord(),
 		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
 		GetReadDelay:      getReadDelay, DecodeSplit: s.decodeSplit,

@@ -7,10 +7,6 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// maxUnvalidatedLead is how far a caller's commit timestamp may exceed the store's highest timestamp without a request
-// to the oracle. A wrong one within it delays the writes of its keys by at most 1 s.
-const maxUnvalidatedLead = 1000 << kv.LogicalBits
-
 const oracleProbeInterval = 200 * time.Millisecond
 
 func (s *store) fetchTimestamp() (kv.Timestamp, error) {
@@ -58,7 +54,7 @@ func (s *store) validateReadTS(readTS kv.Timestamp) error {
 
 // validateCommitTS refuses a commitTS whose version would conflict with every later transaction.
 func (s *store) validateCommitTS(commitTS kv.Timestamp) error {
-	if commitTS <= s.meta.GetHighestTimestamp()+maxUnvalidatedLead {
+	if commitTS <= s.meta.GetHighestTimestamp()+kv.MaxUnvalidatedCommitLead {
 		return nil
 	}
 	return s.validateTimestamp(commitTS)

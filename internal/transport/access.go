@@ -35,7 +35,7 @@ func getRequiredRole(method Method) security.Role {
 		return security.RoleClient
 	case MethodChangeSetting, MethodMaintainNode:
 		return security.RoleAdmin
-	case MethodFinalizeUpgrade,
+	case MethodFinalizeUpgrade, MethodAcknowledgeIncidents,
 		MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost:
 		return security.RoleAdmin

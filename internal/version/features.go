@@ -12,3 +12,6 @@ var LiveAdministration = Feature{Version2}
 // TermPromises gates nothing: a store asks for promises from its first start. The fix is complete once every node syncs them,
 // which finalization proves.
 var TermPromises = newSafetyFix(Version2, "old disks among five replicas cannot lose a commit")
+
+// Incidents covers the incident log, the nodes' outboxes, and the merge of a diverged meta member's state.
+var Incidents = newSafetyFix(Version2, "a possible loss of data after disk faults on a majority is reported")

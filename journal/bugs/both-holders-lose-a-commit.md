@@ -1,4 +1,4 @@
-# Open: a commit that both of its holders lose is not reported
+# A commit that both of its holders lose was not reported
 
 - **Found by:** the work on [the discard of uncommitted entries](lost-uncommitted-entry-blocks-election.md), which widened it (a2a4cc2). A
   second model reviewed the argument.
@@ -6,9 +6,9 @@
   those too, or has the entry damaged before it has saved a commit index for it. The range serves the previous value. Before a2a4cc2, it stayed
   unavailable in the case of the damaged entry.
 - **Cause:** the discard trusts the other voters' disks. The data is on no disk, so a fix could only refuse to serve.
-- **Fix:** none is possible while a range must outlive one disk fault.
-- **Cost:** none.
-- **Tests:** `TestCommitThatBothHoldersLostIsReported` is the expected failure, and runs case 1 below. Case 2 is
+- **Fix:** no protocol prevents the loss while a range must outlive one disk fault. Each discard is now [an incident](../incidents.md).
+- **Cost:** case 2 below, which loses nothing, raises the same alert.
+- **Tests:** `TestCommitThatBothHoldersLostIsReported` runs case 1 below. It used to require an unavailable range, as an expected failure, and now requires the report. Case 2 is
   `TestLostUncommittedRecordBesideAPowerLossBlocksNoElection`. Each runs with the damage on the leader, and on the follower. If the damaged log
   records the commit, the range waits (`TestDeclaringADamagedStoreLostGivesUpItsLostCommit`).
 

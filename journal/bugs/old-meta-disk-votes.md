@@ -13,7 +13,7 @@ an oracle bound only once every voter has it, or a quorum of the witnesses has s
 positions after 10 ms, and then commits one more entry, in case a voter has restarted and asked the stores meanwhile.
 A restarted member waits, with no timeout, for the other voters, for an intact witness of every quorum, or for `perkv node declare-lost`.
 [docs/replication.md](../../docs/replication.md#restarts) has the rules. A member whose committed entries conflict with the
-leader's installs the leader's snapshot: such entries were never acknowledged.
+leader's installs the leader's snapshot: with one old disk, such entries were never acknowledged.
 
 The witnesses are a set of stores in the replicated state. It changes by a joint change, so the witnesses that any
 old disk lists have a later position. The stores overwrite a file of constant size, which works on a full disk.
@@ -51,7 +51,8 @@ each with a member and a store, and compare two runs:
 
 Every running node has the same disk and receives the same messages in both. Meta must serve in the second, which lost a minority, and so serves without
 the hold in the first. Only a further copy of the hold's position could tell them apart, and every running node had one.
-`TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness` is the expected failure.
+The loss is now [merged and reported](../incidents.md) when the holder returns. `TestMetaChangesThatOldDisksLostAreMergedAndReported` replaces the expected
+failure `TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness`.
 
 **Cost.** While a member is down:
 - Each of those requests waits 10 ms and for a file sync on a quorum of the stores.

@@ -358,6 +358,7 @@ type UpdateFencesResponse struct {
 	Record           *FenceRecord           `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	RecordedPosition *LogPosition           `protobuf:"bytes,3,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
 	Peers            []*StorePeer           `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	LostPeers        []*StorePeer           `protobuf:"bytes,140,rep,name=lost_peers,json=lostPeers,proto3" json:"lost_peers,omitempty"` // The stores that peers omits because they are lost.
 	DownNodeIds      []uint32               `protobuf:"varint,5,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -417,6 +418,13 @@ func (x *UpdateFencesResponse) GetRecordedPosition() *LogPosition {
 func (x *UpdateFencesResponse) GetPeers() []*StorePeer {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *UpdateFencesResponse) GetLostPeers() []*StorePeer {
+	if x != nil {
+		return x.LostPeers
 	}
 	return nil
 }
@@ -502,13 +510,15 @@ const file_perkvpb_fence_proto_rawDesc = "" +
 	"\x0fformer_node_ids\x18\x04 \x03(\rR\rformerNodeIds\"T\n" +
 	"\tStorePeer\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12.\n" +
-	"\x05fence\x18\x02 \x01(\v2\x18.perkv.cluster.PeerFenceR\x05fence\"\x86\x02\n" +
+	"\x05fence\x18\x02 \x01(\v2\x18.perkv.cluster.PeerFenceR\x05fence\"\xc0\x02\n" +
 	"\x14UpdateFencesResponse\x12\x1d\n" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\x122\n" +
 	"\x06record\x18\x02 \x01(\v2\x1a.perkv.cluster.FenceRecordR\x06record\x12G\n" +
 	"\x11recorded_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12.\n" +
-	"\x05peers\x18\x04 \x03(\v2\x18.perkv.cluster.StorePeerR\x05peers\x12\"\n" +
+	"\x05peers\x18\x04 \x03(\v2\x18.perkv.cluster.StorePeerR\x05peers\x128\n" +
+	"\n" +
+	"lost_peers\x18\x8c\x01 \x03(\v2\x18.perkv.cluster.StorePeerR\tlostPeers\x12\"\n" +
 	"\rdown_node_ids\x18\x05 \x03(\rR\vdownNodeIds\"1\n" +
 	"\x16DeclareNodeLostRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeIdB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
@@ -549,11 +559,12 @@ var file_perkvpb_fence_proto_depIdxs = []int32{
 	1,  // 8: perkv.cluster.UpdateFencesResponse.record:type_name -> perkv.cluster.FenceRecord
 	7,  // 9: perkv.cluster.UpdateFencesResponse.recorded_position:type_name -> perkv.cluster.LogPosition
 	4,  // 10: perkv.cluster.UpdateFencesResponse.peers:type_name -> perkv.cluster.StorePeer
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 11: perkv.cluster.UpdateFencesResponse.lost_peers:type_name -> perkv.cluster.StorePeer
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_fence_proto_init() }

@@ -182,14 +182,15 @@ func (x *HotKey) GetWritesPerSecond() float64 {
 }
 
 type RangeReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Load          float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`                                         // Keys read or written per second, with a written key weighted as several reads.
-	DiskSizeBytes uint64                 `protobuf:"varint,5,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"` // The estimated disk space of a copy, or 0 if unknown. size_bytes is uncompressed.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Range           *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Term            uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	HighestCommitTs uint64                 `protobuf:"varint,140,opt,name=highest_commit_ts,json=highestCommitTs,proto3" json:"highest_commit_ts,omitempty"`
+	SizeBytes       uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Load            float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`                                         // Keys read or written per second, with a written key weighted as several reads.
+	DiskSizeBytes   uint64                 `protobuf:"varint,5,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"` // The estimated disk space of a copy, or 0 if unknown. size_bytes is uncompressed.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeReport) Reset() {
@@ -232,6 +233,13 @@ func (x *RangeReport) GetRange() *RangeDescriptor {
 func (x *RangeReport) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *RangeReport) GetHighestCommitTs() uint64 {
+	if x != nil {
+		return x.HighestCommitTs
 	}
 	return 0
 }
@@ -475,6 +483,7 @@ type StoreHeartbeatRequest struct {
 	FormerNodeIds     []uint32               `protobuf:"varint,9,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"` // Former ids of this store whose data is still on disk.
 	MetaPositions     []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
 	Address           string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
+	HighestIssuedTs   uint64                 `protobuf:"varint,140,opt,name=highest_issued_ts,json=highestIssuedTs,proto3" json:"highest_issued_ts,omitempty"`       // The highest timestamp that the oracle has given to the store's process.
 	PeerPositions     []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`                 // Of the store's peers, which may acknowledge writes without reaching meta.
 	RemovalCheckId    uint64                 `protobuf:"varint,13,opt,name=removal_check_id,json=removalCheckId,proto3" json:"removal_check_id,omitempty"`           // The RemovalCheck that vacated_spans answer.
 	VacatedSpans      []*KeySpan             `protobuf:"bytes,14,rep,name=vacated_spans,json=vacatedSpans,proto3" json:"vacated_spans,omitempty"`                    // Of ranges without a replica on its nodes, whose leadership was confirmed after it.
@@ -592,6 +601,13 @@ func (x *StoreHeartbeatRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *StoreHeartbeatRequest) GetHighestIssuedTs() uint64 {
+	if x != nil {
+		return x.HighestIssuedTs
+	}
+	return 0
 }
 
 func (x *StoreHeartbeatRequest) GetPeerPositions() []*LogPosition {
@@ -1034,10 +1050,11 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x06routes\x18\x01 \x03(\v2\x19.perkv.cluster.RangeRouteR\x06routes\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
-	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\xb2\x01\n" +
+	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\"\xdf\x01\n" +
 	"\vRangeReport\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
+	"\x11highest_commit_ts\x18\x8c\x01 \x01(\x04R\x0fhighestCommitTs\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12&\n" +
@@ -1070,7 +1087,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
 	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xad\a\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xda\a\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -1086,7 +1103,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x0fformer_node_ids\x18\t \x03(\rR\rformerNodeIds\x12A\n" +
 	"\x0emeta_positions\x18\n" +
 	" \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12\x18\n" +
-	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
+	"\aaddress\x18\v \x01(\tR\aaddress\x12+\n" +
+	"\x11highest_issued_ts\x18\x8c\x01 \x01(\x04R\x0fhighestIssuedTs\x12A\n" +
 	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
 	"\rvacated_spans\x18\x0e \x03(\v2\x16.perkv.cluster.KeySpanR\fvacatedSpans\x12*\n" +

@@ -97,6 +97,7 @@ func (m *RangeReport) CloneVT() *RangeReport {
 	r := new(RangeReport)
 	r.Range = m.Range.CloneVT()
 	r.Term = m.Term
+	r.HighestCommitTs = m.HighestCommitTs
 	r.SizeBytes = m.SizeBytes
 	r.Load = m.Load
 	r.DiskSizeBytes = m.DiskSizeBytes
@@ -169,6 +170,7 @@ func (m *StoreHeartbeatRequest) CloneVT() *StoreHeartbeatRequest {
 	r.DirectoryTerm = m.DirectoryTerm
 	r.SettledTs = m.SettledTs
 	r.Address = m.Address
+	r.HighestIssuedTs = m.HighestIssuedTs
 	r.RemovalCheckId = m.RemovalCheckId
 	r.ServingIntervalMs = m.ServingIntervalMs
 	if rhs := m.Ranges; rhs != nil {
@@ -493,6 +495,9 @@ func (this *RangeReport) EqualVT(that *RangeReport) bool {
 	if this.DiskSizeBytes != that.DiskSizeBytes {
 		return false
 	}
+	if this.HighestCommitTs != that.HighestCommitTs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -778,6 +783,9 @@ func (this *StoreHeartbeatRequest) EqualVT(that *StoreHeartbeatRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HighestIssuedTs != that.HighestIssuedTs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1170,6 +1178,13 @@ func (m *RangeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestCommitTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestCommitTs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DiskSizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSizeBytes))
 		i--
@@ -1441,6 +1456,13 @@ func (m *StoreHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighestIssuedTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestIssuedTs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.LaggingPeerIds) > 0 {
 		var pksize2 int
@@ -2158,6 +2180,9 @@ func (m *RangeReport) SizeVT() (n int) {
 	if m.DiskSizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskSizeBytes))
 	}
+	if m.HighestCommitTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestCommitTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2346,6 +2371,9 @@ func (m *StoreHeartbeatRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HighestIssuedTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestIssuedTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2929,6 +2957,25 @@ func (m *RangeReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestCommitTs", wireType)
+			}
+			m.HighestCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestCommitTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4278,6 +4325,25 @@ func (m *StoreHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingPeerIds", wireType)
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestIssuedTs", wireType)
+			}
+			m.HighestIssuedTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestIssuedTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5740,6 +5806,25 @@ func (m *RangeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestCommitTs", wireType)
+			}
+			m.HighestCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7089,6 +7174,25 @@ func (m *StoreHeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingPeerIds", wireType)
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestIssuedTs", wireType)
+			}
+			m.HighestIssuedTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestIssuedTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

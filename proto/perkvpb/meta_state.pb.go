@@ -624,7 +624,9 @@ type MetaState struct {
 	Genesis                      *Genesis               `protobuf:"bytes,4,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	Nodes                        []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"` // nodes[i] has the id i + 1.
 	NextRangeId                  uint64                 `protobuf:"varint,6,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
-	OracleBound                  uint64                 `protobuf:"varint,7,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"` // No greater timestamp has been issued.
+	OracleBound                  uint64                 `protobuf:"varint,7,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"`                             // No greater timestamp has been issued.
+	ReleasedOracleBound          uint64                 `protobuf:"varint,141,opt,name=released_oracle_bound,json=releasedOracleBound,proto3" json:"released_oracle_bound,omitempty"` // The highest oracle_bound that lower_oracle_bound has replaced.
+	Incidents                    []*Incident            `protobuf:"bytes,140,rep,name=incidents,proto3" json:"incidents,omitempty"`                                                   // Ascending by id.
 	UptimeMs                     uint64                 `protobuf:"varint,8,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	Positions                    []*LogPosition         `protobuf:"bytes,9,rep,name=positions,proto3" json:"positions,omitempty"` // Ascending by node_id.
 	DownStores                   []*DownStore           `protobuf:"bytes,10,rep,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
@@ -727,6 +729,20 @@ func (x *MetaState) GetOracleBound() uint64 {
 		return x.OracleBound
 	}
 	return 0
+}
+
+func (x *MetaState) GetReleasedOracleBound() uint64 {
+	if x != nil {
+		return x.ReleasedOracleBound
+	}
+	return 0
+}
+
+func (x *MetaState) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
+	}
+	return nil
 }
 
 func (x *MetaState) GetUptimeMs() uint64 {
@@ -1091,6 +1107,198 @@ func (x *NodeRegistration) GetVersion() *NodeVersion {
 	return nil
 }
 
+// DiscardedMetaState holds the values of a member's state that must not decrease, from before a snapshot replaced it.
+type DiscardedMetaState struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	OracleBound      uint64                 `protobuf:"varint,1,opt,name=oracle_bound,json=oracleBound,proto3" json:"oracle_bound,omitempty"`
+	NextRangeId      uint64                 `protobuf:"varint,2,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
+	ReadSafePoint    uint64                 `protobuf:"varint,3,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
+	Nodes            []*NodeRecord          `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Holds            []*Hold                `protobuf:"bytes,5,rep,name=holds,proto3" json:"holds,omitempty"` // Those whose last change the snapshot lacked, with their remaining ttl_ms.
+	ClusterVersion   *ClusterVersion        `protobuf:"bytes,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	SettingRequestTs map[string]uint64      `protobuf:"bytes,7,rep,name=setting_request_ts,json=settingRequestTs,proto3" json:"setting_request_ts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // As in Administration. A lost change is reported, but not merged.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DiscardedMetaState) Reset() {
+	*x = DiscardedMetaState{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardedMetaState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardedMetaState) ProtoMessage() {}
+
+func (x *DiscardedMetaState) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardedMetaState.ProtoReflect.Descriptor instead.
+func (*DiscardedMetaState) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DiscardedMetaState) GetOracleBound() uint64 {
+	if x != nil {
+		return x.OracleBound
+	}
+	return 0
+}
+
+func (x *DiscardedMetaState) GetNextRangeId() uint64 {
+	if x != nil {
+		return x.NextRangeId
+	}
+	return 0
+}
+
+func (x *DiscardedMetaState) GetReadSafePoint() uint64 {
+	if x != nil {
+		return x.ReadSafePoint
+	}
+	return 0
+}
+
+func (x *DiscardedMetaState) GetNodes() []*NodeRecord {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *DiscardedMetaState) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *DiscardedMetaState) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
+func (x *DiscardedMetaState) GetSettingRequestTs() map[string]uint64 {
+	if x != nil {
+		return x.SettingRequestTs
+	}
+	return nil
+}
+
+// IncidentReport is a node's request to the meta leader, and the command that results from it.
+type IncidentReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a request with discarded_state, the leader supplies the summary. Its command lacks the incident if no value differs.
+	Incident       *Incident           `protobuf:"bytes,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	DiscardedState *DiscardedMetaState `protobuf:"bytes,2,opt,name=discarded_state,json=discardedState,proto3" json:"discarded_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IncidentReport) Reset() {
+	*x = IncidentReport{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncidentReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncidentReport) ProtoMessage() {}
+
+func (x *IncidentReport) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncidentReport.ProtoReflect.Descriptor instead.
+func (*IncidentReport) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IncidentReport) GetIncident() *Incident {
+	if x != nil {
+		return x.Incident
+	}
+	return nil
+}
+
+func (x *IncidentReport) GetDiscardedState() *DiscardedMetaState {
+	if x != nil {
+		return x.DiscardedState
+	}
+	return nil
+}
+
+// IncidentOutbox is the content of the file with the reports that a node has yet to deliver, oldest first.
+type IncidentOutbox struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*IncidentReport      `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncidentOutbox) Reset() {
+	*x = IncidentOutbox{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncidentOutbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncidentOutbox) ProtoMessage() {}
+
+func (x *IncidentOutbox) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncidentOutbox.ProtoReflect.Descriptor instead.
+func (*IncidentOutbox) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IncidentOutbox) GetReports() []*IncidentReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -1110,6 +1318,8 @@ type MetaCommand struct {
 	//	*MetaCommand_LowerOracleBound
 	//	*MetaCommand_ReinstateStore
 	//	*MetaCommand_ChangeHold
+	//	*MetaCommand_RecordIncident
+	//	*MetaCommand_AcknowledgeIncidents
 	//	*MetaCommand_ReinstateMember
 	//	*MetaCommand_RequestRemoval
 	//	*MetaCommand_FinishReplacement
@@ -1125,7 +1335,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1347,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[13]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1360,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetaCommand) GetCommand() isMetaCommand_Command {
@@ -1295,6 +1505,24 @@ func (x *MetaCommand) GetChangeHold() *HoldChange {
 	return nil
 }
 
+func (x *MetaCommand) GetRecordIncident() *IncidentReport {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_RecordIncident); ok {
+			return x.RecordIncident
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetAcknowledgeIncidents() *AcknowledgeIncidentsRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_AcknowledgeIncidents); ok {
+			return x.AcknowledgeIncidents
+		}
+	}
+	return nil
+}
+
 func (x *MetaCommand) GetReinstateMember() uint32 {
 	if x != nil {
 		if x, ok := x.Command.(*MetaCommand_ReinstateMember); ok {
@@ -1431,6 +1659,14 @@ type MetaCommand_ChangeHold struct {
 	ChangeHold *HoldChange `protobuf:"bytes,13,opt,name=change_hold,json=changeHold,proto3,oneof"`
 }
 
+type MetaCommand_RecordIncident struct {
+	RecordIncident *IncidentReport `protobuf:"bytes,140,opt,name=record_incident,json=recordIncident,proto3,oneof"`
+}
+
+type MetaCommand_AcknowledgeIncidents struct {
+	AcknowledgeIncidents *AcknowledgeIncidentsRequest `protobuf:"bytes,141,opt,name=acknowledge_incidents,json=acknowledgeIncidents,proto3,oneof"`
+}
+
 type MetaCommand_ReinstateMember struct {
 	ReinstateMember uint32 `protobuf:"varint,50,opt,name=reinstate_member,json=reinstateMember,proto3,oneof"` // A replaced meta member runs, and the membership still includes it.
 }
@@ -1493,6 +1729,10 @@ func (*MetaCommand_ReinstateStore) isMetaCommand_Command() {}
 
 func (*MetaCommand_ChangeHold) isMetaCommand_Command() {}
 
+func (*MetaCommand_RecordIncident) isMetaCommand_Command() {}
+
+func (*MetaCommand_AcknowledgeIncidents) isMetaCommand_Command() {}
+
 func (*MetaCommand_ReinstateMember) isMetaCommand_Command() {}
 
 func (*MetaCommand_RequestRemoval) isMetaCommand_Command() {}
@@ -1521,7 +1761,7 @@ type ProbeMemberRequest struct {
 
 func (x *ProbeMemberRequest) Reset() {
 	*x = ProbeMemberRequest{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1773,7 @@ func (x *ProbeMemberRequest) String() string {
 func (*ProbeMemberRequest) ProtoMessage() {}
 
 func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[14]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1786,7 @@ func (x *ProbeMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberRequest.ProtoReflect.Descriptor instead.
 func (*ProbeMemberRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeMemberRequest) GetNodeId() uint32 {
@@ -1605,7 +1845,7 @@ type ProbeMemberResponse struct {
 
 func (x *ProbeMemberResponse) Reset() {
 	*x = ProbeMemberResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1857,7 @@ func (x *ProbeMemberResponse) String() string {
 func (*ProbeMemberResponse) ProtoMessage() {}
 
 func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[15]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1870,7 @@ func (x *ProbeMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeMemberResponse.ProtoReflect.Descriptor instead.
 func (*ProbeMemberResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeMemberResponse) GetMember() *NodeRecord {
@@ -1777,7 +2017,7 @@ type JoinClusterResponse struct {
 
 func (x *JoinClusterResponse) Reset() {
 	*x = JoinClusterResponse{}
-	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2029,7 @@ func (x *JoinClusterResponse) String() string {
 func (*JoinClusterResponse) ProtoMessage() {}
 
 func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_state_proto_msgTypes[16]
+	mi := &file_perkvpb_meta_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2042,7 @@ func (x *JoinClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinClusterResponse.ProtoReflect.Descriptor instead.
 func (*JoinClusterResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinClusterResponse) GetNodeId() uint32 {
@@ -1830,7 +2070,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -1871,7 +2111,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\x92\v\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xff\v\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -1881,7 +2121,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\agenesis\x18\x04 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12/\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x19.perkv.cluster.NodeRecordR\x05nodes\x12\"\n" +
 	"\rnext_range_id\x18\x06 \x01(\x04R\vnextRangeId\x12!\n" +
-	"\foracle_bound\x18\a \x01(\x04R\voracleBound\x12\x1b\n" +
+	"\foracle_bound\x18\a \x01(\x04R\voracleBound\x123\n" +
+	"\x15released_oracle_bound\x18\x8d\x01 \x01(\x04R\x13releasedOracleBound\x126\n" +
+	"\tincidents\x18\x8c\x01 \x03(\v2\x17.perkv.cluster.IncidentR\tincidents\x12\x1b\n" +
 	"\tuptime_ms\x18\b \x01(\x04R\buptimeMs\x128\n" +
 	"\tpositions\x18\t \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
 	"\vdown_stores\x18\n" +
@@ -1923,8 +2165,23 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xa4\n" +
-	"\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xd3\x03\n" +
+	"\x12DiscardedMetaState\x12!\n" +
+	"\foracle_bound\x18\x01 \x01(\x04R\voracleBound\x12\"\n" +
+	"\rnext_range_id\x18\x02 \x01(\x04R\vnextRangeId\x12&\n" +
+	"\x0fread_safe_point\x18\x03 \x01(\x04R\rreadSafePoint\x12/\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x19.perkv.cluster.NodeRecordR\x05nodes\x12)\n" +
+	"\x05holds\x18\x05 \x03(\v2\x13.perkv.cluster.HoldR\x05holds\x12F\n" +
+	"\x0fcluster_version\x18\x06 \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12e\n" +
+	"\x12setting_request_ts\x18\a \x03(\v27.perkv.cluster.DiscardedMetaState.SettingRequestTsEntryR\x10settingRequestTs\x1aC\n" +
+	"\x15SettingRequestTsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x0eIncidentReport\x123\n" +
+	"\bincident\x18\x01 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12J\n" +
+	"\x0fdiscarded_state\x18\x02 \x01(\v2!.perkv.cluster.DiscardedMetaStateR\x0ediscardedState\"I\n" +
+	"\x0eIncidentOutbox\x127\n" +
+	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xd3\v\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -1945,7 +2202,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x12lower_oracle_bound\x18F \x01(\x04H\x00R\x10lowerOracleBound\x12D\n" +
 	"\x0freinstate_store\x18\f \x01(\v2\x19.perkv.cluster.NodeRecordH\x00R\x0ereinstateStore\x12<\n" +
 	"\vchange_hold\x18\r \x01(\v2\x19.perkv.cluster.HoldChangeH\x00R\n" +
-	"changeHold\x12+\n" +
+	"changeHold\x12I\n" +
+	"\x0frecord_incident\x18\x8c\x01 \x01(\v2\x1d.perkv.cluster.IncidentReportH\x00R\x0erecordIncident\x12b\n" +
+	"\x15acknowledge_incidents\x18\x8d\x01 \x01(\v2*.perkv.cluster.AcknowledgeIncidentsRequestH\x00R\x14acknowledgeIncidents\x12+\n" +
 	"\x10reinstate_member\x182 \x01(\rH\x00R\x0freinstateMember\x12)\n" +
 	"\x0frequest_removal\x184 \x01(\rH\x00R\x0erequestRemoval\x12/\n" +
 	"\x12finish_replacement\x18< \x01(\rH\x00R\x11finishReplacement\x12I\n" +
@@ -2009,91 +2268,108 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_perkvpb_meta_state_proto_goTypes = []any{
-	(NodePhase)(0),               // 0: perkv.cluster.NodePhase
-	(*NodeRecord)(nil),           // 1: perkv.cluster.NodeRecord
-	(*Genesis)(nil),              // 2: perkv.cluster.Genesis
-	(*HoldRecord)(nil),           // 3: perkv.cluster.HoldRecord
-	(*HoldChange)(nil),           // 4: perkv.cluster.HoldChange
-	(*TimestampSample)(nil),      // 5: perkv.cluster.TimestampSample
-	(*DownStore)(nil),            // 6: perkv.cluster.DownStore
-	(*PlacementGroup)(nil),       // 7: perkv.cluster.PlacementGroup
-	(*PlacementLayer)(nil),       // 8: perkv.cluster.PlacementLayer
-	(*PlacementLayout)(nil),      // 9: perkv.cluster.PlacementLayout
-	(*MetaState)(nil),            // 10: perkv.cluster.MetaState
-	(*WitnessSets)(nil),          // 11: perkv.cluster.WitnessSets
-	(*MetaTick)(nil),             // 12: perkv.cluster.MetaTick
-	(*NodeRegistration)(nil),     // 13: perkv.cluster.NodeRegistration
-	(*MetaCommand)(nil),          // 14: perkv.cluster.MetaCommand
-	(*ProbeMemberRequest)(nil),   // 15: perkv.cluster.ProbeMemberRequest
-	(*ProbeMemberResponse)(nil),  // 16: perkv.cluster.ProbeMemberResponse
-	(*JoinClusterResponse)(nil),  // 17: perkv.cluster.JoinClusterResponse
-	(*ClusterSettings)(nil),      // 18: perkv.cluster.ClusterSettings
-	(*Membership)(nil),           // 19: perkv.cluster.Membership
-	(*LogPosition)(nil),          // 20: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),      // 21: perkv.cluster.RangeDescriptor
-	(*Administration)(nil),       // 22: perkv.cluster.Administration
-	(*FenceRecord)(nil),          // 23: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),       // 24: perkv.cluster.ClusterVersion
-	(*NodeVersion)(nil),          // 25: perkv.cluster.NodeVersion
-	(*AdministrationChange)(nil), // 26: perkv.cluster.AdministrationChange
-	(*UpdateFencesRequest)(nil),  // 27: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),   // 28: perkv.cluster.GetClusterResponse
-	(*EntryId)(nil),              // 29: perkv.cluster.EntryId
+	(NodePhase)(0),                      // 0: perkv.cluster.NodePhase
+	(*NodeRecord)(nil),                  // 1: perkv.cluster.NodeRecord
+	(*Genesis)(nil),                     // 2: perkv.cluster.Genesis
+	(*HoldRecord)(nil),                  // 3: perkv.cluster.HoldRecord
+	(*HoldChange)(nil),                  // 4: perkv.cluster.HoldChange
+	(*TimestampSample)(nil),             // 5: perkv.cluster.TimestampSample
+	(*DownStore)(nil),                   // 6: perkv.cluster.DownStore
+	(*PlacementGroup)(nil),              // 7: perkv.cluster.PlacementGroup
+	(*PlacementLayer)(nil),              // 8: perkv.cluster.PlacementLayer
+	(*PlacementLayout)(nil),             // 9: perkv.cluster.PlacementLayout
+	(*MetaState)(nil),                   // 10: perkv.cluster.MetaState
+	(*WitnessSets)(nil),                 // 11: perkv.cluster.WitnessSets
+	(*MetaTick)(nil),                    // 12: perkv.cluster.MetaTick
+	(*NodeRegistration)(nil),            // 13: perkv.cluster.NodeRegistration
+	(*DiscardedMetaState)(nil),          // 14: perkv.cluster.DiscardedMetaState
+	(*IncidentReport)(nil),              // 15: perkv.cluster.IncidentReport
+	(*IncidentOutbox)(nil),              // 16: perkv.cluster.IncidentOutbox
+	(*MetaCommand)(nil),                 // 17: perkv.cluster.MetaCommand
+	(*ProbeMemberRequest)(nil),          // 18: perkv.cluster.ProbeMemberRequest
+	(*ProbeMemberResponse)(nil),         // 19: perkv.cluster.ProbeMemberResponse
+	(*JoinClusterResponse)(nil),         // 20: perkv.cluster.JoinClusterResponse
+	nil,                                 // 21: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	(*ClusterSettings)(nil),             // 22: perkv.cluster.ClusterSettings
+	(*Membership)(nil),                  // 23: perkv.cluster.Membership
+	(*Incident)(nil),                    // 24: perkv.cluster.Incident
+	(*LogPosition)(nil),                 // 25: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),             // 26: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),              // 27: perkv.cluster.Administration
+	(*FenceRecord)(nil),                 // 28: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),              // 29: perkv.cluster.ClusterVersion
+	(*NodeVersion)(nil),                 // 30: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 31: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 32: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 33: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 34: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),          // 35: perkv.cluster.GetClusterResponse
+	(*EntryId)(nil),                     // 36: perkv.cluster.EntryId
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	18, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	22, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
 	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
 	7,  // 4: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
 	8,  // 5: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	19, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	23, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
 	2,  // 7: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
 	1,  // 8: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	20, // 9: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 10: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
-	5,  // 11: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
-	3,  // 12: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	21, // 13: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 14: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	22, // 15: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
-	4,  // 16: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	23, // 17: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
-	11, // 18: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
-	24, // 19: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	5,  // 20: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	20, // 21: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 22: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 23: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	25, // 24: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	12, // 25: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 26: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 27: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	21, // 28: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 29: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	26, // 30: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 31: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 32: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	27, // 33: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 34: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	24, // 35: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	25, // 36: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 37: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 38: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	28, // 39: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 40: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	20, // 41: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	10, // 42: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	29, // 43: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	25, // 44: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 45: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	24, // 9: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
+	25, // 10: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 11: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
+	5,  // 12: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
+	3,  // 13: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
+	26, // 14: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 15: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
+	27, // 16: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	4,  // 17: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
+	28, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	11, // 19: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
+	29, // 20: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	5,  // 21: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	25, // 22: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 23: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 24: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	30, // 25: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 26: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	31, // 27: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	29, // 28: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	21, // 29: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	24, // 30: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 31: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 32: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 33: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 34: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 35: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	26, // 36: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 37: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	32, // 38: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 39: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 40: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 41: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	33, // 42: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	34, // 43: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 44: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	29, // 45: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	30, // 46: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 47: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 48: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	35, // 49: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 50: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	25, // 51: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	10, // 52: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	36, // 53: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	30, // 54: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 55: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2103,10 +2379,12 @@ func file_perkvpb_meta_state_proto_init() {
 	}
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
+	file_perkvpb_incident_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
+	file_perkvpb_meta_holds_proto_init()
 	file_perkvpb_meta_settings_proto_init()
 	file_perkvpb_version_proto_init()
-	file_perkvpb_meta_state_proto_msgTypes[13].OneofWrappers = []any{
+	file_perkvpb_meta_state_proto_msgTypes[16].OneofWrappers = []any{
 		(*MetaCommand_Tick)(nil),
 		(*MetaCommand_RaiseOracleBound)(nil),
 		(*MetaCommand_RaiseNextRangeId)(nil),
@@ -2122,6 +2400,8 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_LowerOracleBound)(nil),
 		(*MetaCommand_ReinstateStore)(nil),
 		(*MetaCommand_ChangeHold)(nil),
+		(*MetaCommand_RecordIncident)(nil),
+		(*MetaCommand_AcknowledgeIncidents)(nil),
 		(*MetaCommand_ReinstateMember)(nil),
 		(*MetaCommand_RequestRemoval)(nil),
 		(*MetaCommand_FinishReplacement)(nil),
@@ -2137,7 +2417,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

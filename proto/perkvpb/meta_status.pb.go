@@ -224,6 +224,7 @@ type GetStatusResponse struct {
 	ReadSafePoint             uint64                 `protobuf:"varint,10,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
 	GcSafePoint               uint64                 `protobuf:"varint,11,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
 	Holds                     []*Hold                `protobuf:"bytes,12,rep,name=holds,proto3" json:"holds,omitempty"`
+	Incidents                 []*Incident            `protobuf:"bytes,140,rep,name=incidents,proto3" json:"incidents,omitempty"` // Each one that is not acknowledged is also in problems.
 	HottestRanges             []*RangeStatus         `protobuf:"bytes,13,rep,name=hottest_ranges,json=hottestRanges,proto3" json:"hottest_ranges,omitempty"`
 	HottestKeys               []*HotKey              `protobuf:"bytes,14,rep,name=hottest_keys,json=hottestKeys,proto3" json:"hottest_keys,omitempty"`
 	Problems                  []string               `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"` // Each names a fault and its remedy.
@@ -365,6 +366,13 @@ func (x *GetStatusResponse) GetGcSafePoint() uint64 {
 func (x *GetStatusResponse) GetHolds() []*Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
 	}
 	return nil
 }
@@ -511,7 +519,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xc9\x02\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xc9\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -531,7 +539,7 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\x98\b\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xd0\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -551,7 +559,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x0fread_safe_point\x18\n" +
 	" \x01(\x04R\rreadSafePoint\x12\"\n" +
 	"\rgc_safe_point\x18\v \x01(\x04R\vgcSafePoint\x12)\n" +
-	"\x05holds\x18\f \x03(\v2\x13.perkv.cluster.HoldR\x05holds\x12A\n" +
+	"\x05holds\x18\f \x03(\v2\x13.perkv.cluster.HoldR\x05holds\x126\n" +
+	"\tincidents\x18\x8c\x01 \x03(\v2\x17.perkv.cluster.IncidentR\tincidents\x12A\n" +
 	"\x0ehottest_ranges\x18\r \x03(\v2\x1a.perkv.cluster.RangeStatusR\rhottestRanges\x128\n" +
 	"\fhottest_keys\x18\x0e \x03(\v2\x15.perkv.cluster.HotKeyR\vhottestKeys\x12\x1a\n" +
 	"\bproblems\x18\x0f \x03(\tR\bproblems\x12:\n" +
@@ -588,9 +597,10 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*NodeVersion)(nil),        // 6: perkv.cluster.NodeVersion
 	(*RangeRoute)(nil),         // 7: perkv.cluster.RangeRoute
 	(*Hold)(nil),               // 8: perkv.cluster.Hold
-	(*HotKey)(nil),             // 9: perkv.cluster.HotKey
-	(*ClusterSettings)(nil),    // 10: perkv.cluster.ClusterSettings
-	(*ClusterVersion)(nil),     // 11: perkv.cluster.ClusterVersion
+	(*Incident)(nil),           // 9: perkv.cluster.Incident
+	(*HotKey)(nil),             // 10: perkv.cluster.HotKey
+	(*ClusterSettings)(nil),    // 11: perkv.cluster.ClusterSettings
+	(*ClusterVersion)(nil),     // 12: perkv.cluster.ClusterVersion
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
@@ -599,16 +609,17 @@ var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	0,  // 3: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
 	0,  // 4: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
 	8,  // 5: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	1,  // 6: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	9,  // 7: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	10, // 8: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	11, // 9: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	1,  // 10: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 6: perkv.cluster.GetStatusResponse.incidents:type_name -> perkv.cluster.Incident
+	1,  // 7: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	10, // 8: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	11, // 9: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	12, // 10: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	1,  // 11: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }
@@ -617,6 +628,7 @@ func file_perkvpb_meta_status_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_incident_proto_init()
 	file_perkvpb_meta_holds_proto_init()
 	file_perkvpb_meta_ranges_proto_init()
 	file_perkvpb_version_proto_init()

@@ -13,7 +13,6 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -95,6 +94,7 @@ func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
 		}
 		s.Require(session.DeclareMemberLost(s.Context, lostID))
 		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
+		s.WaitForProblem(fmt.Sprint("without the log of the lost member ", lostID))
 	})
 }
 
@@ -330,29 +330,6 @@ func TestSlowWitnessesStopNoRequest(t *testing.T) {
 		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
 		s.Require(member.Start())
 	})
-}
-
-func TestOldMetaDiskIsDetectedBesideOldDisksOfEveryRunningWitness(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		stores := s.ListStores()
-		leader, followers := rollBackMetaFollower(s, func() {
-			stores[2].Kill()
-			firstDisk, secondDisk := stores[0].CopyDisk(), stores[1].CopyDisk()
-			createReportHold(s)
-			stores[0].RestoreDisk(firstDisk)
-			stores[1].RestoreDisk(secondDisk)
-		})
-		s.RestartNodes(append(followers, stores...)...)
-		if status, err := s.GetStatus(s.WithTimeout(absenceDuration)); err == nil &&
-			!slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" }) {
-			violation = errors.New("the status lacks the acknowledged hold")
-		}
-		s.Require(leader.Start())
-	})
-	knownbug.ExpectFailure(t, "old disks on a member and a quorum of witnesses lose meta's state", violation)
 }
 
 func TestNoMemberResumesBesideAHolderOnAnOldDisk(t *testing.T) {

@@ -287,15 +287,16 @@ func TestCommitThatBothHoldersLostIsReported(t *testing.T) {
 	t.Parallel()
 	for _, isLeaderDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
-			var violation error
 			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				s.SplitRanges("0", "b")
 				loseCommitRecord(s, isLeaderDamaged, true)
-				if checkKeyIsReadable(s, "a", "old") == nil {
-					violation = errors.New(`key "a" has its previous value: expected the range to be unavailable`)
-				}
+				s.Require(checkKeyIsReadable(s, "a", "old"))
 				requireSalvageWithoutRetirement(s)
+				affected := requireAffectedRange(s, waitForIncident(s, pb.IncidentKind_INCIDENT_KIND_ENTRIES_DISCARDED), "a")
+				if string(affected.Span.StartKey) != "0" || string(affected.Span.EndKey) != "b" || affected.LastIndex != affected.FirstIndex {
+					t.Errorf(`range={%v}: expected the span ["0", "b") and one entry`, affected)
+				}
 			})
-			knownbug.ExpectFailure(t, "a commit is lost silently after disk faults on both of its holders", violation)
 		})
 	}
 }
@@ -324,6 +325,9 @@ func TestDeclaringADamagedStoreLostGivesUpItsLostCommit(t *testing.T) {
 		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, damagedID) }))
 		s.Require(errors.Join(checkKeyIsReadable(s, "a", "old"), damaged.Start()))
 		requireSalvageWithoutRetirement(s)
+		if affected := requireAffectedRange(s, waitForIncident(s, pb.IncidentKind_INCIDENT_KIND_PEER_LOST), "a"); affected.LastIndex == 0 {
+			t.Errorf("range={%v}: expected the last index of the lost store", affected)
+		}
 	})
 }
 

@@ -59,6 +59,7 @@ type simulation struct {
 	upgrade   upgradeState
 
 	faultPhaseDuration time.Duration
+	incidentKinds      []pb.IncidentKind // Of the incidents that checkIncidents has accepted.
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -113,6 +114,7 @@ func runSimulation(t *testing.T, seed uint64, directory string) {
 		rangeCount := s.checkRecoveredCluster()
 		summary = fmt.Sprintf("replicas=%d members=%d virtual_time=%v ranges=%d faults=%d", s.shape.replicaCount,
 			s.shape.metaCount, time.Since(startTime).Round(time.Second), rangeCount, s.faults.injectedCount.Load())
+		summary += fmt.Sprint(" incidents=", s.incidentKinds)
 	})
 }
 
@@ -293,6 +295,7 @@ func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
 	s.runCheck("read the final state after a power loss", s.drivers[1].ReadFinalState)
 	s.runCheck("compare the replicas after a power loss", s.cluster.CheckAllRanges)
 	s.runCheck("compare the node ids", s.checkNodeIDs)
+	s.runCheck("check the incidents", s.checkIncidents)
 	s.recorder.Append(restart)
 	return rangeCount
 }

@@ -153,6 +153,13 @@ func (o *Oracle) Refresh() kv.Timestamp {
 	return lowerTS
 }
 
+// GetLastTimestamp returns an upper bound on the timestamps that this term and the earlier ones have issued.
+func (o *Oracle) GetLastTimestamp() kv.Timestamp {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.lastTS
+}
+
 // GetCreationTimestamp returns the wall time at which a cluster requested firstBound, its first bound, or 0 for 0.
 func GetCreationTimestamp(firstBound kv.Timestamp) kv.Timestamp {
 	return firstBound - min(firstBound, minClockLead)

@@ -27,9 +27,18 @@ func (s State) findFenceRecord(nodeID kv.NodeID) (int, bool) {
 }
 
 // ListStorePeers returns the stores for which the store nodeID may have to wait after a restart.
-func (s State) ListStorePeers(nodeID kv.NodeID) (peers []*pb.StorePeer) {
+func (s State) ListStorePeers(nodeID kv.NodeID) []*pb.StorePeer {
+	return s.listStorePeers(nodeID, false)
+}
+
+// ListLostStorePeers returns the stores that ListStorePeers omits because they are lost.
+func (s State) ListLostStorePeers(nodeID kv.NodeID) []*pb.StorePeer {
+	return s.listStorePeers(nodeID, true)
+}
+
+func (s State) listStorePeers(nodeID kv.NodeID, isLost bool) (peers []*pb.StorePeer) {
 	for store := range s.ListStores() {
-		if store.NodeId == nodeID || s.IsNodeLost(store.NodeId) {
+		if store.NodeId == nodeID || s.IsNodeLost(store.NodeId) != isLost {
 			continue
 		}
 		peer, record := &pb.StorePeer{NodeId: store.NodeId}, s.GetFenceRecord(store.NodeId)

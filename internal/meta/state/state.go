@@ -58,6 +58,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		NextRangeId: s.NextRangeId, OracleBound: s.OracleBound, UptimeMs: s.UptimeMs, Positions: s.Positions,
 		DownStores: s.DownStores, ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint,
 		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
+		Incidents: s.Incidents, ReleasedOracleBound: s.ReleasedOracleBound,
 		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
 		Administration: s.Administration, RetentionFloorExpiryUptimeMs: s.RetentionFloorExpiryUptimeMs,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
@@ -79,7 +80,11 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		}
 		d.OracleBound = max(d.OracleBound, command.RaiseOracleBound)
 	case *pb.MetaCommand_LowerOracleBound:
-		d.OracleBound = min(d.OracleBound, command.LowerOracleBound)
+		d.lowerOracleBound(command.LowerOracleBound)
+	case *pb.MetaCommand_RecordIncident:
+		d.recordIncident(command.RecordIncident)
+	case *pb.MetaCommand_AcknowledgeIncidents:
+		return d.acknowledgeIncidents(command.AcknowledgeIncidents.Ids)
 	case *pb.MetaCommand_RaiseNextRangeId:
 		d.NextRangeId = max(d.NextRangeId, command.RaiseNextRangeId)
 	case *pb.MetaCommand_RegisterNode:

@@ -64,9 +64,20 @@ func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
 		}
 		c.requireUpgradeState(admin.UpgradeReady)
 	})
-	runStep("return a store and a meta member to the old binary, and send snapshots from new nodes to old ones", func() {
+	runStep("return a store and the meta members to the old binary, and send snapshots from new nodes to old ones", func() {
 		c.restartNode(store, syscall.SIGKILL, c.oldBinary)
-		c.restartNode(member, syscall.SIGTERM, c.oldBinary)
+		for _, n := range c.listRunningNodes() { // An old leader then follows a new one.
+			if n.role == "meta" {
+				c.restartNode(n, syscall.SIGTERM, c.oldBinary)
+			}
+		}
+		c.requireRejectedFinalization()
+		for _, n := range c.listRunningNodes() {
+			if n.role == "meta" && n != member {
+				c.restartNode(n, syscall.SIGTERM, c.newBinary)
+			}
+		}
+		c.restartNode(member, syscall.SIGKILL, c.oldBinary) // Now a new member leads.
 		c.startProcess(lateStore, c.oldBinary)
 		c.startProcess(lateMember, c.oldBinary)
 		c.waitUntilHealthy()

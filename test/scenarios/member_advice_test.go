@@ -52,6 +52,7 @@ func TestAdviceForAMemberWithAnotherWireVersionKeepsItsDisk(t *testing.T) {
 		members[0].Kill()
 		listener, err := s.GetHostNetwork(members[0].Name).Listen(members[0].Address)
 		s.Require(err)
+		defer listener.Close()
 		go answerWithWireVersion(listener, transport.WireVersion+1)
 		const expected = "meta member 1 runs with an incompatible binary"
 		s.WaitForProblem(expected)

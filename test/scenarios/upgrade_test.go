@@ -90,6 +90,12 @@ func TestNewClusterStartsFinalizedAndRejectsOldBinaries(t *testing.T) {
 		if s.Require(err); len(status.Stores) != 3 || len(status.MetaMembers) != 3 {
 			s.T.Fatalf("status=%v: expected no record of a rejected node", status)
 		}
+		// A member of the previous release sends no version, and exits if its own record has another address.
+		probe, peer := &pb.ProbeMemberResponse{}, s.Admin.Pool.GetPeer(s.Endpoints[0], transport.LaneRequest)
+		s.Require(peer.Call(s.Context, transport.FirstMetaPeerMethod, &pb.ProbeMemberRequest{NodeId: 2}, probe, 0))
+		if address := probe.Caller.GetAddress(); !strings.Contains(address, "start the newer binary") {
+			s.T.Fatalf("the probe of an old member has caller_address=%q: expected the rejection of its binary", address)
+		}
 	})
 }
 

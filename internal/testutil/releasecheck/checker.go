@@ -22,16 +22,20 @@ type Checker struct {
 	firstViolation            atomic.Pointer[error]
 }
 
-// NewChecker checks every frame on network, except those from and to testcluster.AdminHost: an operator may try a new command.
+// NewChecker checks every frame on network, except those between testcluster.AdminHost and meta: an operator may try a new command.
 func NewChecker(network *simnet.Network) *Checker {
 	c := &Checker{}
 	network.SetObserver(func(from, to string, frame simnet.FrameInfo) {
-		if from != testcluster.AdminHost && to != testcluster.AdminHost && !c.isActivated.Load() {
-			c.recordViolation("frame from "+from+" to "+to, c.checkFrame(strings.HasPrefix(from, string(testcluster.RoleMeta)), frame))
+		isCommand := from == testcluster.AdminHost && isMetaHost(to) || to == testcluster.AdminHost && isMetaHost(from)
+		isForwarded := frame.Method == methodForward && from == testcluster.AdminHost
+		if !isCommand && !isForwarded && !c.isActivated.Load() {
+			c.recordViolation("frame from "+from+" to "+to, c.checkFrame(isMetaHost(from), frame))
 		}
 	})
 	return c
 }
+
+func isMetaHost(host string) bool { return strings.HasPrefix(host, string(testcluster.RoleMeta)) }
 
 // CheckDisks checks the data directory of each of nodes.
 func (c *Checker) CheckDisks(nodes ...*testcluster.Node) {

@@ -28,7 +28,10 @@ import (
 
 const (
 	previousFormatVersion = 2
-	rejectionText         = "start the newer binary on the same data directory"
+	// A store saves the meta members' log positions, as their witness, even before it registers.
+	witnessFiles  = "meta-positions$"
+	noFiles       = "^$"
+	rejectionText = "start the newer binary on the same data directory"
 )
 
 func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
@@ -101,14 +104,14 @@ func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
 	runStep("start the old binary on converted, old and empty directories", func() {
 		for _, n := range []*processNode{lateStore, lateMember} {
 			c.stopProcess(n, syscall.SIGTERM)
-			c.requireRejectedOldBinary(n, "has format version 3")
+			c.requireRejectedOldBinary(n, "has format version 3", noFiles)
 			image := *n
 			image.dataDirectory += ".image"
 			// A meta member that finds its disk old retires its id, under every binary, before it asks to join again.
-			c.requireRejectedOldBinary(&image, rejectionText, map[string][]string{"meta": {"identity.json"}}[n.role]...)
+			c.requireRejectedOldBinary(&image, rejectionText, map[string]string{"meta": "^identity.json$", "store": witnessFiles}[n.role])
 			c.startProcess(n, c.newBinary)
 			c.waitUntilHealthy()
-			c.requireRejectedOldBinary(c.createNode(n.role), rejectionText, "LOCK", "identity.json")
+			c.requireRejectedOldBinary(c.createNode(n.role), rejectionText, "^(LOCK|identity.json)$")
 		}
 	})
 	runStep("run both clients on the finalized cluster", stopLoad)
@@ -152,8 +155,10 @@ func (c *processCluster) findNodeID(n *processNode) (nodeID kv.NodeID) {
 }
 
 func (c *processCluster) removeStore(n *processNode) {
-	_, err := c.runCommand(c.t.Context(), c.oldBinary, "node", "remove", n.address)
-	requireSuccess(c.t, err)
+	c.waitUntil("remove a store", func(ctx context.Context) error {
+		_, err := c.runCommand(ctx, c.oldBinary, "node", "remove", n.address)
+		return err
+	})
 	if exitCode, lastLine := c.waitForExit(n); exitCode != localcluster.ExitCodeRemoved {
 		c.t.Fatalf("the removed store has exit_code=%d: %s", exitCode, lastLine)
 	}
@@ -248,8 +253,9 @@ func (c *processCluster) finalizeDuringRollback(nodes ...*processNode) {
 		requireSuccess(c.t, os.RemoveAll(getTemporaryPath(n)))
 	}
 	for _, n := range nodes {
-		// The old member also rejects the first step of the finalization, if its log has that entry as committed.
-		c.requireRejectedOldBinary(n, rejectionText+"|upgrade this member")
+		// The old member also rejects the first step of the finalization, if its log has that entry as committed. If its
+		// first probes time out, it runs Raft in the old formats until it applies that entry.
+		c.requireRejectedOldBinary(n, rejectionText+"|upgrade this member", map[string]string{"meta": "^node-", "store": witnessFiles}[n.role])
 	}
 	c.waitUntil("check the upgrade status", func(ctx context.Context) error {
 		status, err := c.session.GetStatus(ctx)
@@ -266,23 +272,21 @@ func (c *processCluster) finalizeDuringRollback(nodes ...*processNode) {
 	c.requireUpgradeState(admin.UpgradeFinalized)
 }
 
-// requireRejectedOldBinary requires that the old binary exits with an error that matches pattern, and modifies no file in the
-// directory of n other than mutablePaths.
-func (c *processCluster) requireRejectedOldBinary(n *processNode, pattern string, mutablePaths ...string) {
+// requireRejectedOldBinary requires that the old binary exits with an error that matches errorPattern, and that it modifies only
+// those files in the directory of n whose paths match mutablePattern.
+func (c *processCluster) requireRejectedOldBinary(n *processNode, errorPattern, mutablePattern string) {
 	c.t.Helper()
-	expectedHashes := hashFiles(c.t, n.dataDirectory)
+	previousHashes := hashFiles(c.t, n.dataDirectory)
 	c.startProcess(n, c.oldBinary)
 	exitCode, lastLine := c.waitForExit(n)
-	if c.t.Log(lastLine); exitCode == 0 || !regexp.MustCompile(pattern).MatchString(lastLine) {
-		c.t.Fatalf("the old binary on %s has exit_code=%d: expected an error that matches %q", n.dataDirectory, exitCode, pattern)
+	if c.t.Log(lastLine); exitCode == 0 || !regexp.MustCompile(errorPattern).MatchString(lastLine) {
+		c.t.Fatalf("the old binary on %s has exit_code=%d: expected an error that matches %q", n.dataDirectory, exitCode, errorPattern)
 	}
 	hashes := hashFiles(c.t, n.dataDirectory)
-	for _, path := range mutablePaths {
-		delete(hashes, path)
-		delete(expectedHashes, path)
-	}
-	if !maps.Equal(hashes, expectedHashes) {
-		c.t.Fatalf("the old binary has changed %s:\nbefore: %v\nafter:  %v", n.dataDirectory, expectedHashes, hashes)
+	for _, path := range slices.Concat(slices.Collect(maps.Keys(hashes)), slices.Collect(maps.Keys(previousHashes))) {
+		if hashes[path] != previousHashes[path] && !regexp.MustCompile(mutablePattern).MatchString(path) {
+			c.t.Fatalf("the old binary has changed %s in %s", path, n.dataDirectory)
+		}
 	}
 }
 

@@ -63,8 +63,8 @@ func (l *leader) describePendingStep(ctx context.Context, current state.State, n
 		return "it still runs the oracle"
 	case leaderCount > 0:
 		return fmt.Sprintf("it still leads %d ranges", leaderCount)
-	case l.executor.IsCopyingTo(node.NodeId), l.executor.IsTransferringTo(node.NodeId):
-		return "a move to it is in progress"
+	case l.executor.IsCopyingTo(node.NodeId), l.executor.IsRaisingDependenceOn(node.NodeId):
+		return "a change of one of its ranges is in progress"
 	}
 	// Replicas may have moved, and other nodes may have failed, since the maintenance began.
 	if err := l.checkMaintenance(ctx, current, node); err != nil {

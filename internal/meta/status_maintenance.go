@@ -12,9 +12,11 @@ import (
 )
 
 // addMaintenance completes the nodes of the response.
-func (b statusBuilder) addMaintenance() {
+func (b statusBuilder) addMaintenance(uptimeMs uint64) {
 	for _, node := range slices.Concat(b.MetaMembers, b.Stores) {
-		node.MaintenanceTtlMs = b.current.GetMaintenanceTTLMs(node.NodeId)
+		if b.current.IsInMaintenance(node.NodeId) { // It lasts until a tick has replicated its expiry.
+			node.MaintenanceTtlMs = max(b.current.GetMaintenance(node.NodeId).ExpiryUptimeMs, uptimeMs+1) - uptimeMs
+		}
 	}
 }
 

@@ -181,12 +181,13 @@ func (e *Executor) beginCopyCall(sourceID, targetID kv.NodeID) (endCall func()) 
 // Wait waits for the actions of all rounds.
 func (e *Executor) Wait() { e.goroutines.Wait() }
 
-// IsTransferringTo reports whether an action in flight may make nodeID the leader of a range that it does not lead.
-func (e *Executor) IsTransferringTo(nodeID kv.NodeID) bool {
+// IsRaisingDependenceOn reports whether an action in flight makes nodeID the leader of a range, or one of fewer voters.
+func (e *Executor) IsRaisingDependenceOn(nodeID kv.NodeID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, running := range e.inFlight {
-		if running.Leader == nodeID && running.Range.Leader != nodeID {
+		if running.Leader == nodeID && running.Range.Leader != nodeID ||
+			len(running.Voters) < len(running.Range.Voters) && slices.Contains(running.Voters, nodeID) {
 			return true
 		}
 	}

@@ -47,6 +47,7 @@ export interface ClusterNode {
   state: string;
   is_live: boolean;
   version: string;
+  maintenance_ttl_ms: number;
   leader_count: number;
   replica_count: number;
   lock_count: number;

@@ -116,6 +116,17 @@ func (g *Group) TransferLeadership(ctx context.Context, nodeID kv.NodeID) error 
 	})
 }
 
+// StepDown ends the leadership of this replica in term, if it still has it. The group then holds an election.
+func (g *Group) StepDown(ctx context.Context, term uint64) error {
+	_, err := callOnLoop(ctx, g.loop, func() (bool, error) {
+		if g.isLeader() && g.term == term {
+			g.stepDown()
+		}
+		return true, nil
+	})
+	return err
+}
+
 // ResignLeadership hands every led group to another voter and refuses leadership from now on.
 // It returns when the node leads no group that has another live voter, or when ctx ends.
 func (h *Host) ResignLeadership(ctx context.Context) {

@@ -101,6 +101,8 @@ func TestMaintenanceMovesTheOracle(t *testing.T) {
 		member := findMetaLeader(s)
 		defer startWriter(s, "a")()
 		s.Require(maintainNode(s, member, time.Hour))
+		// The successor would wait for at least 400 ms if the bound of the oracle had stayed ahead of the clock.
+		s.RequireDuration(200*time.Millisecond, func() { s.SetValues("value", "b") })
 		isElsewhere := func(status *pb.GetStatusResponse) bool { return status.OracleLeaderAddress != member.Address }
 		requireStatusFor(s, time.Second, "another leader", isElsewhere)
 		requireRejection(s, s.RemoveNode(s.Context, s.FindNodeID(findMetaLeader(s))), "no majority")
@@ -110,6 +112,23 @@ func TestMaintenanceMovesTheOracle(t *testing.T) {
 		requireNoDownMetric(s)
 		s.Require(member.Start())
 		requireStatusFor(s, 2*time.Second, "another leader", isElsewhere)
+	})
+}
+
+func TestOracleServesAgainAfterAFailedHandover(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		member := findMetaLeader(s)
+		requestTS, err := s.Admin.Meta.GetTimestamp(s.Context)
+		s.Require(err)
+		request := &pb.MaintainNodeRequest{NodeId: s.FindNodeID(member), TtlMs: 3_600_000, RequestTs: requestTS}
+		s.Require(s.Admin.Meta.Call(s.Context, transport.MethodMaintainNode, request, &pb.MaintainNodeResponse{}))
+		// The first successor still responds to a probe, but cannot persist a vote.
+		successor := scenario.ExcludeNodes(s.ListMetaMembers(), member)[0]
+		successor.HangSyncs()
+		defer successor.ResumeSyncs()
+		time.Sleep(500 * time.Millisecond)
+		s.Require(s.WriteValues(s.WithTimeout(10*time.Second), "value", "a"))
 	})
 }
 

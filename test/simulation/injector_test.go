@@ -219,8 +219,8 @@ func (s *simulation) changeReplicas(ctx context.Context, random *rand.Rand, key 
 	if err != nil {
 		return err
 	}
-	if len(route.Range.Membership.Voters) < int(status.Settings.ReplicaCount) {
-		s.t.Errorf("range has fewer voters than replica_count=%d: %v", status.Settings.ReplicaCount, route.Range)
+	if len(route.Range.Membership.Voters) < int(s.getInitialReplicaCount()) {
+		s.t.Errorf("range has fewer voters than replica_count=%d: %v", s.getInitialReplicaCount(), route.Range)
 	}
 	var targetIDs []kv.NodeID
 	for _, store := range status.Stores {

@@ -60,6 +60,7 @@ type simulation struct {
 
 	faultPhaseDuration time.Duration
 	incidentKinds      []pb.IncidentKind // Of the incidents that checkIncidents has accepted.
+	settings           settingsHistory
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -145,6 +146,7 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 	}
 	config.IsUnfinalized = s.startsUnfinalized()
 	s.startReleaseCheck()
+	s.settings.initial = config.Settings
 	if *isDebugLog {
 		config.LogLevel = slog.LevelDebug
 	}
@@ -294,6 +296,7 @@ func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
 	s.waitUntilRecovered()
 	s.runCheck("read the final state after a power loss", s.drivers[1].ReadFinalState)
 	s.runCheck("compare the replicas after a power loss", s.cluster.CheckAllRanges)
+	s.runCheck("compare the settings", s.checkSettings)
 	s.runCheck("compare the node ids", s.checkNodeIDs)
 	s.runCheck("check the incidents", s.checkIncidents)
 	s.recorder.Append(restart)

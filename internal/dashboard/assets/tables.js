@@ -6,7 +6,10 @@ import { Table } from "./table.js";
 /** @import { Column } from "./table.js" */
 
 /** @param {ClusterNode} node */
-function renderState({ state, is_live: isLive }) {
+function renderState({ state, is_live: isLive, maintenance_ttl_ms: maintenanceTTLMS }) {
+  if (maintenanceTTLMS > 0) {
+    return createElement("span", "badge warning", `${state}, maintenance`);
+  }
   const color = state === "up" ? "good" : isLive || state === "replaced" ? "warning" : "bad";
   return createElement("span", `badge ${color}`, state === "draining" && !isLive ? "draining, down" : state);
 }

@@ -131,10 +131,13 @@ func TestCallsToAnUnavailableRangeDoNotFillTheLimit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithDefaults(t, func(f *fixture) {
+			runWithCluster(t, testcluster.Config{StoreCount: 5}, func(f *fixture) { // Two witnesses stay up for the oracle.
+				time.Sleep(time.Second) // The witnesses include every store.
 				f.limitClient()
-				for _, store := range f.cluster.ListStores() {
-					store.Kill()
+				route, err := f.cluster.LocateKey(f.ctx, []byte("a"))
+				f.requireSuccess(err)
+				for _, replica := range route.Nodes {
+					f.cluster.FindNode(replica.Address).Kill()
 				}
 				var calls sync.WaitGroup
 				defer calls.Wait()

@@ -56,11 +56,7 @@ type probe struct {
 func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
 	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))),
 		func(address string) bool { return address == s.config.AdvertiseAddress })
-	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID, IsDiskStale: s.isDiskStale.Load(), Version: s.describeVersion()}
-	if m := s.member.Load(); m != nil {
-		request.NeedsLoggedState = !m.isStarted.Load()
-	}
-	probes := make([]probe, len(addresses))
+	request, probes := s.newProbeRequest(), make([]probe, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
 		calls.Go(func() {
@@ -74,6 +70,14 @@ func (s *Server) probeMembers(ctx context.Context, addresses []string) []probe {
 	}
 	calls.Wait()
 	return probes
+}
+
+func (s *Server) newProbeRequest() *pb.ProbeMemberRequest {
+	request := &pb.ProbeMemberRequest{NodeId: s.directory.GetIdentity().NodeID, IsDiskStale: s.isDiskStale.Load(), Version: s.describeVersion()}
+	if m := s.member.Load(); m != nil {
+		request.NeedsLoggedState = !m.isStarted.Load()
+	}
+	return request
 }
 
 func (s *Server) callMember(
@@ -108,6 +112,7 @@ func (s *Server) answerProbe(
 		response.Caller, response.CallerPositions = current.GetNode(request.NodeId), m.listKnownPositions(request.NodeId)
 		m.rejectOldMember(request, response)
 		response.Wait = m.describeWait()
+		m.describeStartConfirmation(request, response)
 		response.IsCallerExcluded = current.IsExcludedMember(request.NodeId)
 		response.IsStarted, response.DiskFault = m.isStarted.Load(), m.getDiskFault()
 		response.StoreLatencyUs = m.storeLatency.getUpperBoundUs()

@@ -165,6 +165,7 @@ func TestEveryMemberCanBeReplacedByEmptyDisk(t *testing.T) {
 		}
 		c.restartMembers()
 		c.waitForVoters(3)
+		c.addStores("a") // A restarted member issues no timestamp before the first witness.
 		if c.getTimestamp(); len(c.getStatus().Holds) != 1 {
 			c.Error("the hold is lost")
 		}

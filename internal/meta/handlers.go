@@ -29,36 +29,54 @@ func (s *Server) registerHandlers() {
 		})
 	transport.Handle(s.listener, transport.MethodAttestTerm,
 		transport.Handler[pb.AttestTermRequest, pb.Empty]{ServeInline: s.attestTerm})
-	transport.HandleFunc(s.listener, methodJoinCluster, requireConfirmedStart(s, (*leader).joinCluster))
-	transport.HandleFunc(s.listener, transport.MethodAdvanceOracle, requireWitnesses(s, (*leader).advanceOracle))
-	transport.HandleFunc(s.listener, transport.MethodLocateRanges, requireLeader(s, (*leader).locateRanges))
-	transport.HandleFunc(s.listener, transport.MethodGetNodes, requireLeader(s, (*leader).getNodes))
+	transport.HandleFunc(s.listener, methodJoinCluster, requireLeader(s, (*leader).joinCluster))
+	transport.HandleFunc(s.listener, transport.MethodAdvanceOracle, requireLeader(s, (*leader).advanceOracle))
+	transport.HandleFunc(s.listener, transport.MethodLocateRanges, requireUnwitnessedLeader(s, (*leader).locateRanges))
+	transport.HandleFunc(s.listener, transport.MethodGetNodes, requireUnwitnessedLeader(s, (*leader).getNodes))
 	transport.HandleFunc(s.listener, transport.MethodRegisterStore,
-		checkPositions(s, requireWitnesses(s, (*leader).registerStore)))
+		checkPositions(s, requireLeader(s, (*leader).registerStore)))
 	transport.HandleFunc(s.listener, transport.MethodStoreHeartbeat,
-		checkPositions(s, requireLeader(s, (*leader).receiveHeartbeat)))
-	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireConfirmedStart(s, (*leader).allocateRangeIDs))
-	transport.HandleFunc(s.listener, transport.MethodSetHold, requireConfirmedStart(s, (*leader).setHold))
-	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireConfirmedStart(s, (*leader).deleteHold))
+		checkPositions(s, requireUnwitnessedLeader(s, (*leader).receiveHeartbeat)))
+	transport.HandleFunc(s.listener, transport.MethodAllocateRangeIDs, requireLeader(s, (*leader).allocateRangeIDs))
+	transport.HandleFunc(s.listener, transport.MethodSetHold, requireLeader(s, (*leader).setHold))
+	transport.HandleFunc(s.listener, transport.MethodDeleteHold, requireLeader(s, (*leader).deleteHold))
 	transport.HandleFunc(s.listener, transport.MethodRemoveNode, requireLeader(s, (*leader).removeNode))
-	transport.HandleFunc(s.listener, transport.MethodFinalizeUpgrade, requireConfirmedStart(s, (*leader).finalizeUpgrade))
-	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireWitnesses(s, (*leader).updateFences))
-	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireLeader(s, (*leader).declareNodeLost))
+	transport.HandleFunc(s.listener, transport.MethodFinalizeUpgrade, requireLeader(s, (*leader).finalizeUpgrade))
+	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireLeader(s, (*leader).updateFences))
+	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireUnwitnessedLeader(s, (*leader).declareNodeLost))
 	transport.HandleFunc(s.listener, transport.MethodDeclareMemberLost, s.declareMemberLost)
 	transport.HandleFunc(s.listener, transport.MethodReportMetaPositions, s.receivePositionReport)
-	transport.HandleFunc(s.listener, transport.MethodChangeSetting, requireConfirmedStart(s, (*leader).changeSetting))
-	transport.HandleFunc(s.listener, transport.MethodMaintainNode, requireConfirmedStart(s, (*leader).maintainNode))
-	transport.HandleFunc(s.listener, transport.MethodReportIncident, requireWitnesses(s, (*leader).receiveIncidentReport))
+	transport.HandleFunc(s.listener, transport.MethodChangeSetting, requireLeader(s, (*leader).changeSetting))
+	transport.HandleFunc(s.listener, transport.MethodMaintainNode, requireLeader(s, (*leader).maintainNode))
+	transport.HandleFunc(s.listener, transport.MethodReportIncident, requireLeader(s, (*leader).receiveIncidentReport))
 	transport.HandleFunc(s.listener, transport.MethodAcknowledgeIncidents, requireLeader(s, (*leader).acknowledgeIncidents))
-	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireLeader(s, (*leader).scatterRanges))
-	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireLeader(s, (*leader).getStatus))
-	transport.HandleFunc(s.listener, transport.MethodListRanges, requireLeader(s, (*leader).listRanges))
+	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireUnwitnessedLeader(s, (*leader).scatterRanges))
+	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireUnwitnessedLeader(s, (*leader).getStatus))
+	transport.HandleFunc(s.listener, transport.MethodListRanges, requireUnwitnessedLeader(s, (*leader).listRanges))
 }
 
 type serveFunc[Request, Response any] = func(context.Context, *Request, *Response) error
 
-// requireLeader runs serve on the leader and answers CODE_NOT_LEADER elsewhere.
+// requireLeader runs serve on a leader whose start is confirmed, and replies once every entry that serve has written or read is
+// witnessed. It answers CODE_NOT_LEADER on a follower.
 func requireLeader[Request, Response any](
+	s *Server, serve func(*leader, context.Context, *Request, *Response) error,
+) serveFunc[Request, Response] {
+	return requireUnwitnessedLeader(s, func(l *leader, ctx context.Context, request *Request, response *Response) error {
+		if err := l.checkStartConfirmation(); err != nil {
+			return err
+		}
+		if err := serve(l, ctx, request, response); err != nil {
+			return err
+		}
+		return l.waitForWitnesses(ctx)
+	})
+}
+
+// requireUnwitnessedLeader is requireLeader for a request that must be served without the witnesses. Its response must be only a
+// hint or a report. Of these requests only declareNodeLost changes the state, because it ends the wait for a witness. Stores
+// learn of that change from updateFences, which is witnessed.
+func requireUnwitnessedLeader[Request, Response any](
 	s *Server, serve func(*leader, context.Context, *Request, *Response) error,
 ) serveFunc[Request, Response] {
 	return func(ctx context.Context, request *Request, response *Response) error {

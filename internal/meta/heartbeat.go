@@ -53,18 +53,24 @@ func (l *leader) receiveHeartbeat(
 	}
 
 	response.DirectoryTerm, response.DownNodeIds = l.term, current.ListDownStoreIDs()
-	if len(l.listUnconfirmingStores()) == 0 {
-		response.MetaPositions = l.listMemberPositions()
-		response.ReadSafePoint, response.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
-	}
 	response.RemovalCheck = l.removalCheck.recordHeartbeat(request)
-	if l.needsFirstRange(current, request) {
-		response.FirstRange = current.FirstRange
-	}
 	response.Cluster = &pb.GetClusterResponse{}
 	l.describeCluster(response.Cluster)
+	if witnessed, isKnown := l.witnesses.getWitnessedState(); isKnown {
+		l.addWitnessedState(witnessed, request, response)
+	}
+	return l.checkStoreTimestamps(ctx, request)
+}
+
+// addWitnessedState fills the fields of response on which a store acts irreversibly.
+func (l *leader) addWitnessedState(witnessed state.State, request *pb.StoreHeartbeatRequest, response *pb.StoreHeartbeatResponse) {
+	response.MetaPositions = l.listMemberPositions()
+	response.ReadSafePoint, response.GcSafePoint = witnessed.ReadSafePoint, witnessed.GcSafePoint
+	if l.needsFirstRange(witnessed, request) {
+		response.FirstRange = witnessed.FirstRange
+	}
 	response.ReleasedNodeIds = slices.DeleteFunc(slices.Clone(request.FormerNodeIds), func(nodeID kv.NodeID) bool {
-		return current.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_REMOVED
+		return witnessed.GetNode(nodeID).GetPhase() != pb.NodePhase_NODE_PHASE_REMOVED
 	})
 	// No range includes a removed id, but its outdated data may be all that is left of an unavailable range.
 	if len(response.ReleasedNodeIds) > 0 {
@@ -72,7 +78,6 @@ func (l *leader) receiveHeartbeat(
 			response.ReleasedNodeIds = nil
 		}
 	}
-	return l.checkStoreTimestamps(ctx, request)
 }
 
 // needsFirstRange reports whether the sender is an initial replica of the first range that may not exist yet. Such a

@@ -38,6 +38,7 @@ type leader struct {
 	gcRound        gcRound
 	retentionFloor retentionFloor
 	witnesses      witnessState
+	confirmation   startConfirmation
 	lastTickOffset atomic.Int64 // The time from startTime to the last committed tick.
 
 	leaderOracle
@@ -76,6 +77,7 @@ func startLeader(m *member, term uint64) *leader {
 	l.clock.uptime, l.clock.readTime = time.Duration(current.UptimeMs)*time.Millisecond, l.startTime
 	l.stores.restoreStores(current)
 	l.retentionFloor.extendExpiry(current.UptimeMs, retentionNoticeDelay)
+	l.witnesses.initialize()
 	l.nextRangeID.Store(current.NextRangeId)
 	l.executor = placement.NewExecutor(placement.ExecutorConfig{
 		Directory:    &l.directory,
@@ -94,7 +96,7 @@ func startLeader(m *member, term uint64) *leader {
 		})
 	}
 	for _, run := range []func(context.Context){
-		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessChanges,
+		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessRounds, l.runWitnessChanges,
 		l.runOracleHandover,
 		l.runUpgrade,
 	} {
@@ -117,7 +119,7 @@ func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
 	l.startProposal(command, func(err error) {
 		if err != nil {
 			finish(err)
-		} else if !l.host.StartGoroutine(func() { finish(cmp.Or(l.waitForStartConfirmation(l.ctx), l.waitForWitnesses(l.ctx))) }) {
+		} else if !l.host.StartGoroutine(func() { finish(cmp.Or(l.waitForFirstCommittee(l.ctx), l.waitForWitnesses(l.ctx))) }) {
 			finish(multiraft.ErrNotLeader)
 		}
 	})
@@ -144,7 +146,7 @@ func (l *leader) startProposal(command *pb.MetaCommand, done func(error)) {
 	l.group.Propose(l.term, data, done)
 }
 
-// proposeCommand returns the result of command once it is applied locally.
+// proposeCommand returns the result of command once it is applied locally. It is not witnessed yet: see requireLeader.
 func (l *leader) proposeCommand(ctx context.Context, command *pb.MetaCommand) error {
 	return waitForCallback(ctx, func(done func(error)) { l.startProposal(command, done) })
 }
@@ -184,7 +186,7 @@ func (l *leader) runTicks(ctx context.Context) {
 		if l.gcRound.findGap(current.ReadSafePoint) == nil {
 			tick.SettledTs = current.ReadSafePoint
 		}
-		tick.PausesHolds = len(l.listUnconfirmingStores()) > 0 || len(l.witnesses.listBlockingWitnesses()) > 0
+		tick.PausesHolds = l.checkWitnesses() != nil
 		// An unavailable range resolves no commit token, so tokens must not age meanwhile.
 		tick.PausesRetention = tick.PausesHolds || current.IsGCRoundStalled() || l.getSummary().UnavailableCount > 0
 		// The next tick repeats whatever a failed one held.

@@ -76,6 +76,8 @@ func (s *Server) runMember(ctx context.Context) error {
 		return err
 	}
 	m := &member{server: s, nodeID: s.directory.GetIdentity().NodeID, storePositions: map[kv.NodeID]*pb.LogPosition{}}
+	m.diskCheck.isNewDisk = isNew
+	m.diskCheck.isHistoryWitnessed.Store(isNew)
 	// A copy of a data directory must exit before a peer or a store can prove that it is old.
 	if err := m.checkRecord(stored.GetNode(m.nodeID), false); err != nil {
 		return err
@@ -254,6 +256,9 @@ func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 			}
 			if err = m.checkRecord(answer.Caller, answer.IsCallerExcluded); err == nil {
 				err = m.checkPositions(answer.CallerPositions)
+			}
+			if err == nil && m.isStarted.Load() {
+				m.followWitnessedEntry(answer.WitnessedEntry)
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func newMetrics(s *Server) *metrics {
 	}
 	addLeaderGauge("is_leader", "1 on a meta leader that can commit. The other perkv_meta gauges are 0 on followers.",
 		func(l *leader) float64 {
-			if l.checkCommits() != nil || len(l.witnesses.listBlockingWitnesses()) > 0 {
+			if l.checkCommits() != nil || l.checkWitnesses() != nil {
 				return 0
 			}
 			return 1

@@ -121,3 +121,25 @@ func TestStoreIsRefusedIfItsIDWasIssuedToAnother(t *testing.T) {
 		c.requireCode(c.callLeader(transport.MethodRegisterStore, request, response), pb.Code_CODE_INVALID_ARGUMENT)
 	})
 }
+
+// TestDiskFromBeforeTheFirstStoreIssuesNoTimestamp stops the stores, which the disks do not list and so cannot wait for.
+func TestDiskFromBeforeTheFirstStoreIssuesNoTimestamp(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.initializeCluster(nil)
+		c.getTimestamp()
+		member := c.members[0]
+		oldDisk := member.copyDisk()
+		c.addStores("a", "b", "c")
+		time.Sleep(2 * time.Second)
+		c.ranges.stopStores()
+		member.crashProcess()
+		member.disk = oldDisk
+		member.startProcess()
+		time.Sleep(5 * time.Second)
+		c.getStatus()
+		response := &pb.GetTimestampsResponse{}
+		if _, err := callAnyMember(c.pool, c.listAddresses(), transport.MethodGetTimestamps, &pb.GetTimestampsRequest{Count: 1}, response); err == nil {
+			c.Errorf("last_ts=%d: expected no timestamp without a witness", response.LastTs)
+		}
+	})
+}

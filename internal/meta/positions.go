@@ -30,6 +30,9 @@ type diskCheck struct {
 	startAnswers       sync.Map // Maps a store's id to false during a call, and to true once it has saved this incarnation.
 	// See isStartWitnessed.
 	isTermSkipRequested, isTermSkipSynced atomic.Bool
+	isNewDisk                             bool // The member has created its log in this run.
+	// isHistoryWitnessed is set once the log is known to be no second history, whichever stores are the witnesses later.
+	isHistoryWitnessed atomic.Bool
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
 	// unverifiedStarts holds the position of the log at each start since the witnesses last found it current, oldest first.
@@ -212,7 +215,7 @@ func (m *member) askStores() {
 			defer m.diskCheck.askedStoreIDs.Delete(nodeID)
 			if m.exchangePositions(m.ctx, newest.GetNode(nodeID), nil) != nil { // The next askStores repeats the call.
 				proxyIDs := slices.DeleteFunc(newest.ListWitnesses(), func(id kv.NodeID) bool { return !m.isConfirmedByRegisteredStore(id) })
-				m.offerProxies(nodeID, proxyIDs[:newest.GetWitnessQuorum(len(proxyIDs))])
+				m.offerProxies(nodeID, proxyIDs[:min(len(proxyIDs), newest.GetRangeQuorum())])
 			}
 		})
 	}

@@ -60,11 +60,6 @@ func (l *leader) registerStore(
 		response.WasDrained = true
 		return nil
 	}
-	if request.NodeId == 0 {
-		if err := l.checkStartConfirmation(); err != nil {
-			return err
-		}
-	}
 	if err := l.waitForDisplacedStores(ctx, request); err != nil {
 		return err
 	}

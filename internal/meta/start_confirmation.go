@@ -2,63 +2,147 @@ package meta
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// After an unverified start, the disks of all members may be old. The leader then issues no timestamp, hold or id, and sends
-// the stores no safe point and no log position, until as many stores as a range's quorum have found its log current. No range
-// serves with fewer. An empty store has no record to compare, and cannot count, because it gets no id until then.
+// Members that answer each other start without the stores, although all their disks may be old. A leader therefore
+// acknowledges nothing, and sends the stores no log position, until its own start and those of a quorum of the voters are
+// confirmed. A start is confirmed once a read quorum of the witnesses has found the member's log current, or once the member has
+// applied what a leader with such a quorum has had witnessed.
+//
+// The leader's own confirmation is not enough. Let A and B acknowledge an entry while C is down, and then return on old disks. C
+// wins the election, and the witnesses find its log current. They expose only A and B, one of which is in every quorum.
 
-// listUnconfirmingStores returns nil once the start is confirmed, and otherwise the stores that may still confirm it. A start
-// counts as confirmed too if no such store is left.
-func (m *member) listUnconfirmingStores() (nodeIDs []kv.NodeID) {
-	if len(m.listUnverifiedStarts()) == 0 {
+// startConfirmation is the progress of a leader's waitForConfirmedQuorum.
+type startConfirmation struct {
+	isComplete atomic.Bool
+	// unconfirmedPeer is the last response of a voter that waits for stores, or nil.
+	unconfirmedPeer atomic.Pointer[pb.ProbeMemberResponse]
+}
+
+// listUnconfirmingStores returns nil if the member's start is confirmed, and otherwise the witnesses that may still confirm it.
+func (m *member) listUnconfirmingStores() []kv.NodeID {
+	if m.diskCheck.isHistoryWitnessed.Load() {
 		return nil
 	}
-	current, answerCount := m.getNewestState(), 0
-	for store := range current.ListStores() {
-		if m.isConfirmedByStore(store.NodeId) {
-			if answerCount++; answerCount >= current.GetWitnessQuorum(len(current.Nodes)) {
-				return nil
-			}
-		} else if current.GetPosition(store.NodeId) != nil && !current.IsNodeLost(store.NodeId) {
-			nodeIDs = append(nodeIDs, store.NodeId)
+	current := m.getNewestState()
+	return current.ListUnconfirmingWitnesses(listStartedStores(current), m.isConfirmedByStore, m.isConfirmedByRegisteredStore)
+}
+
+// describeStartConfirmation fills the fields of response that waitForConfirmedQuorum and followWitnessedEntry read.
+func (m *member) describeStartConfirmation(request *pb.ProbeMemberRequest, response *pb.ProbeMemberResponse) {
+	if l := m.leader.Load(); l != nil {
+		if witnessed, isKnown := l.witnesses.getWitnessedState(); isKnown {
+			response.WitnessedEntry = &pb.EntryId{Term: witnessed.AppliedTerm, Index: witnessed.AppliedIndex}
 		}
 	}
-	return nodeIDs
+	if request.LeaderTerm == 0 || m.diskCheck.isHistoryWitnessed.Load() {
+		return
+	}
+	// Until it has applied an entry of the leader, the member may know only a former committee.
+	isBehind := m.machine.getState().AppliedTerm < request.LeaderTerm
+	if response.UnconfirmingStoreIds = m.listUnconfirmingStores(); len(response.UnconfirmingStoreIds) > 0 {
+		m.askStores()
+	}
+	response.IsStartUnconfirmed = isBehind || len(response.UnconfirmingStoreIds) > 0
 }
 
-// checkStartConfirmation returns a transient error until the start is confirmed.
-func (m *member) checkStartConfirmation() error {
-	nodeIDs := m.listUnconfirmingStores()
-	if len(nodeIDs) == 0 {
+// followWitnessedEntry confirms the member's start if it has applied the entry that the leader reports, which may be nil.
+func (m *member) followWitnessedEntry(witnessed *pb.EntryId) {
+	if applied := m.machine.getState(); witnessed != nil && applied.AppliedTerm == witnessed.Term && applied.AppliedIndex >= witnessed.Index {
+		m.diskCheck.isHistoryWitnessed.Store(true)
+	}
+}
+
+// waitForConfirmedQuorum returns once the starts of the leader and of a quorum of the voters are confirmed, or ctx has ended.
+func (l *leader) waitForConfirmedQuorum(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var confirmedIDs sync.Map
+	isConfirmed := func(nodeID kv.NodeID) bool {
+		_, found := confirmedIDs.Load(nodeID)
+		return found || nodeID == l.nodeID
+	}
+	probedIDs := []kv.NodeID{l.nodeID}
+	for backoff := (retry.Backoff{Initial: minWitnessRetryDelay, Maximum: probeInterval}); ; {
+		current := l.getState()
+		for record := range current.ListMembers() {
+			if !slices.Contains(probedIDs, record.NodeId) {
+				probedIDs = append(probedIDs, record.NodeId)
+				l.host.StartGoroutine(func() {
+					if l.waitForConfirmedMember(ctx, record) == nil {
+						confirmedIDs.Store(record.NodeId, true)
+					}
+				})
+			}
+		}
+		if len(l.listUnconfirmingStores()) > 0 {
+			l.askStores()
+		} else if hasVoterQuorum(current.Membership, isConfirmed) {
+			l.diskCheck.isHistoryWitnessed.Store(true)
+			l.confirmation.isComplete.Store(true)
+			return
+		}
+		if backoff.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+// waitForConfirmedMember probes the member of record until its start is confirmed.
+func (l *leader) waitForConfirmedMember(ctx context.Context, record *pb.NodeRecord) error {
+	for backoff := (retry.Backoff{Initial: minWitnessRetryDelay, Maximum: probeInterval}); ; {
+		request, response := l.server.newProbeRequest(), &pb.ProbeMemberResponse{}
+		request.LeaderTerm = l.term
+		err := l.server.callMember(ctx, record.Address, methodProbeMember, request, response, probeTimeout)
+		if err == nil && response.Member.GetNodeId() == record.NodeId && response.IsStarted {
+			if !response.IsStartUnconfirmed {
+				return nil
+			} else if len(response.UnconfirmingStoreIds) > 0 {
+				l.confirmation.unconfirmedPeer.Store(response)
+			}
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// checkStartConfirmation returns a transient error while waitForConfirmedQuorum waits for stores.
+func (l *leader) checkStartConfirmation() error {
+	if l.confirmation.isComplete.Load() {
 		return nil
 	}
-	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "no transaction can start and no node can join, because too few stores have "+
+	memberID, storeIDs := l.nodeID, l.listUnconfirmingStores()
+	if peer := l.confirmation.unconfirmedPeer.Load(); len(storeIDs) == 0 && peer != nil {
+		memberID, storeIDs = peer.Member.GetNodeId(), peer.UnconfirmingStoreIds
+	}
+	if len(storeIDs) == 0 {
+		return nil
+	}
+	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "no transaction can start and no node can register, because too few stores have "+
 		"confirmed that the disk of the restarted meta member %d is current: start the stores %v with their data directories, "+
-		"or run `perkv node declare-lost` for each whose disk is lost for good", m.nodeID, nodeIDs[:min(len(nodeIDs), maxNamedCount)])
+		"or run `perkv node declare-lost` for each whose disk is lost for good", memberID, storeIDs[:min(len(storeIDs), state.MaxWitnessCount)])
 }
 
-func (m *member) waitForStartConfirmation(ctx context.Context) error {
-	for len(m.listUnconfirmingStores()) > 0 {
-		if err := retry.Sleep(ctx, maxWitnessInterval); err != nil {
+// waitForFirstCommittee returns at once unless the member has restarted on a disk that lists no witness. That disk may predate
+// stores that have data, and no read quorum can expose it. A cluster without stores has no use for timestamps.
+func (l *leader) waitForFirstCommittee(ctx context.Context) error {
+	for !l.diskCheck.isNewDisk && len(l.getState().Witnesses.GetNodeIds()) == 0 {
+		if err := retry.Sleep(ctx, maxWitnessRetryDelay); err != nil {
 			return err
+		}
+		if l.leader.Load() != l {
+			return multiraft.ErrNotLeader
 		}
 	}
 	return nil
-}
-
-// requireConfirmedStart is requireWitnesses for a request whose effect an old state would repeat or contradict.
-func requireConfirmedStart[Request, Response any](
-	s *Server, serve func(*leader, context.Context, *Request, *Response) error,
-) serveFunc[Request, Response] {
-	return requireWitnesses(s, func(l *leader, ctx context.Context, request *Request, response *Response) error {
-		if err := l.checkStartConfirmation(); err != nil {
-			return err
-		}
-		return serve(l, ctx, request, response)
-	})
 }

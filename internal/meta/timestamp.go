@@ -40,6 +40,10 @@ func (s *Server) serveTimestamps(request *pb.GetTimestampsRequest, responder tra
 		responder.Reply(nil, s.convertError(multiraft.ErrNotLeader))
 		return true
 	}
+	if err := l.checkWitnesses(); err != nil { // The request would time out without a cause.
+		responder.Reply(nil, err)
+		return true
+	}
 	l.requestCount.Add(1)
 	s.metrics.timestampRequests.Inc()
 	s.metrics.timestamps.Add(float64(request.Count))

@@ -134,7 +134,7 @@ func TestStoppingLeaderHandsOver(t *testing.T) {
 
 func TestAdvancedOracleAndRangeIDsSurviveFailover(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
-		c.initializeCluster(nil)
+		c.startServing(nil, "a", "b", "c")
 		c.waitForVoters(3)
 		c.lastTS = kv.NewTimestamp(time.Now().Add(time.Hour))
 		c.requireSuccess(

@@ -11,9 +11,11 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// While a member lags, the witnesses follow the stores that are up, so that a restart beside a dead store needs no operator.
-// An old disk lists old witnesses, so a change is joint: both sets apply until its first entry is witnessed. Timeouts only
-// select the next set.
+// The witnesses are a committee of at most state.MaxWitnessCount stores. While a member lags, it follows the stores that are
+// up, so that a restart beside a dead store needs no operator. Timeouts only select the next committee.
+//
+// An old disk lists an old committee, so a change is joint: both committees apply until its first entry is witnessed. A write
+// quorum of the old one then has positions that expose every disk from before the change, however many changes follow.
 
 const (
 	// witnessSilenceMs is below downDelayMs, because a member that restarts before the change may wait for the silent stores.
@@ -25,33 +27,45 @@ const (
 func (l *leader) runWitnessChanges(ctx context.Context) {
 	l.witnesses.lastIntactUptimeMs = l.clock.readUptimeMs()
 	for retry.Sleep(ctx, probeInterval) == nil {
+		if !l.confirmation.isComplete.Load() {
+			continue
+		}
 		current := l.getState()
-		nodeIDs := l.selectWitnesses(current)
-		if !slices.Equal(nodeIDs, current.Witnesses.GetNodeIds()) || len(current.Witnesses.GetNextNodeIds()) > 0 {
-			_ = l.changeWitnesses(ctx, current.Witnesses.GetNodeIds(), nodeIDs) // The next iteration repeats a failed change.
+		committee, pending := current.GetCommittees()
+		if next := l.selectWitnesses(current); !next.IsEqual(committee) || len(pending.NodeIDs) > 0 {
+			_ = l.changeWitnesses(ctx, committee, next) // The next iteration repeats a failed change.
 		}
 	}
 }
 
-// selectWitnesses returns the next witnesses, or the current ones if too few of those stores have started.
-func (l *leader) selectWitnesses(current state.State) (nodeIDs []kv.NodeID) {
-	// A silent store that is no witness cannot make up for the loss of one when it returns. It is therefore left out only
-	// if a restarted member would wait for it, or if its ranges are repaired. A new leader cannot tell yet whether a member lags.
-	if len(l.listLaggingMembers()) > 0 || time.Since(l.startTime).Milliseconds() < witnessSilenceMs {
-		nodeIDs = l.listRunningStores(current)
-		if len(nodeIDs) < int(current.GetSettings().GetReplicaCount()) && l.omitsUsefulWitness(current, nodeIDs) {
-			return current.Witnesses.GetNodeIds()
-		}
-	} else {
-		nodeIDs, l.witnesses.lastIntactUptimeMs = l.listUnrepairedStores(current), l.clock.readUptimeMs()
+// selectWitnesses returns the next committee, or the current one if too few of its stores have started.
+func (l *leader) selectWitnesses(current state.State) state.Committee {
+	committee, _ := current.GetCommittees()
+	runningIDs := l.listRunningStores(current)
+	candidateIDs := runningIDs
+	// A silent store that is no witness cannot make up for the loss of one when it returns. It therefore stays a candidate unless
+	// a restarted member would wait for it, or its ranges are repaired. A new leader cannot tell yet whether a member lags.
+	if len(l.listLaggingMembers()) == 0 && time.Since(l.startTime).Milliseconds() >= witnessSilenceMs {
+		candidateIDs, l.witnesses.lastIntactUptimeMs = l.listUnrepairedStores(current), l.clock.readUptimeMs()
+	} else if len(runningIDs) < int(current.GetSettings().GetReplicaCount()) && l.omitsUsefulWitness(current, runningIDs) {
+		return committee
 	}
 	// A store without a position may still wait for its id, and saves no positions until then.
-	startedIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID kv.NodeID) bool { return current.GetPosition(nodeID) == nil })
-	currentIDs, _ := current.ListWitnessSets()
-	if len(startedIDs) < current.GetWitnessQuorum(max(len(currentIDs), len(nodeIDs))) {
-		return current.Witnesses.GetNodeIds()
+	isUnstarted := func(nodeID kv.NodeID) bool { return current.GetPosition(nodeID) == nil }
+	next := current.SelectCommittee(candidateIDs, func(nodeID kv.NodeID) bool {
+		_, isRunning := slices.BinarySearch(runningIDs, nodeID)
+		statistics := l.stores.getActivity(nodeID).statistics
+		return isRunning && !isUnstarted(nodeID) && current.GetNode(nodeID).Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
+			!statistics.GetIsDiskSlow() && !statistics.GetIsStalled() && !statistics.GetIsStopping()
+	})
+	// The next committee needs a write quorum. It may be smaller than that of a range only if the current one is.
+	startedCount := len(slices.DeleteFunc(slices.Clone(next.NodeIDs), func(nodeID kv.NodeID) bool {
+		return isUnstarted(nodeID) || state.IsRetired(current.GetNode(nodeID))
+	}))
+	if startedCount < max(1, current.GetWriteQuorum(next), min(current.GetWriteQuorum(committee), current.GetRangeQuorum())) {
+		return committee
 	}
-	return nodeIDs
+	return next
 }
 
 // listRunningStores returns the stores that have sent a heartbeat or answered as a witness within witnessSilenceMs.
@@ -82,27 +96,35 @@ func (l *leader) omitsUsefulWitness(current state.State, nodeIDs []kv.NodeID) bo
 }
 
 // listUnrepairedStores returns the stores that ranges may count on: those that are not silent for the repair delay, or all if
-// those are too few for a repair.
+// those are too few for a repair. While a range is unavailable it includes the replaced stores, because the remedy is to start
+// their directories instead of their successors.
 func (l *leader) listUnrepairedStores(current state.State) []kv.NodeID {
 	uptimeMs, settings := l.clock.readUptimeMs(), current.GetSettings()
-	var allIDs, recentIDs []kv.NodeID
+	var replacedIDs, recentIDs, silentIDs []kv.NodeID
 	for store := range current.ListStores() {
-		if state.IsRetired(store) || current.IsNodeLost(store.NodeId) {
-			continue
+		switch nodeID := store.NodeId; {
+		case state.IsRetired(store):
+			replacedIDs = append(replacedIDs, nodeID)
+		case current.IsNodeLost(nodeID):
+		case l.stores.getActivity(nodeID).getSilenceMs(uptimeMs) < max(downDelayMs, settings.StoreRepairDelayMs),
+			current.IsInMaintenance(nodeID):
+			recentIDs = append(recentIDs, nodeID)
+		default:
+			silentIDs = append(silentIDs, nodeID)
 		}
-		allIDs = append(allIDs, store.NodeId)
-		if l.stores.getActivity(store.NodeId).getSilenceMs(uptimeMs) < max(downDelayMs, settings.StoreRepairDelayMs) {
-			recentIDs = append(recentIDs, store.NodeId)
-		}
+	}
+	if len(replacedIDs) > 0 && l.getSummary().UnavailableCount == 0 {
+		replacedIDs = nil
 	}
 	if len(recentIDs) < int(settings.ReplicaCount) {
-		return allIDs
+		return slices.Concat(replacedIDs, recentIDs, silentIDs)
 	}
-	return recentIDs
+	return slices.Concat(replacedIDs, recentIDs)
 }
 
-func (l *leader) changeWitnesses(ctx context.Context, currentIDs, nextIDs []kv.NodeID) error {
-	if err := l.setWitnesses(ctx, &pb.WitnessSets{NodeIds: currentIDs, NextNodeIds: nextIDs}); err != nil {
+func (l *leader) changeWitnesses(ctx context.Context, current, next state.Committee) error {
+	joint := &pb.WitnessSets{NodeIds: current.NodeIDs, Quorum: current.Quorum, NextNodeIds: next.NodeIDs, NextQuorum: next.Quorum}
+	if err := l.setWitnesses(ctx, joint); err != nil {
 		return err
 	}
 	// A restart replays only the entries that are known to be committed. A log that has the barrier knows that of the change.
@@ -111,11 +133,11 @@ func (l *leader) changeWitnesses(ctx context.Context, currentIDs, nextIDs []kv.N
 	}
 	for index := l.getState().AppliedIndex; ; {
 		waitContext, cancel := context.WithTimeout(ctx, watchInterval)
-		err := l.waitForWitnessedIndex(waitContext, index)
+		err := l.witnesses.waitForIndex(waitContext, index)
 		isExpired := waitContext.Err() != nil && ctx.Err() == nil
 		if cancel(); err == nil {
-			return l.setWitnesses(ctx, &pb.WitnessSets{NodeIds: nextIDs})
-		} else if !isExpired || !slices.Equal(nextIDs, l.selectWitnesses(l.getState())) {
+			return l.setWitnesses(ctx, &pb.WitnessSets{NodeIds: next.NodeIDs, Quorum: next.Quorum})
+		} else if !isExpired || !next.IsEqual(l.selectWitnesses(l.getState())) {
 			return err
 		}
 	}

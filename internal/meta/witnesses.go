@@ -10,35 +10,63 @@ import (
 	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// The leader acknowledges an entry only when it is witnessed: every voter has it, or a quorum of the witnesses, which are
-// stores, has saved log positions that cover it. A restarted member votes without an absent voter only once an intact witness
-// of every such quorum has found its log position current. Neither wait has a timeout.
+// The leader acknowledges an entry only when it is witnessed: a write quorum of the witnesses, which are stores, has saved log
+// positions of the members that cover it. That every voter has the entry is not enough, because all their disks may be rolled
+// back. A restarted member counts only once a read quorum of the witnesses, which intersects each write quorum, has found its
+// log current. Neither wait has a timeout.
+//
+// Three places enforce the rule: requireLeader for requests, RaiseBound for timestamps, and getWitnessedState for whatever a
+// heartbeat response tells a store to act on.
 
 const (
-	// voterWaitDuration is how long an entry waits for the last voter before the leader turns to the stores.
-	voterWaitDuration  = 10 * time.Millisecond
-	witnessTimeout     = 10 * time.Second // It ends a round, and so reports the stores with hung disks.
-	minWitnessInterval = 200 * time.Microsecond
-	maxWitnessInterval = 10 * time.Millisecond
+	witnessTimeout = 10 * time.Second // It ends a round, and so reports the stores with hung disks.
+	// minRoundInterval bounds the rate at which a witness syncs. After maxRoundInterval a round starts without a request, for the
+	// sake of getWitnessedState.
+	minRoundInterval = 10 * time.Millisecond
+	maxRoundInterval = 300 * time.Millisecond
+	// The delay before a failed call to a witness is repeated grows from minWitnessRetryDelay to maxWitnessRetryDelay.
+	minWitnessRetryDelay = time.Millisecond
+	maxWitnessRetryDelay = 20 * time.Millisecond
 	// overdueWaitDuration is about what remains of the oracle's bound when it requests the next.
 	overdueWaitDuration = 400 * time.Millisecond
 )
 
-// witnessState lets all waiting requests share one round of calls to the stores.
+// witnessedVersion is the result of one round of calls to the witnesses.
+type witnessedVersion struct {
+	state      state.State   // Its MetaState is nil before the first round of the term.
+	superseded chan struct{} // It is closed when the next round has succeeded, or the term has ended.
+}
+
+// witnessState lets all waiting requests share one round of calls to the witnesses.
 type witnessState struct {
-	isRoundActive  atomic.Bool
-	witnessedIndex atomic.Uint64
-	missingIDs     atomic.Pointer[[]kv.NodeID] // Of the last round, unless an entry has been witnessed since.
+	witnessed      atomic.Pointer[witnessedVersion] // Nil once the term has ended.
+	requestedIndex atomic.Uint64                    // The highest index for which a request has waited.
+	wake           chan struct{}
+	missingIDs     atomic.Pointer[[]kv.NodeID] // The witnesses that the current round lacks, or nil.
 	overdueCount   atomic.Int32                // The requests that have been waiting for overdueWaitDuration.
 
 	lastIntactUptimeMs uint64 // When no member lagged last, or the term began. Only runWitnessChanges uses it.
 }
 
-// listBlockingWitnesses returns the witnesses for which an overdue request waits. A round outlasts the requests that the last
-// voter has released.
+func (w *witnessState) initialize() {
+	w.wake = make(chan struct{}, 1)
+	w.witnessed.Store(&witnessedVersion{superseded: make(chan struct{})})
+}
+
+// getWitnessedState returns the newest state that no rollback of meta's disks can revert unnoticed. isKnown is false before the
+// first round of the term.
+func (w *witnessState) getWitnessedState() (witnessed state.State, isKnown bool) {
+	if version := w.witnessed.Load(); version != nil {
+		witnessed = version.state
+	}
+	return witnessed, witnessed.MetaState != nil
+}
+
+// listBlockingWitnesses returns the witnesses for which an overdue request waits.
 func (w *witnessState) listBlockingWitnesses() []kv.NodeID {
 	if missingIDs := w.missingIDs.Load(); missingIDs != nil && w.overdueCount.Load() > 0 {
 		return *missingIDs
@@ -46,100 +74,104 @@ func (w *witnessState) listBlockingWitnesses() []kv.NodeID {
 	return nil
 }
 
+// waitForIndex returns once the applied entry at index is witnessed, or multiraft.ErrOutcomeUnknown if the term ends first.
+func (w *witnessState) waitForIndex(ctx context.Context, index uint64) error {
+	for requested := w.requestedIndex.Load(); requested < index && !w.requestedIndex.CompareAndSwap(requested, index); {
+		requested = w.requestedIndex.Load()
+	}
+	syncutil.SendSignal(w.wake)
+	overdueTimer := time.NewTimer(overdueWaitDuration)
+	defer overdueTimer.Stop()
+	for version := w.witnessed.Load(); version != nil; version = w.witnessed.Load() {
+		if version.state.GetAppliedIndex() >= index {
+			return nil
+		}
+		select {
+		case <-version.superseded:
+		case <-overdueTimer.C:
+			w.overdueCount.Add(1)
+			defer w.overdueCount.Add(-1)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return multiraft.ErrOutcomeUnknown
+}
+
+// waitForRequest returns once a request waits for an entry that is not witnessed, or after maxRoundInterval.
+func (w *witnessState) waitForRequest(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxRoundInterval)
+	defer cancel()
+	for ctx.Err() == nil && w.requestedIndex.Load() <= w.witnessed.Load().state.GetAppliedIndex() {
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitForWitnesses returns once every applied entry is witnessed.
+func (l *leader) waitForWitnesses(ctx context.Context) error {
+	return l.witnesses.waitForIndex(ctx, l.getState().AppliedIndex)
+}
+
+// runWitnessRounds is the only writer of witnessState.witnessed.
+func (l *leader) runWitnessRounds(ctx context.Context) {
+	defer func() { close(l.witnesses.witnessed.Swap(nil).superseded) }()
+	// Saved positions of a second history would replace the records that reveal it.
+	l.waitForConfirmedQuorum(ctx)
+	for ctx.Err() == nil {
+		startTime, current := time.Now(), l.getState()
+		positions := &pb.LogPositions{
+			Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
+			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
+		}
+		// A voter may have restarted on an old disk, and asked the stores, before they saved positions. The barrier proves that a
+		// quorum still holds the entries.
+		if l.savePositionsOnQuorum(ctx, current, positions) && l.commitBarrier(ctx) == nil {
+			close(l.witnesses.witnessed.Swap(&witnessedVersion{current, make(chan struct{})}).superseded)
+		}
+		_ = retry.Sleep(ctx, minRoundInterval-time.Since(startTime))
+		l.witnesses.waitForRequest(ctx)
+	}
+}
+
 type witnessResult struct {
 	nodeID kv.NodeID
 	err    error
 }
 
-// requireWitnesses is requireLeader for a request whose effect must survive an old disk.
-func requireWitnesses[Request, Response any](
-	s *Server, serve func(*leader, context.Context, *Request, *Response) error,
-) serveFunc[Request, Response] {
-	return requireLeader(s, func(l *leader, ctx context.Context, request *Request, response *Response) error {
-		if err := serve(l, ctx, request, response); err != nil {
-			return err
-		}
-		return l.waitForWitnesses(ctx)
-	})
-}
-
-// waitForWitnesses returns once every applied entry is witnessed.
-func (l *leader) waitForWitnesses(ctx context.Context) error {
-	return l.waitForWitnessedIndex(ctx, l.getState().AppliedIndex)
-}
-
-func (l *leader) waitForWitnessedIndex(ctx context.Context, index uint64) error {
-	startTime, isOverdue := time.Now(), false
-	defer func() {
-		if isOverdue {
-			l.witnesses.overdueCount.Add(-1)
-		}
-	}()
-	backoff := retry.Backoff{Initial: minWitnessInterval, Maximum: maxWitnessInterval}
-	for l.witnesses.witnessedIndex.Load() < index {
-		replicatedIndex, err := l.group.GetFullyReplicatedIndex(ctx, l.term)
-		if err != nil {
-			return multiraft.ErrOutcomeUnknown
-		} else if replicatedIndex >= index {
-			l.witnesses.missingIDs.Store(nil)
-			return nil
-		}
-		if time.Since(startTime) >= voterWaitDuration && !l.witnesses.isRoundActive.Swap(true) {
-			l.host.StartGoroutine(l.runWitnessRound)
-		}
-		if !isOverdue && time.Since(startTime) >= overdueWaitDuration {
-			isOverdue = true
-			l.witnesses.overdueCount.Add(1)
-		}
-		if err := backoff.Wait(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// runWitnessRound asks the stores to save the members' positions, and then raises witnessedIndex.
-func (l *leader) runWitnessRound() {
-	defer l.witnesses.isRoundActive.Store(false)
-	current := l.getState()
-	positions := &pb.LogPositions{
-		Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
-		WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
-	}
-	// A voter may have restarted on an old disk, and asked the stores, before they saved positions. The barrier proves that a
-	// quorum still holds the entries.
-	if l.savePositionsOnQuorum(current, positions) && l.commitBarrier(l.ctx) == nil {
-		l.witnesses.witnessedIndex.Store(current.AppliedIndex)
-	}
-}
-
-// savePositionsOnQuorum reports whether a quorum of the witnesses of current has saved positions. It gives up after
+// savePositionsOnQuorum reports whether a write quorum of the witnesses of current has saved positions. It gives up after
 // witnessTimeout, and when the witnesses change.
-func (l *leader) savePositionsOnQuorum(current state.State, positions *pb.LogPositions) bool {
-	ctx, cancel := context.WithTimeout(l.ctx, witnessTimeout)
+func (l *leader) savePositionsOnQuorum(ctx context.Context, current state.State, positions *pb.LogPositions) bool {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	results, unansweredIDs := make(chan witnessResult), current.ListWitnesses()
+	results, unansweredIDs := make(chan witnessResult), current.ListWitnessesAndLostStores()
 	for _, nodeID := range unansweredIDs {
 		// A store that counts as down may be waiting for this round to acknowledge its registration.
 		if !l.host.StartGoroutine(func() { l.repeatWitnessCalls(ctx, nodeID, positions, results) }) {
 			return false
 		}
 	}
+	ticker, startTime := time.NewTicker(probeInterval), time.Now()
+	defer ticker.Stop()
 	for savedIDs := []kv.NodeID(nil); current.ListMissingWitnesses(savedIDs) != nil; {
 		select {
 		case <-ctx.Done():
 			l.witnesses.missingIDs.Store(new(current.ListMissingWitnesses(savedIDs)))
 			return false
-		case result := <-results:
+		case <-ticker.C:
 			if !l.getState().HasSameWitnesses(current) {
 				return false
-			} else if slices.Contains(savedIDs, result.nodeID) {
+			}
+		case result := <-results:
+			if slices.Contains(savedIDs, result.nodeID) {
 				continue
 			}
 			unansweredIDs = slices.DeleteFunc(unansweredIDs, func(nodeID kv.NodeID) bool { return nodeID == result.nodeID })
 			if result.err == nil {
 				savedIDs = append(savedIDs, result.nodeID)
-			} else {
+			} else if time.Since(startTime) >= probeInterval {
 				l.offerProxies(result.nodeID, savedIDs) // The store may still reach its peers, and so keep its ranges available.
 			}
 			if missingIDs := current.ListMissingWitnesses(slices.Concat(savedIDs, unansweredIDs)); missingIDs != nil {
@@ -154,7 +186,7 @@ func (l *leader) savePositionsOnQuorum(current state.State, positions *pb.LogPos
 // repeatWitnessCalls calls the store nodeID until ctx ends, so that no hung store delays the next attempt at another. Once the
 // store has saved positions, the calls only show selectWitnesses that it runs.
 func (l *leader) repeatWitnessCalls(ctx context.Context, nodeID kv.NodeID, positions *pb.LogPositions, results chan<- witnessResult) {
-	for interval := maxWitnessInterval; ; {
+	for backoff := (retry.Backoff{Initial: minWitnessRetryDelay, Maximum: maxWitnessRetryDelay}); ; {
 		var err error
 		store := l.getState().GetNode(nodeID)
 		if !l.isConfirmedByStore(nodeID) { // The save would replace the record that reveals an old disk.
@@ -165,7 +197,7 @@ func (l *leader) repeatWitnessCalls(ctx context.Context, nodeID kv.NodeID, posit
 		}
 		if err == nil {
 			l.stores.recordWitnessAnswer(nodeID, l.clock.readUptimeMs())
-			positions, interval = nil, probeInterval
+			positions, backoff = nil, retry.Backoff{Initial: probeInterval, Maximum: probeInterval}
 		}
 		if !kv.HasCode(err, pb.Code_CODE_OVERLOADED) { // Otherwise the store is writing earlier positions.
 			select {
@@ -173,7 +205,7 @@ func (l *leader) repeatWitnessCalls(ctx context.Context, nodeID kv.NodeID, posit
 			case <-ctx.Done():
 			}
 		}
-		if retry.Sleep(ctx, interval) != nil {
+		if backoff.Wait(ctx) != nil {
 			return
 		}
 	}
@@ -183,14 +215,23 @@ func (l *leader) commitBarrier(ctx context.Context) error {
 	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_Barrier{}})
 }
 
+// checkWitnesses returns a transient error that names the remedy while the leader waits for stores.
+func (l *leader) checkWitnesses() error {
+	if missingIDs := l.witnesses.listBlockingWitnesses(); missingIDs != nil {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "no transaction can start, because too few witnesses save meta's log positions: "+
+			"start the stores %v; `perkv status` has the details", missingIDs[:min(len(missingIDs), state.MaxWitnessCount)])
+	}
+	return l.checkStartConfirmation()
+}
+
 // addMissingWitnesses reports the witnesses for which the leader's requests wait.
 func (b statusBuilder) addMissingWitnesses(witnesses *witnessState) {
 	missingIDs := witnesses.listBlockingWitnesses()
 	for _, nodeID := range b.current.ListWitnesses() {
 		if slices.Contains(missingIDs, nodeID) {
-			b.addProblem("no transaction can start, because a meta member lags and store %d at %s does not save meta's log "+
-				"positions: restore either node; if the store's disk is lost for good, run `perkv node declare-lost %[1]d`",
-				nodeID, b.current.GetNode(nodeID).GetAddress())
+			b.addProblem("no transaction can start and no store can register, because too few witnesses save meta's log positions: "+
+				"start store %d at %s with its data directory, or repair its disk or network; if its disk is lost for good, run "+
+				"`perkv node declare-lost %[1]d`", nodeID, b.current.GetNode(nodeID).GetAddress())
 		}
 	}
 }

@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/wal"
@@ -235,20 +233,4 @@ func visitEntries(log *wal.GroupLog, appliedIndex, commit uint64, visit func(*ra
 		index += uint64(len(entries))
 	}
 	return nil
-}
-
-// GetFullyReplicatedIndex returns the last index that every voter has synced, or ErrNotLeader outside term.
-func (g *Group) GetFullyReplicatedIndex(ctx context.Context, term uint64) (uint64, error) {
-	return callOnLoop(ctx, g.loop, func() (uint64, error) {
-		if !g.isLeader() || g.term != term {
-			return 0, ErrNotLeader
-		}
-		index := g.lastIndex
-		g.raft.WithProgress(func(_ uint64, kind raft.ProgressType, progress tracker.Progress) {
-			if kind == raft.ProgressTypePeer {
-				index = min(index, progress.Match)
-			}
-		})
-		return index, nil
-	})
 }

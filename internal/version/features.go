@@ -15,3 +15,4 @@ var TermPromises = newSafetyFix(Version2, "old disks among five replicas cannot 
 
 // Incidents covers the incident log, the nodes' outboxes, and the merge of a diverged meta member's state.
 var Incidents = newSafetyFix(Version2, "a possible loss of data after disk faults on a majority is reported")
+var WitnessQuorum = Feature{Version2}

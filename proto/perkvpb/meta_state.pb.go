@@ -892,11 +892,13 @@ func (x *MetaState) GetClusterVersion() *ClusterVersion {
 	return nil
 }
 
-// WitnessSets lists the stores that save the meta members' log positions while a voter lags. The ids are ascending.
+// WitnessSets lists the stores that save the meta members' log positions. The ids are ascending.
 type WitnessSets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	NextNodeIds   []uint32               `protobuf:"varint,2,rep,packed,name=next_node_ids,json=nextNodeIds,proto3" json:"next_node_ids,omitempty"` // Empty except during a change.
+	Quorum        uint32                 `protobuf:"varint,120,opt,name=quorum,proto3" json:"quorum,omitempty"`                                     // The witnesses that must save the positions. 0 stands for a majority of the replica_count in Genesis.
+	NextQuorum    uint32                 `protobuf:"varint,121,opt,name=next_quorum,json=nextQuorum,proto3" json:"next_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,20 @@ func (x *WitnessSets) GetNextNodeIds() []uint32 {
 		return x.NextNodeIds
 	}
 	return nil
+}
+
+func (x *WitnessSets) GetQuorum() uint32 {
+	if x != nil {
+		return x.Quorum
+	}
+	return 0
+}
+
+func (x *WitnessSets) GetNextQuorum() uint32 {
+	if x != nil {
+		return x.NextQuorum
+	}
+	return 0
 }
 
 // MetaTick is proposed several times a second.
@@ -1755,6 +1771,7 @@ type ProbeMemberRequest struct {
 	NeedsLoggedState bool                   `protobuf:"varint,20,opt,name=needs_logged_state,json=needsLoggedState,proto3" json:"needs_logged_state,omitempty"`
 	IsDiskStale      bool                   `protobuf:"varint,21,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`
 	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`
+	LeaderTerm       uint64                 `protobuf:"varint,120,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"` // If it is not 0, the caller leads and asks whether the receiver's start is confirmed.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1817,24 +1834,34 @@ func (x *ProbeMemberRequest) GetVersion() *NodeVersion {
 	return nil
 }
 
+func (x *ProbeMemberRequest) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
 type ProbeMemberResponse struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Member            *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
-	ClusterId         uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the receiver has never belonged to a cluster.
-	Genesis           *Genesis               `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`                        // Absent while the receiver has no state.
-	Cluster           *GetClusterResponse    `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	IsLeader          bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	Caller            *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                                    // The receiver's record of the caller.
-	CallerPositions   []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"`           // What the receiver remembers of the caller's log.
-	IsCallerExcluded  bool                   `protobuf:"varint,8,opt,name=is_caller_excluded,json=isCallerExcluded,proto3" json:"is_caller_excluded,omitempty"`     // The caller was replaced, and a committed membership excludes it.
-	IsStarted         bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                            // The receiver has verified its disk and takes part in Raft.
-	DiskFault         string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
-	HasJoinedRecently bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
-	StoreLatencyUs    uint32                 `protobuf:"varint,70,opt,name=store_latency_us,json=storeLatencyUs,proto3" json:"store_latency_us,omitempty"`          // A recent upper bound on the time in which the receiver reaches the stores, or 0.
-	LoggedState       *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                      // The membership, nodes and positions at the end of the receiver's log.
-	FormerNodeIds     []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`      // Ids that the receiver has retired. They never vote again.
-	Wait              string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                       // Names the absent member that this one waits for after its restart, if any.
-	IsDiskStale       bool                   `protobuf:"varint,40,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`                   // The receiver has found its disk old or corrupt, and has yet to retire or resume its id.
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Member               *NodeRecord            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`                          // The receiver.
+	ClusterId            uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the receiver has never belonged to a cluster.
+	Genesis              *Genesis               `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`                        // Absent while the receiver has no state.
+	Cluster              *GetClusterResponse    `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	IsLeader             bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Caller               *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                                        // The receiver's record of the caller.
+	CallerPositions      []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"`               // What the receiver remembers of the caller's log.
+	IsCallerExcluded     bool                   `protobuf:"varint,8,opt,name=is_caller_excluded,json=isCallerExcluded,proto3" json:"is_caller_excluded,omitempty"`         // The caller was replaced, and a committed membership excludes it.
+	IsStarted            bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                                // The receiver has verified its disk and takes part in Raft.
+	DiskFault            string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                                // "slow", "full" or empty.
+	HasJoinedRecently    bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"`     // Idle clients may not know the receiver's address yet.
+	StoreLatencyUs       uint32                 `protobuf:"varint,70,opt,name=store_latency_us,json=storeLatencyUs,proto3" json:"store_latency_us,omitempty"`              // A recent upper bound on the time in which the receiver reaches the stores, or 0.
+	LoggedState          *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                          // The membership, nodes and positions at the end of the receiver's log.
+	FormerNodeIds        []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`          // Ids that the receiver has retired. They never vote again.
+	Wait                 string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                           // Names the absent member that this one waits for after its restart, if any.
+	IsDiskStale          bool                   `protobuf:"varint,40,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`                       // The receiver has found its disk old or corrupt, and has yet to retire or resume its id.
+	WitnessedEntry       *EntryId               `protobuf:"bytes,120,opt,name=witnessed_entry,json=witnessedEntry,proto3" json:"witnessed_entry,omitempty"`                // The last entry that the receiver has had witnessed in its current term as the leader.
+	IsStartUnconfirmed   bool                   `protobuf:"varint,121,opt,name=is_start_unconfirmed,json=isStartUnconfirmed,proto3" json:"is_start_unconfirmed,omitempty"` // Only for a request with leader_term, as is unconfirming_store_ids.
+	UnconfirmingStoreIds []uint32               `protobuf:"varint,122,rep,packed,name=unconfirming_store_ids,json=unconfirmingStoreIds,proto3" json:"unconfirming_store_ids,omitempty"`
 	// The remaining fields answer a request with is_disk_stale.
 	IsLeaderConfirmed bool         `protobuf:"varint,41,opt,name=is_leader_confirmed,json=isLeaderConfirmed,proto3" json:"is_leader_confirmed,omitempty"`
 	LastEntry         *EntryId     `protobuf:"bytes,42,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // Absent unless the receiver has verified its disk.
@@ -1983,6 +2010,27 @@ func (x *ProbeMemberResponse) GetIsDiskStale() bool {
 		return x.IsDiskStale
 	}
 	return false
+}
+
+func (x *ProbeMemberResponse) GetWitnessedEntry() *EntryId {
+	if x != nil {
+		return x.WitnessedEntry
+	}
+	return nil
+}
+
+func (x *ProbeMemberResponse) GetIsStartUnconfirmed() bool {
+	if x != nil {
+		return x.IsStartUnconfirmed
+	}
+	return false
+}
+
+func (x *ProbeMemberResponse) GetUnconfirmingStoreIds() []uint32 {
+	if x != nil {
+		return x.UnconfirmingStoreIds
+	}
+	return nil
 }
 
 func (x *ProbeMemberResponse) GetIsLeaderConfirmed() bool {
@@ -2147,10 +2195,13 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12,\n" +
 	"\x12first_oracle_bound\x18< \x01(\x04R\x10firstOracleBound\x12\x18\n" +
 	"\apadding\x18F \x01(\fR\apadding\x12F\n" +
-	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersionJ\x04\b \x10!J\x04\b!\x10\"\"L\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersionJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
-	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\"\xa9\x03\n" +
+	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\x12\x16\n" +
+	"\x06quorum\x18x \x01(\rR\x06quorum\x12\x1f\n" +
+	"\vnext_quorum\x18y \x01(\rR\n" +
+	"nextQuorum\"\xa9\x03\n" +
 	"\bMetaTick\x126\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1e.perkv.cluster.TimestampSampleR\x06sample\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x129\n" +
@@ -2213,12 +2264,14 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
 	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnesses\x12S\n" +
 	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersionB\t\n" +
-	"\acommand\"\xb5\x01\n" +
+	"\acommand\"\xd6\x01\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12needs_logged_state\x18\x14 \x01(\bR\x10needsLoggedState\x12\"\n" +
 	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xed\x06\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12\x1f\n" +
+	"\vleader_term\x18x \x01(\x04R\n" +
+	"leaderTerm\"\x96\b\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2239,7 +2292,10 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\x12&\n" +
 	"\x0fformer_node_ids\x18& \x03(\rR\rformerNodeIds\x12\x12\n" +
 	"\x04wait\x18' \x01(\tR\x04wait\x12\"\n" +
-	"\ris_disk_stale\x18( \x01(\bR\visDiskStale\x12.\n" +
+	"\ris_disk_stale\x18( \x01(\bR\visDiskStale\x12?\n" +
+	"\x0fwitnessed_entry\x18x \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\x120\n" +
+	"\x14is_start_unconfirmed\x18y \x01(\bR\x12isStartUnconfirmed\x124\n" +
+	"\x16unconfirming_store_ids\x18z \x03(\rR\x14unconfirmingStoreIds\x12.\n" +
 	"\x13is_leader_confirmed\x18) \x01(\bR\x11isLeaderConfirmed\x125\n" +
 	"\n" +
 	"last_entry\x18* \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x124\n" +
@@ -2362,14 +2418,15 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	1,  // 50: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
 	25, // 51: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
 	10, // 52: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	36, // 53: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	30, // 54: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 55: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	36, // 53: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	36, // 54: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	30, // 55: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 56: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }

@@ -93,6 +93,9 @@ func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
 			}
 		}
 		s.Require(session.DeclareMemberLost(s.Context, lostID))
+		s.RequireDuration(5*time.Second, func() { s.WaitForProblem(unconfirmedStartProblem) })
+		requireUnconfirmedStart(s) // The two absent stores are a quorum of the witnesses.
+		s.Require(zone[0].Start())
 		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
 		s.WaitForProblem(fmt.Sprint("without the log of the lost member ", lostID))
 	})

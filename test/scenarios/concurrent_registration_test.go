@@ -15,7 +15,8 @@ import (
 
 func TestConcurrentRegistrationsOfAReplacedStoreAllSucceed(t *testing.T) {
 	t.Parallel()
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{ReplicaCount: 5}} // Three witnesses stay up.
+	scenario.Run(t, config, func(s *scenario.Scenario) {
 		s.SetValues("value", "key")
 		store, other := s.ListStores()[0], s.ListStores()[1]
 		request := &pb.RegisterStoreRequest{NodeId: s.FindNodeID(store), Address: store.Address, Version: version.NewNodeVersion(version.Latest)}

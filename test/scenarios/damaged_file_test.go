@@ -70,9 +70,12 @@ func copyWithDamage(s *scenario.Scenario, original *vfs.MemFS, damage fileDamage
 	return disk
 }
 
-// requireKeptData requires that disk has each table, log segment and state file of damagedDisk.
+// requireKeptData requires that disk has each table, log segment and state file of damagedDisk that is not empty.
 func requireKeptData(s *scenario.Scenario, damagedDisk, disk *vfs.MemFS) {
 	for _, entry := range listDamages(s, damagedDisk, "/data") {
+		if entry.isRemoval { // Each file with content has truncations too.
+			continue
+		}
 		if extension := path.Ext(entry.path); extension == ".sst" || extension == ".wal" || path.Base(entry.path) == "state" {
 			_, err := disk.Stat(entry.path)
 			s.Require(err)

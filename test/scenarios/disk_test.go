@@ -143,7 +143,8 @@ func TestST5bFullDisksRefuseNewWritesAndRecoverUnaided(t *testing.T) {
 // findReplicaStores returns the stores of the three replicas of key "a".
 func findReplicaStores(s *scenario.Scenario) (leader, firstFollower, secondFollower *testcluster.Node) {
 	leader = s.FindLeader("a")
-	followers := scenario.ExcludeNodes(s.ListStores(), leader)
+	spareStores := scenario.ExcludeNodes(s.ListStores(), s.ListReplicaStores("a")...)
+	followers := scenario.ExcludeNodes(s.ListStores(), append(spareStores, leader)...)
 	return leader, followers[0], followers[1]
 }
 

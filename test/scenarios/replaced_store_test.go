@@ -53,7 +53,7 @@ func TestStoresReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 // and returns the store with a disk that lacks the commit.
 func TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote(t *testing.T) {
 	t.Parallel()
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) { // The two other stores keep the oracle available.
 		s.SetValues("old", "a")
 		holder, replaced, lagging := findReplicaStores(s)
 		oldID, oldDisk := s.FindNodeID(replaced), replaced.CopyDisk()

@@ -95,29 +95,30 @@ func TestFollowersThatReceiveNoEntriesAreReported(t *testing.T) {
 	}
 }
 
-func TestBrieflyLateMemberBesideDownStoresIsNoMetaOutage(t *testing.T) {
+// TestBrieflyMissingWitnessesAreNoMetaOutage keeps a quorum of the witnesses away for less than the oracle's bound lasts, and a
+// minority for good.
+func TestBrieflyMissingWitnessesAreNoMetaOutage(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
-		leader, err := s.FindMetaLeader(s.Context)
-		s.Require(err)
-		follower, downStores := scenario.ExcludeNodes(s.ListMetaMembers(), leader)[0], s.ListStores()[1:]
-		for _, store := range downStores {
-			store.Kill()
-		}
-		follower.HangSyncs()
+		leader, followers := findMetaRoles(s)
+		stores := s.ListStores()
+		stores[1].Kill()
+		stores[2].Kill()
+		followers[0].HangSyncs()
 		time.Sleep(300 * time.Millisecond)
-		follower.ResumeSyncs()
-		for range 12 { // The round of calls to the witnesses outlasts the delay by 10 s.
+		followers[0].ResumeSyncs()
+		s.Require(stores[1].Start())
+		for range 12 { // A round of calls to the witnesses can last 10 s.
 			time.Sleep(time.Second)
 			s.GetTimestamp()
 			status, err := s.GetStatus(s.Context)
 			s.Require(err)
 			gauge := s.SumMetric("perkv_meta_is_leader", leader)
-			if gauge != 1 || strings.Contains(strings.Join(status.Problems, "\n"), "no transaction can start") {
+			if gauge != 1 || hasProblem(status, "no transaction can start") {
 				t.Fatalf("perkv_meta_is_leader=%v, problems=%q: expected no outage of meta", gauge, status.Problems)
 			}
 		}
-		s.RestartNodes(downStores...)
+		s.Require(stores[2].Start())
 	})
 }

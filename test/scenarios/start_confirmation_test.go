@@ -8,10 +8,8 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
-	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -101,18 +99,17 @@ func TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore(t *testing.T) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores(t *testing.T) {
-	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	testcluster.RunSimulated(t, testcluster.Config{StoreCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
-		s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
-		runMembersBesideLaggingStores(s, 2, func() { createReportHold(s) })
-		if snapshot, err := s.Client.OpenSnapshot(s.WithTimeout(5 * time.Second)); err == nil {
-			violation = fmt.Errorf("opened a snapshot at timestamp=%d", snapshot.GetTimestamp())
-			snapshot.Close()
-		}
-	})
-	knownbug.ExpectFailure(t, "a quorum of stores that missed the same writes confirms old disks on all members", violation)
+	for _, laggingCount := range []int{2, 3} {
+		t.Run(fmt.Sprint("lagging_count=", laggingCount), func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+				recoverCluster := runMembersBesideLaggingStores(s, laggingCount, func() { createReportHold(s) })
+				requireUnconfirmedStart(s)
+				recoverCluster()
+				waitForReportHold(s)
+			})
+		})
+	}
 }
 
 func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
@@ -136,18 +133,32 @@ func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
 	})
 }
 
-func TestRestartedMetaServesBesideTheQuorumOfOneRange(t *testing.T) {
+// TestRestartedMetaServesExactlyBesideAReadQuorum stops the whole cluster, and starts the members and then one store after another.
+func TestRestartedMetaServesExactlyBesideAReadQuorum(t *testing.T) {
 	t.Parallel()
-	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		quorum := s.ListReplicaStores("a")[:2]
-		for _, store := range s.ListStores() {
-			s.Require(store.Stop())
-		}
-		s.RestartNodes(append(s.ListMetaMembers(), quorum...)...)
-		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
-		s.RestartNodes(scenario.ExcludeNodes(s.ListStores(), quorum...)...)
-	})
+	for _, test := range []struct{ memberCount, storeCount, replicaCount, zoneCount, requiredCount int }{
+		{1, 1, 1, 0, 1}, {3, 2, 1, 0, 2}, {3, 3, 3, 3, 2}, {3, 5, 3, 0, 4}, {5, 5, 5, 0, 3}, {6, 6, 3, 3, 4}, {1, 8, 3, 3, 5}, {3, 9, 3, 0, 6},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			config := newCommitteeConfig(test.memberCount, test.storeCount, test.zoneCount)
+			config.Settings = &pb.ClusterSettings{ReplicaCount: uint32(test.replicaCount)}
+			scenario.Run(t, config, func(s *scenario.Scenario) {
+				s.SetValues("old", "a")
+				time.Sleep(2 * time.Second) // The committee includes every store.
+				stores := s.ListStores()
+				for _, n := range append(s.ListMetaMembers(), stores...) {
+					n.CutPower(0)
+				}
+				s.RestartNodes(append(s.ListMetaMembers(), stores[:test.requiredCount-1]...)...)
+				if test.requiredCount > 1 { // A sole member elects itself only after the answer of a store.
+					requireUnconfirmedStart(s)
+				}
+				s.Require(stores[test.requiredCount-1].Start())
+				s.RequireDuration(3*time.Second, func() { s.GetTimestamp() })
+				s.RestartNodes(stores[test.requiredCount:]...)
+			})
+		})
+	}
 }
 
 func TestOpenSnapshotOutlivesAWaitOfMetaForTheStores(t *testing.T) {

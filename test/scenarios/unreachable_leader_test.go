@@ -162,10 +162,13 @@ func TestHandshakeThatEveryReplicaDeniesFailsTheCall(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")
+		snapshot, err := s.Client.OpenSnapshot(s.Context) // Meta issues no timestamp without the stores.
+		s.Require(err)
+		defer snapshot.Close()
 		for _, store := range s.ListStores() {
 			defer replaceByTLSServer(s, store)()
 		}
-		if err := readKeyAtNewSnapshot(s.WithTimeout(time.Second), s.Client, "a"); !errors.Is(err, client.ErrPermissionDenied) {
+		if _, _, err := snapshot.GetValue(s.WithTimeout(time.Second), []byte("a")); !errors.Is(err, client.ErrPermissionDenied) {
 			s.T.Errorf("err=%v: expected ErrPermissionDenied", err)
 		}
 	})

@@ -31,6 +31,7 @@ func TestUnreadableDirectoryRetiresNoNode(t *testing.T) {
 			scenario.Run(t, testcluster.Config{ConfigureNode: wrapDisk}, func(s *scenario.Scenario) {
 				s.SetValues("value", "key")
 				for _, store := range s.ListStores() {
+					nodeID := s.FindNodeID(store)
 					s.Require(store.Stop())
 					isUnreadable.Store(true)
 					previousCount := failureCount.Load()
@@ -44,9 +45,11 @@ func TestUnreadableDirectoryRetiresNoNode(t *testing.T) {
 					_ = store.Stop() // It may have exited with the injected error.
 					_ = store.TakeExitError()
 					isUnreadable.Store(false)
-				}
-				for _, store := range s.ListStores() {
-					s.Require(store.Start())
+					s.Require(store.Start()) // The next store needs a second witness for its registration.
+					s.Require(s.WaitUntilHealthy(s.Context))
+					if newID := s.FindNodeID(store); newID != nodeID {
+						t.Errorf("node_id=%d: expected %d", newID, nodeID)
+					}
 				}
 				s.CheckValues()
 			})

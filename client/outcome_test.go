@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -16,8 +15,10 @@ import (
 
 const tokenRetention = 16 * time.Second
 
+// runWithTokenRetention runs test on a cluster that keeps both versions and outcomes for tokenRetention.
 func runWithTokenRetention(t *testing.T, test func(*fixture)) {
-	settings := &pb.ClusterSettings{GcRetentionMs: uint64(tokenRetention.Milliseconds())}
+	retentionMs := uint64(tokenRetention.Milliseconds())
+	settings := &pb.ClusterSettings{GcRetentionMs: retentionMs, OutcomeRetentionMs: retentionMs}
 	runWithCluster(t, testcluster.Config{Settings: settings}, test)
 }
 
@@ -136,11 +137,20 @@ func TestTokenOfABatchThatOutlastsTheRetentionResolves(t *testing.T) {
 }
 
 func TestTokenResolvesAfterTheRetention(t *testing.T) {
-	runWithTokenRetention(t, func(f *fixture) {
-		token := f.abandonTransaction(f.beginWrites(f.client, "1", "a"))
+	settings := &pb.ClusterSettings{GcRetentionMs: uint64(tokenRetention.Milliseconds())}
+	runWithCluster(t, testcluster.Config{Settings: settings}, func(f *fixture) {
+		abortedToken := f.abandonTransaction(f.beginWrites(f.client, "1", "a"))
+		transaction := f.beginWrites(f.client, "2", "a")
+		commitTS, err := transaction.Commit(f.ctx)
+		f.requireSuccess(err)
+		committedToken, err := transaction.GetCommitToken()
+		f.requireSuccess(err)
+		f.commitWrites("3", "a")
 		time.Sleep(2 * tokenRetention)
-		_, _, err := f.observer.ResolveCommit(f.ctx, token)
-		knownbug.ExpectFailure(f.T, "a commit token expires with the GC retention", err)
+		f.requireOutcome(abortedToken, false)
+		if resolvedTS := f.requireOutcome(committedToken, true); resolvedTS != commitTS {
+			f.Fatalf("the token has commit_ts=%d: expected %d", resolvedTS, commitTS)
+		}
 	})
 }
 

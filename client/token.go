@@ -86,8 +86,8 @@ func (t *CommitToken) UnmarshalText(text []byte) error {
 }
 
 // ResolveCommit returns the final outcome of the transaction or batch of token. One that is still undecided is rolled
-// back, so after committed == false it is safe to repeat the work. If the token is older than the GC retention and no
-// commit record remains, the error is ErrSnapshotTooOld.
+// back, so after committed == false it is safe to repeat the work. If the token is older than the cluster's outcome
+// retention, 24 hours by default, and no record of a commit remains, the error is ErrSnapshotTooOld.
 func (c *Client) ResolveCommit(ctx context.Context, token CommitToken) (commitTS Timestamp, committed bool, err error) {
 	if err := c.checkOpen(); err != nil {
 		return 0, false, err

@@ -33,6 +33,7 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	fmt.Fprintf(writer, "Ranges:\t%d (%d under-replicated, %d unavailable)\n",
 		status.RangeCount, status.UnderReplicatedRangeCount, status.UnavailableRangeCount)
 	fmt.Fprintf(writer, "Locks:\t%d\nSafe point:\t%s\n", status.LockCount, formatTimestamp(status.ReadSafePoint))
+	fmt.Fprintf(writer, "Outcome safe point:\t%s\n", formatTimestamp(status.OutcomeSafePoint))
 	settings := status.Settings
 	fmt.Fprintf(writer, "Settings:\treplica count %d, range size %s, GC retention %s, outcome retention %s, store repair delay %s\n",
 		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),

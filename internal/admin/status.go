@@ -33,6 +33,7 @@ type Status struct {
 	LockCount                 uint64       `json:"lock_count"`
 	ReadSafePoint             kv.Timestamp `json:"read_safe_point,string"`
 	GCSafePoint               kv.Timestamp `json:"gc_safe_point,string"`
+	OutcomeSafePoint          kv.Timestamp `json:"outcome_safe_point,string"`
 	CreationTS                kv.Timestamp `json:"-"` // It can be too late in a cluster that was created with data directory format 1.
 	Settings                  Settings     `json:"settings"`
 	Upgrade                   Upgrade      `json:"upgrade"`
@@ -105,6 +106,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		UnavailableRangeCount: response.UnavailableRangeCount, IsDirectoryComplete: response.IsDirectoryComplete,
 		LockCount: response.LockCount, ReadSafePoint: response.ReadSafePoint, GCSafePoint: response.GcSafePoint,
 		CreationTS: response.CreationTs, Upgrade: convertUpgrade(response),
+		OutcomeSafePoint:  response.OutcomeSafePoint,
 		Settings:          ConvertSettings(response.Settings),
 		GrowingRangeCount: response.GrowingRangeCount, ShrinkingRangeCount: response.ShrinkingRangeCount,
 		EffectiveGCRetentionMS: max(response.EffectiveGcRetentionMs, response.Settings.GetGcRetentionMs()),

@@ -69,7 +69,7 @@ func newUnknownError(ctx context.Context, startTS kv.Timestamp, cause error) err
 }
 
 // ResolveCommit returns the commit timestamp of a transaction, or 0 once it can never commit.
-// Below the safe point, a transaction without a commit record yields CODE_SNAPSHOT_TOO_OLD.
+// Below the outcome safe point, a transaction without a commit record yields CODE_SNAPSHOT_TOO_OLD.
 func (c *Coordinator) ResolveCommit(
 	ctx context.Context, primaryKey []byte, startTS kv.Timestamp,
 ) (kv.Timestamp, error) {
@@ -77,7 +77,7 @@ func (c *Coordinator) ResolveCommit(
 }
 
 // ResolveCommitAbove is ResolveCommit for a transaction that can commit only above commitFloorTS. Its outcome is known
-// until the safe point passes both startTS and commitFloorTS.
+// until the outcome safe point passes both startTS and commitFloorTS.
 func (c *Coordinator) ResolveCommitAbove(
 	ctx context.Context, primaryKey []byte, startTS, commitFloorTS kv.Timestamp,
 ) (kv.Timestamp, error) {
@@ -94,7 +94,7 @@ func (c *Coordinator) ResolveCommitAbove(
 		return response.CommitTs, nil
 	case response.IsBelowSafePoint:
 		return 0, kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
-			"start_ts=%d is below the GC safe point: its commit record may have been collected", startTS)
+			"start_ts=%d is below the outcome safe point: its outcome has expired, so check the rows that it writes", startTS)
 	case response.State == pb.TransactionState_TRANSACTION_STATE_ROLLED_BACK:
 		return 0, nil
 	}

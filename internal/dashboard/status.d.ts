@@ -16,6 +16,7 @@ export interface Status {
   lock_count: number;
   read_safe_point: string;
   gc_safe_point: string;
+  outcome_safe_point: string;
   settings: Settings;
   upgrade: Upgrade;
   meta_members: ClusterNode[];

@@ -103,6 +103,12 @@ func TestFormatVersion1(t *testing.T) {
 			`{"kind":"outcome","id":"y","invoke":1,"return":1,"status":"unknown","final":true}` + "\n" +
 			`{"kind":"timestamp","invoke":2,"return":2,"ts":"15"}` + "\n" +
 			finalRead + `[{"key":"a","value":"2"}]}`, PromiseDurability},
+		"token expires within the outcome retention": {setBatches +
+			`{"kind":"outcome","id":"x","invoke":5,"return":6,"status":"unknown","final":true,"retained":true}` + "\n" +
+			finalRead + `[{"key":"a","value":"1"}]}`, PromiseSingleOutcome},
+		"late resolution forgets a commit": {setBatches +
+			`{"kind":"outcome","id":"x","invoke":5,"return":6,"status":"aborted","retained":true}` + "\n" +
+			finalRead + `[{"key":"a","value":"1"}]}`, PromiseSingleOutcome},
 		"final read is missing":   {strings.TrimSpace(setBatches), WellFormedHistory},
 		"value was never written": {finalRead + `[{"key":"%00","value":""}]}`, PromiseDurability},
 		"scan misses an own write": {`{"kind":"read","invoke":1,"return":2,"ts":"5","scan":{"start":"","end":""},` +

@@ -77,12 +77,14 @@ type Record struct {
 	Rows       []Row       `json:"rows,omitempty"` // The keys that were found. A scan lists them as they arrived.
 	// IsFinal marks a read that began after the last fault and the last write, or an unknown outcome that is decided
 	// but too old to be reported.
-	IsFinal  bool     `json:"final,omitempty"`
-	Status   Status   `json:"status,omitempty"`
-	Sequence *int     `json:"sequence,omitempty"` // Nil if the front end did not report it.
-	Values   []Value  `json:"values,omitempty"`   // Nil if the front end did not report them.
-	Failure  *Failure `json:"failure,omitempty"`
-	Error    string   `json:"error,omitempty"`
+	IsFinal bool `json:"final,omitempty"`
+	// IsRetained marks the resolution of a token that is younger than the outcome retention.
+	IsRetained bool     `json:"retained,omitempty"`
+	Status     Status   `json:"status,omitempty"`
+	Sequence   *int     `json:"sequence,omitempty"` // Nil if the front end did not report it.
+	Values     []Value  `json:"values,omitempty"`   // Nil if the front end did not report them.
+	Failure    *Failure `json:"failure,omitempty"`
+	Error      string   `json:"error,omitempty"`
 }
 
 // Operation is one step of a transaction or batch.

@@ -55,6 +55,8 @@ func (c *checker) collectWrites() {
 		case outcome.Values != nil && len(outcome.Values) != len(w.Operations):
 			c.reportViolation(PromiseSnapshot, "%v returned %d values for %d operations", w, len(outcome.Values),
 				len(w.Operations))
+		case outcome.Status == StatusUnknown && outcome.IsFinal && outcome.IsRetained:
+			c.reportViolation(PromiseSingleOutcome, "the token of %v expired within the outcome retention: %s", w, outcome.Error)
 		case outcome.Status == StatusUnknown:
 			if wasUnknown[w] = true; outcome.IsFinal {
 				w.decisionTime = min(w.decisionTime, outcome.ReturnTime)

@@ -66,6 +66,7 @@ func (l *leader) receiveHeartbeat(
 func (l *leader) addWitnessedState(witnessed state.State, request *pb.StoreHeartbeatRequest, response *pb.StoreHeartbeatResponse) {
 	response.MetaPositions = l.listMemberPositions()
 	response.ReadSafePoint, response.GcSafePoint = witnessed.ReadSafePoint, witnessed.GcSafePoint
+	response.OutcomeSafePoint, response.OutcomeGcSafePoint = witnessed.OutcomeSafePoint, witnessed.OutcomeGcSafePoint
 	if l.needsFirstRange(witnessed, request) {
 		response.FirstRange = witnessed.FirstRange
 	}

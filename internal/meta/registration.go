@@ -82,6 +82,7 @@ func (l *leader) registerStore(
 	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	current := l.getState()
 	response.ReadSafePoint, response.ClusterVersion = current.ReadSafePoint, l.getClusterVersion().Encode()
+	response.OutcomeGcSafePoint = current.OutcomeGcSafePoint
 	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
 	position := l.stores.getActivity(response.NodeId).position
 	if state.IsPositionAhead(position, response.RecordedPosition) {

@@ -24,6 +24,9 @@ func (b statusBuilder) addSafePoints(uptimeMs uint64, unsettled *pb.KeySpan) {
 	current := b.current
 	b.ReadSafePoint, b.GcSafePoint = current.ReadSafePoint, current.GcSafePoint
 	b.EffectiveGcRetentionMs = current.GetEffectiveRetentionMs()
+	if current.OutcomeSafePoint != state.InitialOutcomeSafePoint {
+		b.OutcomeSafePoint = cmp.Or(current.OutcomeSafePoint, current.ReadSafePoint)
+	}
 	b.CreationTs = estimateCreationTimestamp(current)
 	holds := slices.SortedStableFunc(slices.Values(current.Holds), func(x, y *pb.HoldRecord) int {
 		return cmp.Compare(x.Timestamp, y.Timestamp)

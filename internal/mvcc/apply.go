@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -108,7 +109,12 @@ func (r *Range) applyKeyEffect(effect *keyEffect, current, prewritten *Lock) (ne
 		r.addRollback(effect.key, header.startTS, nil)
 	case !hasOwnLock: // A request that names a key twice has two effects on it, and the second finds no lock.
 	case header.operation == operationCommit:
-		r.addCommit(current, header.timestamp)
+		if header.marksSecondaries {
+			if err := r.engine.enableOutcomes(); err != nil {
+				return current, err
+			}
+		}
+		r.addCommit(current, header.timestamp, header.marksSecondaries && !bytes.Equal(current.Key, current.PrimaryKey))
 		return nil, nil
 	case header.operation == operationPush && header.timestamp > current.MinCommitTS:
 		next = current.clone()
@@ -126,9 +132,9 @@ func (r *Range) getPendingBatch() *pebble.Batch {
 	return a.batch
 }
 
-func (r *Range) addCommit(lock *Lock, commitTS kv.Timestamp) {
+func (r *Range) addCommit(lock *Lock, commitTS kv.Timestamp, isSecondary bool) {
 	a, batch := &r.applier, r.getPendingBatch()
-	a.value = appendCommitRecord(a.value[:0], lock, commitTS)
+	a.value = appendCommitRecord(a.value[:0], lock, commitTS, isSecondary)
 	if lock.storedKind == kindLock {
 		a.key = appendRecordKey(a.key[:0], columnLockRecord, lock.Key, commitTS)
 		r.engine.recentLockRecords.addRecord(lock.keyHash, commitTS)
@@ -154,7 +160,9 @@ func (r *Range) addRollback(key []byte, startTS kv.Timestamp, lock *Lock) {
 	setKey(batch, a.key, nil)
 	r.engine.recentRollbacks.addRecord(hashRollback(hashKey(key), startTS), startTS)
 	a.recordCount++
-	a.maxRollbackTS, a.oldestGarbageTS = max(a.maxRollbackTS, startTS), min(a.oldestGarbageTS, startTS)
+	a.maxRollbackTS = max(a.maxRollbackTS, startTS)
+	// The startTS of a late resolution may be hours old. As the age of the range's garbage, it would force a pass.
+	a.oldestGarbageTS = min(a.oldestGarbageTS, max(startTS, r.engine.GetSafePoint()))
 	if lock != nil && lock.storedKind == kindLongPut {
 		a.key[0] = columnData
 		deleteLongValue(batch, a.key, uint64(lock.longValueSize))

@@ -41,25 +41,32 @@ type batchIndex struct {
 	mutex          syncutil.IOMutex
 	startTS, endTS kv.Timestamp // It covers the records in (startTS, endTS] that have not been collected.
 	runs           []recordRun  // Ascending in both minID and endTS.
+	safePoint      kv.Timestamp // The engine's safe point at the last removal of collected runs.
 }
 
-// batchIndexCache holds the indexes of the anchors with recent long searches, by record key prefix.
+// batchIndexKey includes the range's generation, because a snapshot can bring back records that were collected.
+type batchIndexKey struct {
+	prefix     string
+	generation uint32
+}
+
+// batchIndexCache holds the indexes of the anchors with recent long searches.
 type batchIndexCache struct {
 	mutex   sync.Mutex
-	indexes map[string]*batchIndex
+	indexes map[batchIndexKey]*batchIndex
 }
 
-func (c *batchIndexCache) getIndex(column byte, key []byte) *batchIndex {
-	prefix := string(appendPrefix(nil, column, key))
+func (c *batchIndexCache) getIndex(column byte, key []byte, generation uint32) *batchIndex {
+	indexKey := batchIndexKey{string(appendPrefix(nil, column, key)), generation}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.indexes[prefix] == nil {
+	if c.indexes[indexKey] == nil {
 		if c.indexes == nil || len(c.indexes) >= maxBatchIndexCount {
-			c.indexes = make(map[string]*batchIndex)
+			c.indexes = make(map[batchIndexKey]*batchIndex)
 		}
-		c.indexes[prefix] = &batchIndex{mutex: syncutil.NewIOMutex(), startTS: maxTimestamp}
+		c.indexes[indexKey] = &batchIndex{mutex: syncutil.NewIOMutex(), startTS: maxTimestamp}
 	}
-	return c.indexes[prefix]
+	return c.indexes[indexKey]
 }
 
 func (x *batchIndex) addRecord(record *commitRecord) {
@@ -78,20 +85,32 @@ func (x *batchIndex) addRecord(record *commitRecord) {
 	x.runs = append(x.runs, run)
 }
 
+// removeCollectedRuns removes the runs before key's oldest record, once for each safe point. Records below the safe point may
+// await their pass, and the outcome column does not have them until then.
+func (x *batchIndex) removeCollectedRuns(reader *pointReader, column byte, key []byte) error {
+	safePoint := reader.engine.GetSafePoint()
+	if safePoint == x.safePoint || len(x.runs) == 0 || x.runs[0].endTS > safePoint {
+		return nil
+	}
+	x.safePoint = safePoint
+	return reader.visitAllRecordsAfter(column, key, 0, func() bool {
+		x.runs = x.runs[sort.Search(len(x.runs), func(index int) bool { return x.runs[index].endTS >= reader.record.commitTS }):]
+		return false
+	})
+}
+
 // findLimit extends the index to the records of reader, and returns a timestamp above which none of them lists batchID.
-// batchID is at least safePoint.
-func (x *batchIndex) findLimit(reader *pointReader, column byte, key []byte, batchID, safePoint kv.Timestamp) (
-	kv.Timestamp, error,
-) {
+func (x *batchIndex) findLimit(reader *pointReader, column byte, key []byte, batchID kv.Timestamp) (kv.Timestamp, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if batchID < x.startTS {
 		// Each rebuild at least doubles the covered time, so ids in descending order cost a bounded number of passes.
-		x.startTS = max(batchID-min(max(x.endTS, batchID)-batchID, batchID), safePoint)
+		x.startTS = batchID - min(max(x.endTS, batchID)-batchID, batchID)
 		x.endTS, x.runs = x.startTS, nil
 	}
-	x.startTS, x.endTS = max(x.startTS, safePoint), max(x.endTS, safePoint)
-	x.runs = x.runs[sort.Search(len(x.runs), func(index int) bool { return x.runs[index].endTS > safePoint }):]
+	if err := x.removeCollectedRuns(reader, column, key); err != nil {
+		return 0, err
+	}
 	err := reader.visitAllRecordsAfter(column, key, x.endTS, func() bool {
 		x.addRecord(&reader.record)
 		return true
@@ -102,8 +121,8 @@ func (x *batchIndex) findLimit(reader *pointReader, column byte, key []byte, bat
 	return batchID, err
 }
 
-// SearchBatchCommit fills response if a commit record of the anchor lists request.BatchId. It needs no latch. Otherwise
-// its result spares EvaluateBatchResolution the records that exist by now, if the replica held the anchor throughout.
+// SearchBatchCommit fills response if a commit record or an outcome of the anchor has request.BatchId. It needs no latch.
+// Otherwise its result spares EvaluateBatchResolution the records that exist by now, if the replica held the anchor throughout.
 // The searches of one anchor share a single pass over its records.
 func (r *Range) SearchBatchCommit(request *pb.ResolveBatchRequest, response *pb.ResolveBatchResponse) (
 	search BatchSearch, err error,
@@ -111,21 +130,23 @@ func (r *Range) SearchBatchCommit(request *pb.ResolveBatchRequest, response *pb.
 	if err := kv.ValidateKey(request.AnchorKey); err != nil {
 		return search, err
 	}
-	reader := r.engine.acquireReader()
+	generation, reader := r.generation.Load(), r.engine.acquireReader()
 	defer reader.release()
 	for index, column := range anchorColumns {
-		search.searchedTS[index], err = reader.searchColumn(column, request.AnchorKey, request.BatchId, response)
+		search.searchedTS[index], err = reader.searchColumn(column, request.AnchorKey, generation, request.BatchId, response)
 		if err != nil || response.CommitTs != 0 {
 			return BatchSearch{}, err
 		}
 	}
-	return search, nil
+	outcome, err := r.FindOutcome(request.AnchorKey, request.BatchId)
+	response.CommitTs, response.Sequence = outcome.CommitTS, outcome.Sequence
+	return search, err
 }
 
 // searchColumn returns the timestamp of key's newest record in column, or 0.
-func (p *pointReader) searchColumn(column byte, key []byte, batchID kv.Timestamp, response *pb.ResolveBatchResponse) (
-	newestTS kv.Timestamp, err error,
-) {
+func (p *pointReader) searchColumn(column byte, key []byte, generation uint32, batchID kv.Timestamp,
+	response *pb.ResolveBatchResponse,
+) (newestTS kv.Timestamp, err error) {
 	if err := p.findCommitRecord(column, key, maxTimestamp); err != nil || p.record.commitTS <= batchID {
 		return p.record.commitTS, err
 	}
@@ -138,11 +159,7 @@ func (p *pointReader) searchColumn(column byte, key []byte, batchID kv.Timestamp
 	if err != nil || response.CommitTs != 0 || searchedTS == newestTS {
 		return newestTS, err
 	}
-	safePoint := p.engine.GetSafePoint()
-	if batchID < safePoint {
-		return 0, newTooOldError(safePoint)
-	}
-	limitTS, err := p.engine.batchIndexes.getIndex(column, key).findLimit(p, column, key, batchID, safePoint)
+	limitTS, err := p.engine.batchIndexes.getIndex(column, key, generation).findLimit(p, column, key, batchID)
 	if err != nil || limitTS <= searchedTS {
 		return newestTS, err
 	}

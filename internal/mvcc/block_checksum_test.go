@@ -46,7 +46,7 @@ func TestBitFlipInALargeValueIsDetectedAndRepairedQuickly(t *testing.T) {
 		if _, namesTable := errors.AsType[*engine.TableError](cause); !namesTable || !errors.Is(readError, ErrCorrupt) {
 			t.Fatalf("read_error=%v engine_failure=%v: expected ErrCorrupt and a engine.TableError", readError, cause)
 		}
-		requireNoError(t, RepairTables(newConfig(image), cause, 0))
+		requireNoError(t, RepairTables(newConfig(image), cause, 0, 0))
 		if duration := time.Since(startTime); duration > timeout {
 			t.Fatalf("duration=%v: expected at most %v", duration, timeout)
 		}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,6 +30,20 @@ type checkpointHeader struct {
 	state      *pb.RangeState
 	statistics rangeStatistics
 	safePoint  kv.Timestamp // The range's records may have been collected at it.
+	// outcomeSafePoint is 0, and is not encoded, if the engine kept no outcomes.
+	outcomeSafePoint kv.Timestamp
+}
+
+// newCheckpointHeader must follow the capture of the records that the header describes.
+func (e *Engine) newCheckpointHeader(state *pb.RangeState, statistics rangeStatistics) checkpointHeader {
+	// In this order, a safePoint without an outcomeSafePoint is at most the engine's first outcome safe point.
+	safePoint := e.GetSafePoint()
+	return checkpointHeader{state, statistics, safePoint, e.GetOutcomeSafePoint()}
+}
+
+// getLostOutcomeTS returns the highest commit timestamp whose outcome the range may lack.
+func (h *checkpointHeader) getLostOutcomeTS() kv.Timestamp {
+	return cmp.Or(h.outcomeSafePoint, h.safePoint)
 }
 
 func (h *checkpointHeader) appendTo(buffer []byte) []byte {
@@ -39,7 +54,11 @@ func (h *checkpointHeader) appendTo(buffer []byte) []byte {
 	buffer = appendUint64s(buffer, h.safePoint, s.maxCommitTS, s.maxRollbackTS, s.oldestGarbageTS,
 		uint64(s.versions.size), uint64(s.versions.count), isEstimate)
 	state, _ := h.state.MarshalVT() // The message has no field that can fail.
-	return appendBytes(buffer, state)
+	buffer = appendBytes(buffer, state)
+	if h.outcomeSafePoint != 0 {
+		buffer = appendUint64s(buffer, h.outcomeSafePoint)
+	}
+	return buffer
 }
 
 func (d *decoder) readCheckpointHeader() checkpointHeader {
@@ -49,6 +68,9 @@ func (d *decoder) readCheckpointHeader() checkpointHeader {
 	}}
 	if header.state.UnmarshalVT(d.readBytes()) != nil || header.state.Range == nil {
 		d.reject()
+	}
+	if len(d.data) > 0 {
+		header.outcomeSafePoint = d.readUint64()
 	}
 	return header
 }
@@ -143,7 +165,7 @@ func (r *Range) commitCheckpoint(state *pb.RangeState) error {
 
 // addCheckpoint needs the mutex, unless the range is not shared yet.
 func (r *Range) addCheckpoint(batch *pebble.Batch, state *pb.RangeState) {
-	header := checkpointHeader{state, r.statistics, r.engine.GetSafePoint()}
+	header := r.engine.newCheckpointHeader(state, r.statistics)
 	setKey(batch, getCheckpointKey(r.getRangeID(), 0), header.appendTo(nil))
 	if !r.locks.isModified {
 		return
@@ -199,7 +221,9 @@ func (e *Engine) loadRanges() (ranges []*Range, err error) {
 		if d.isMalformed || !bytes.Equal(iterator.Key(), getCheckpointKey(header.state.Range.RangeId, 0)) {
 			return nil, fmt.Errorf("%w: malformed checkpoint at key %q", ErrCorrupt, iterator.Key())
 		}
-		raiseAtomic(&e.safePoint, header.safePoint)
+		if err := e.adoptSafePoints(header.safePoint, header.getLostOutcomeTS()); err != nil {
+			return nil, err
+		}
 		current = e.newRange(header.state, header.statistics)
 		ranges = append(ranges, current)
 	}

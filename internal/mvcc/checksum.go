@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,23 +12,31 @@ import (
 )
 
 // OpenChecksum captures the range. The returned function, which must be called once, hashes the locks and the records
-// that garbage collection at safePoint keeps. It fails if the engine's safe point was above safePoint.
-func (r *Range) OpenChecksum(safePoint kv.Timestamp) func(context.Context) (uint64, error) {
+// that garbage collection at safePoint keeps. It fails if the engine's safe point was above safePoint. Unless
+// outcomeSafePoint is 0, it also hashes the outcomes above that, and fails if the engine may have lost one of them.
+func (r *Range) OpenChecksum(safePoint, outcomeSafePoint kv.Timestamp) func(context.Context) (uint64, error) {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return func(context.Context) (uint64, error) { return 0, err }
 	}
 	captured, captureErr := r.captureOpenRange()
-	locks, engineSafePoint := r.locks.cloneTree(), r.engine.GetSafePoint()
+	locks, outcomeSections := r.locks.cloneTree(), r.engine.listOutcomeBounds(captured.span)
+	header := r.engine.newCheckpointHeader(nil, captured.statistics)
 	return func(ctx context.Context) (_ uint64, err error) {
 		if captureErr != nil {
 			return 0, captureErr
 		}
 		defer closeIterator(captured.iterator, &err)
-		if engineSafePoint > safePoint {
-			return 0, newTooOldError(engineSafePoint)
+		if header.safePoint > safePoint {
+			return 0, newTooOldError(header.safePoint)
+		}
+		if outcomeSafePoint != 0 && header.getLostOutcomeTS() > outcomeSafePoint {
+			return 0, newTooOldError(header.getLostOutcomeTS())
 		}
 		hasher := rangeHasher{digest: xxhash.New(), reader: r.engine.acquireReader(), safePoint: safePoint}
 		defer hasher.reader.release()
+		hasher.outcomes = outcomeHasher{
+			safePoint: cmp.Or(outcomeSafePoint, maxTimestamp), engineSafePoint: header.safePoint, reader: hasher.reader,
+		}
 		hasher.reader.iterator, err = captured.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}})
 		if err != nil {
 			return 0, engine.ClassifyError(err)
@@ -40,7 +49,12 @@ func (r *Range) OpenChecksum(safePoint kv.Timestamp) func(context.Context) (uint
 				return 0, err
 			}
 		}
-		return hasher.digest.Sum64(), nil
+		for _, bounds := range outcomeSections {
+			if err := captured.visitSection(ctx, bounds, hasher.outcomes.addOutcomeRecord); err != nil {
+				return 0, err
+			}
+		}
+		return hasher.digest.Sum64() + hasher.outcomes.sum, nil
 	}
 }
 
@@ -57,6 +71,7 @@ type rangeHasher struct {
 	digest    *xxhash.Digest
 	reader    *pointReader
 	safePoint kv.Timestamp
+	outcomes  outcomeHasher
 	buffer    []byte
 	isHidden  bool // A newer version of the current key is at or below safePoint.
 }
@@ -93,16 +108,21 @@ func (h *rangeHasher) addRecord(recordKey, value []byte, isNewKey bool) error {
 	if column := recordKey[0]; column != columnWrite {
 		if !isRecordObsolete(column, timestamp, h.safePoint) {
 			h.addFields(recordKey, value)
+		} else if column == columnLockRecord {
+			return h.outcomes.addGarbageRecord(recordKey, value)
 		}
 		return nil
 	}
 	if h.isHidden && !isNewKey {
-		return nil
+		return h.outcomes.addGarbageRecord(recordKey, value)
 	}
 	h.isHidden = timestamp <= h.safePoint
 	var record commitRecord
-	if err := record.decode(value, timestamp); err != nil || h.isHidden && record.kind == kindDelete {
+	if err := record.decode(value, timestamp); err != nil {
 		return err
+	}
+	if h.isHidden && record.kind == kindDelete {
+		return h.outcomes.addGarbageRecord(recordKey, value)
 	}
 	if h.addFields(recordKey, value); record.kind == kindLongPut {
 		return h.addLongValue(appendUserKey(nil, prefix), record.startTS)

@@ -24,6 +24,9 @@ const (
 
 	// flagLeaderTimed is added to operationPrewrite.
 	flagLeaderTimed = 0x80
+	// flagMarksSecondaries is added to operationCommit by a leader whose engine keeps outcomes. The log carries it, so that
+	// all replicas write equal commit records.
+	flagMarksSecondaries = 0x40
 
 	// kindLongPutWithValue is a kindLongPut that carries the value, where a checkpoint has only its size.
 	kindLongPutWithValue = kindLock + 1
@@ -34,6 +37,8 @@ type effectHeader struct {
 	operation byte
 	startTS   kv.Timestamp
 	timestamp kv.Timestamp // The commit timestamp or MinCommitTS. Equal to startTS in a rollback.
+
+	marksSecondaries bool // Only in a commit: the records of the keys other than the primary get flagSecondary.
 
 	// Only in a prewrite.
 	isLeaderTimed bool
@@ -47,6 +52,9 @@ func (h *effectHeader) appendTo(buffer []byte) []byte {
 	if h.isLeaderTimed {
 		operation |= flagLeaderTimed
 	}
+	if h.marksSecondaries {
+		operation |= flagMarksSecondaries
+	}
 	buffer = binary.AppendUvarint(appendUint64s(append(buffer, operation), h.startTS), h.timestamp-h.startTS)
 	if h.operation == operationPrewrite {
 		buffer = binary.AppendUvarint(buffer, uint64(h.ttlMS))
@@ -59,8 +67,11 @@ func (h *effectHeader) appendTo(buffer []byte) []byte {
 func (d *decoder) readEffectHeader() effectHeader {
 	header := effectHeader{operation: d.readByte(), startTS: d.readUint64()}
 	header.timestamp = header.startTS + d.readUvarint()
-	if header.operation == operationPrewrite|flagLeaderTimed {
+	switch header.operation {
+	case operationPrewrite | flagLeaderTimed:
 		header.operation, header.isLeaderTimed = operationPrewrite, true
+	case operationCommit | flagMarksSecondaries:
+		header.operation, header.marksSecondaries = operationCommit, true
 	}
 	if header.operation == operationPrewrite {
 		header.ttlMS = uint32(d.readUvarint())
@@ -146,6 +157,12 @@ type effectWriter struct {
 func newEffectWriter(effects *Effects, operation byte, startTS, timestamp kv.Timestamp) effectWriter {
 	return effectWriter{header: effectHeader{operation: operation, startTS: startTS, timestamp: timestamp},
 		data: effects.Data}
+}
+
+func (r *Range) newCommitWriter(effects *Effects, startTS, commitTS kv.Timestamp) effectWriter {
+	writer := newEffectWriter(effects, operationCommit, startTS, commitTS)
+	writer.header.marksSecondaries = r.engine.keepsOutcomes()
+	return writer
 }
 
 func (w *effectWriter) addKey(key []byte) {

@@ -100,12 +100,14 @@ const (
 	kindDelete
 	kindLock
 
-	flagBatchIDs = 0x80
+	flagBatchIDs  = 0x80
+	flagSecondary = 0x40 // The record decides no transaction, so GC saves no outcome for it. It needs FormatVersion.
 )
 
 // commitRecord is a decoded record of the write or lock record column. Its slices alias the encoded record.
 type commitRecord struct {
 	kind              recordKind
+	isSecondary       bool
 	startTS, commitTS kv.Timestamp
 	batchIDs          []byte // For decodeTimestampList.
 	shortValue        []byte
@@ -115,11 +117,15 @@ type commitRecord struct {
 func (c *commitRecord) hasValue() bool { return c.kind == kindShortPut || c.kind == kindLongPut }
 
 // appendCommitRecord appends: kind and flags, commitTS - startTS, the batch ids if flagged, the value or its size.
-func appendCommitRecord(buffer []byte, lock *Lock, commitTS kv.Timestamp) []byte {
+func appendCommitRecord(buffer []byte, lock *Lock, commitTS kv.Timestamp, isSecondary bool) []byte {
+	header := lock.storedKind
+	if isSecondary {
+		header |= flagSecondary
+	}
 	if len(lock.BatchIDs) == 0 {
-		buffer = binary.AppendUvarint(append(buffer, lock.storedKind), commitTS-lock.StartTS)
+		buffer = binary.AppendUvarint(append(buffer, header), commitTS-lock.StartTS)
 	} else {
-		buffer = binary.AppendUvarint(append(buffer, lock.storedKind|flagBatchIDs), commitTS-lock.StartTS)
+		buffer = binary.AppendUvarint(append(buffer, header|flagBatchIDs), commitTS-lock.StartTS)
 		buffer = appendTimestampList(buffer, lock.BatchIDs)
 	}
 	if lock.storedKind == kindLongPut {
@@ -131,7 +137,10 @@ func appendCommitRecord(buffer []byte, lock *Lock, commitTS kv.Timestamp) []byte
 func (c *commitRecord) decode(encoded []byte, commitTS kv.Timestamp) error {
 	d := decoder{data: encoded}
 	header := d.readByte()
-	*c = commitRecord{kind: header &^ flagBatchIDs, startTS: commitTS - d.readUvarint(), commitTS: commitTS}
+	*c = commitRecord{
+		kind: header &^ (flagBatchIDs | flagSecondary), isSecondary: header&flagSecondary != 0,
+		startTS: commitTS - d.readUvarint(), commitTS: commitTS,
+	}
 	if header&flagBatchIDs != 0 {
 		c.batchIDs = d.readTimestampList()
 	}

@@ -34,8 +34,10 @@ var (
 
 const (
 	// FormatVersion covers the commands in a store's log too. Each version is a superset of the previous one: 2 adds
-	// leader-timed locks and ingestions, and 3 the command that raises the safe point.
-	FormatVersion = 3
+	// leader-timed locks and ingestions, 3 the command that raises the safe point, and 4 the outcome column.
+	FormatVersion = 4
+	// baseFormatVersion is the version of an engine until it keeps outcomes.
+	baseFormatVersion = 3
 	// MaxLockSize is the GetLockSize from which the caller must refuse prewrites, whatever its memory. The checkpoint of a
 	// range is one Pebble batch, and Pebble panics at 4 GiB.
 	MaxLockSize = 2 << 30
@@ -75,6 +77,7 @@ type Engine struct {
 	safePoint          atomic.Uint64
 	safePointMutex     syncutil.IOMutex
 	persistedSafePoint kv.Timestamp // Guarded by safePointMutex.
+	outcomes           outcomeColumn
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
@@ -127,6 +130,9 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 }
 
 func (e *Engine) recoverState() ([]*Range, error) {
+	if err := e.loadOutcomeColumn(); err != nil {
+		return nil, err
+	}
 	if err := e.checkIdentity(); err != nil {
 		return nil, err
 	}
@@ -169,27 +175,33 @@ func (e *Engine) checkIdentity() error {
 	if err != nil {
 		return err
 	}
-	if identity != nil && (identity[0] == 0 || identity[0] >= FormatVersion) {
-		return e.compareIdentity(identity[0], identity[1])
-	}
+	version := getFormatVersion(e.GetOutcomeSafePoint())
 	if identity != nil {
-		if err := e.compareIdentity(FormatVersion, identity[1]); err != nil {
+		if err := e.compareIdentity(identity[0], identity[1]); err != nil || identity[0] >= version {
 			return err
 		}
 	}
-	if err := e.writeRecord(identityKey, e.appendIdentity(nil)); err != nil {
+	if err := e.writeRecord(identityKey, e.appendIdentity(nil, version)); err != nil {
 		return err
 	}
 	return e.Flush()
 }
 
-func (e *Engine) appendIdentity(buffer []byte) []byte {
-	return appendUint64s(buffer, FormatVersion, e.config.ClusterID)
+// getFormatVersion returns the version of an engine or snapshot with outcomeSafePoint.
+func getFormatVersion(outcomeSafePoint kv.Timestamp) uint64 {
+	if outcomeSafePoint == 0 {
+		return baseFormatVersion
+	}
+	return FormatVersion
+}
+
+func (e *Engine) appendIdentity(buffer []byte, version uint64) []byte {
+	return appendUint64s(buffer, version, e.config.ClusterID)
 }
 
 func (e *Engine) compareIdentity(version, clusterID uint64) error {
-	if version != FormatVersion {
-		return fmt.Errorf("storage format version is %d: this binary supports version %d", version, FormatVersion)
+	if version == 0 || version > FormatVersion {
+		return fmt.Errorf("storage format version is %d: this binary supports versions 1 to %d", version, FormatVersion)
 	}
 	if clusterID != e.config.ClusterID {
 		return kv.NewError(pb.Code_CODE_WRONG_CLUSTER, "data belongs to cluster %016x: expected cluster %016x",

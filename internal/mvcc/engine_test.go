@@ -54,15 +54,15 @@ func TestOpenRefusesForeignData(t *testing.T) {
 }
 
 func TestOlderEngineOpensAndTakesTheCurrentVersion(t *testing.T) {
-	for version := uint64(1); version < FormatVersion; version++ {
+	for version := uint64(1); version < baseFormatVersion; version++ {
 		f := newFixture(t)
 		f.prewrite(newPrewrite(10, newPut("key", "value"))) // Version 1 encodes a lock without the leader-timed flag.
 		requireNoError(t, f.engine.db.Set([]byte(identityKey), appendUint64s(nil, version, testClusterID), pebble.NoSync))
 		f.flushCheckpoint()
 		upgraded := f.crashAndReplay()
 		identity, err := upgraded.engine.readUint64s(identityKey, 2)
-		if requireNoError(t, err); identity[0] != FormatVersion || getChecksum(t, upgraded.Range, 0) != getChecksum(t, f.Range, 0) {
-			t.Fatalf("version=%d identity=%v: expected version %d and an unchanged range", version, identity, FormatVersion)
+		if requireNoError(t, err); identity[0] != baseFormatVersion || getChecksum(t, upgraded.Range, 0) != getChecksum(t, f.Range, 0) {
+			t.Fatalf("version=%d identity=%v: expected version %d and an unchanged range", version, identity, baseFormatVersion)
 		}
 	}
 }

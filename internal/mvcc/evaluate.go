@@ -102,7 +102,7 @@ func (r *Range) EvaluateCommit(effects *Effects, keys [][]byte, startTS, commitT
 	if action == percolator.ActionNone {
 		return commitTS, r.EvaluateResolution(effects, &pb.LockResolution{StartTs: startTS, CommitTs: commitTS, Keys: keys})
 	}
-	writer := newEffectWriter(effects, operationCommit, startTS, commitTS)
+	writer := r.newCommitWriter(effects, startTS, commitTS)
 	writer.addKey(keys[0])
 	err = r.addKeys(&writer, reader, keys[1:], func(state keyState) (percolator.Action, error) {
 		return percolator.CommitKey(&state.KeyState, commitTS)
@@ -149,7 +149,7 @@ func (r *Range) EvaluateRollback(effects *Effects, keys [][]byte, startTS kv.Tim
 // EvaluateResolution commits or rolls back those keys of resolution that have its transaction's lock.
 // It never reads Pebble.
 func (r *Range) EvaluateResolution(effects *Effects, resolution *pb.LockResolution) error {
-	writer := newEffectWriter(effects, operationCommit, resolution.StartTs, resolution.CommitTs)
+	writer := r.newCommitWriter(effects, resolution.StartTs, resolution.CommitTs)
 	if resolution.CommitTs == 0 {
 		writer = newEffectWriter(effects, operationRollback, resolution.StartTs, resolution.StartTs)
 	}
@@ -180,6 +180,13 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 	var remainingTTL time.Duration
 	if state.HasOwnLock() {
 		remainingTTL = state.lock.GetRemainingTTL()
+	} else if state.OwnCommitTS == 0 {
+		// An outcome overrides a rollback record, which a request may have written after GC had deleted the commit record.
+		outcome, err := r.FindOutcome(key, startTS)
+		if err != nil {
+			return err
+		}
+		state.OwnCommitTS = outcome.CommitTS
 	}
 	action, transactionState, err := percolator.CheckStatus(&state.KeyState, request, remainingTTL <= 0)
 	if err != nil {
@@ -210,7 +217,8 @@ func (r *Range) EvaluateStatus(effects *Effects, request *pb.CheckStatusRequest,
 
 // EvaluateBatchResolution fills response from the commit record of the anchor that lists request.BatchId. Without
 // one it writes a rollback record for the id, unless the anchor's lock lists the id: then it returns that lock.
-// search is a result of SearchBatchCommit for request, or zero.
+// search is a result of SearchBatchCommit for request, or zero. It does not read the outcome column, so the caller
+// follows a result without a commit with FindOutcome.
 func (r *Range) EvaluateBatchResolution(effects *Effects, request *pb.ResolveBatchRequest, search BatchSearch,
 	response *pb.ResolveBatchResponse,
 ) (*Lock, error) {

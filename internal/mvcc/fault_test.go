@@ -196,7 +196,7 @@ func TestST1ChecksumRevealsAlteredRecords(t *testing.T) {
 		checksums[checksum] = true
 	}
 	requireNoError(t, f.CollectGarbage(t.Context(), 15))
-	if _, err := f.OpenChecksum(14)(t.Context()); err == nil {
+	if _, err := f.OpenChecksum(14, 0)(t.Context()); err == nil {
 		t.Fatal("a checksum below the engine's safe point succeeded")
 	}
 }
@@ -424,7 +424,7 @@ func TestDamagedFilesAreReportedAsCorruption(t *testing.T) {
 		}
 		engine, ranges, err := OpenEngine(newConfig(image))
 		if err == nil {
-			_, err = ranges[0].OpenChecksum(0)(t.Context())
+			_, err = ranges[0].OpenChecksum(0, 0)(t.Context())
 			requireNoError(t, engine.Close())
 		}
 		if !errors.Is(err, ErrCorrupt) {
@@ -537,7 +537,7 @@ func TestReadersOfAFailedEngineDoNotDelayItsClose(t *testing.T) {
 		f.engine.BeginClose()
 		startTime := time.Now()
 		for range readerCount {
-			if _, err := f.OpenChecksum(0)(t.Context()); !errors.Is(err, ErrCorrupt) {
+			if _, err := f.OpenChecksum(0, 0)(t.Context()); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("read returned %v: expected ErrCorrupt", err)
 			}
 		}

@@ -174,7 +174,7 @@ func (f *fixture) expectValue(key string, readTS kv.Timestamp, expected string) 
 
 func getChecksum(t failer, r *Range, safePoint kv.Timestamp) uint64 {
 	t.Helper()
-	checksum, err := r.OpenChecksum(safePoint)(context.Background())
+	checksum, err := r.OpenChecksum(safePoint, 0)(context.Background())
 	requireNoError(t, err)
 	return checksum
 }

@@ -206,7 +206,7 @@ func TestRepairOfManyTablesFitsIntoTheReserve(t *testing.T) {
 		requireNoError(t, config.replaceFile(path, content))
 	}
 	disk.capacity.Store(disk.getUsedSize() + testReserveSize)
-	requireNoError(t, RepairTables(config, ErrCorrupt, 0))
+	requireNoError(t, RepairTables(config, ErrCorrupt, 0, 0))
 }
 
 func TestRepairOnAFullDiskKeepsEveryDamagedBlock(t *testing.T) {
@@ -217,7 +217,7 @@ func TestRepairOnAFullDiskKeepsEveryDamagedBlock(t *testing.T) {
 	name := engine.GetTableName(new(slices.MaxFunc(r.tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })))
 	intact, intactError := fsutil.ReadOptionalFile(intactImage, "engine/"+name)
 	damaged, damagedError := fsutil.ReadOptionalFile(image, "engine/"+name)
-	requireNoError(t, errors.Join(intactError, damagedError, RepairTables(config, ErrCorrupt, repairSafePoint)))
+	requireNoError(t, errors.Join(intactError, damagedError, RepairTables(config, ErrCorrupt, repairSafePoint, 0)))
 	image = image.CrashClone(vfs.CrashCloneCfg{})
 	blocks, err := fsutil.ReadOptionalFile(image, config.getRepairPath(name+blocksSuffix))
 	requireNoError(t, err)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -161,7 +162,7 @@ func (e *Engine) CompactRanges(ctx context.Context, ranges []*Range) error {
 	if span == nil {
 		return nil
 	}
-	if err := e.compactSpan(ctx, span); err != nil {
+	if err := e.compactSections(ctx, listColumnSections(span)); err != nil {
 		return err
 	}
 	for index, r := range ranges {
@@ -179,14 +180,17 @@ type garbagePass struct {
 	safePoint kv.Timestamp
 	pacer     *engine.GarbagePacer // Nil if the garbage is overdue.
 
-	batch           *pebble.Batch
-	batchVersions   versionTotals
-	deletedSize     int64
-	oldestGarbageTS kv.Timestamp // Among the records that stay.
+	outcomes         outcomeWriter
+	batch            *pebble.Batch
+	batchRecordCount uint64 // The records that batch deletes.
+	batchVersions    versionTotals
+	deletedSize      int64
+	oldestGarbageTS  kv.Timestamp // Among the records that stay.
 
 	// The state of the current key in the write column.
 	newerTS       kv.Timestamp // Of the previous version, or maxTimestamp.
 	pendingMarker []byte       // The key of the newest version at or below safePoint, if that is a delete.
+	markerRecord  commitRecord
 	markerTotals  versionTotals
 }
 
@@ -225,7 +229,7 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 
 func (p *garbagePass) deleteGarbage(ctx context.Context) (err error) {
 	defer closeIterator(p.iterator, &err)
-	if err := p.r.engine.RaiseSafePoint(p.safePoint); err != nil {
+	if err := p.raiseSafePoint(); err != nil {
 		return err
 	}
 	if err := p.visitColumn(ctx, columnWrite, p.visitVersion); err != nil {
@@ -240,6 +244,13 @@ func (p *garbagePass) deleteGarbage(ctx context.Context) (err error) {
 	return p.commitBatch(0)
 }
 
+// raiseSafePoint precedes the first deletion.
+func (p *garbagePass) raiseSafePoint() error {
+	err := p.r.engine.RaiseSafePoint(p.safePoint)
+	p.outcomes = p.r.engine.newOutcomeWriter()
+	return err
+}
+
 func (p *garbagePass) visitVersion(recordKey, value []byte, isNewKey bool) error {
 	if isNewKey {
 		p.deletePendingMarker()
@@ -252,17 +263,20 @@ func (p *garbagePass) visitVersion(recordKey, value []byte, isNewKey bool) error
 	}
 	switch {
 	case !isNewKey && p.newerTS <= p.safePoint:
-		p.deleteRecord(recordKey)
+		p.deleteCommitRecord(recordKey, &record)
 		p.batchVersions.addVersion(recordKey, value, record.longValueSize)
 		p.deletedSize += int64(len(value)) + int64(record.longValueSize)
 		if record.kind == kindLongPut {
 			dataKey := appendSuffix(append([]byte{columnData}, prefix[1:]...), record.startTS)
 			deleteLongValue(p.batch, dataKey, record.longValueSize)
+			p.batchRecordCount++
 		}
 	case record.kind == kindDelete && commitTS <= p.safePoint:
 		// The marker goes last: after a crash or an interruption, it still hides the versions that remain.
 		p.pendingMarker, p.markerTotals = append(p.pendingMarker, recordKey...), versionTotals{}
 		p.markerTotals.addVersion(recordKey, value, 0)
+		p.markerRecord = record
+		p.markerRecord.batchIDs = bytes.Clone(record.batchIDs) // The iterator reuses the memory of value.
 	case record.kind == kindDelete:
 		p.oldestGarbageTS = min(p.oldestGarbageTS, commitTS)
 	default:
@@ -274,19 +288,32 @@ func (p *garbagePass) visitVersion(recordKey, value []byte, isNewKey bool) error
 
 func (p *garbagePass) deletePendingMarker() {
 	if len(p.pendingMarker) > 0 {
-		p.deleteRecord(p.pendingMarker)
+		p.deleteCommitRecord(p.pendingMarker, &p.markerRecord)
 		p.batchVersions.addTotals(p.markerTotals)
 		p.pendingMarker = p.pendingMarker[:0]
 	}
 }
 
-func (p *garbagePass) visitRecord(recordKey, _ []byte, _ bool) error {
-	if _, timestamp := splitRecordKey(recordKey); isRecordObsolete(recordKey[0], timestamp, p.safePoint) {
-		p.deleteRecord(recordKey)
-	} else {
+func (p *garbagePass) visitRecord(recordKey, value []byte, _ bool) error {
+	switch _, timestamp := splitRecordKey(recordKey); {
+	case !isRecordObsolete(recordKey[0], timestamp, p.safePoint):
 		p.oldestGarbageTS = min(p.oldestGarbageTS, max(timestamp, p.safePoint+1))
+	case recordKey[0] == columnRollback:
+		p.deleteRecord(recordKey)
+	default:
+		var record commitRecord
+		if err := record.decode(value, timestamp); err != nil {
+			return err
+		}
+		p.deleteCommitRecord(recordKey, &record)
 	}
 	return p.finishRecord()
+}
+
+// deleteCommitRecord atomically replaces record by its outcomes.
+func (p *garbagePass) deleteCommitRecord(recordKey []byte, record *commitRecord) {
+	p.deleteRecord(recordKey)
+	p.outcomes.addOutcomes(p.batch, recordKey, record)
 }
 
 func (p *garbagePass) deleteRecord(recordKey []byte) {
@@ -294,6 +321,7 @@ func (p *garbagePass) deleteRecord(recordKey []byte) {
 		p.batch = p.r.engine.db.NewBatch()
 	}
 	deleteKey(p.batch, recordKey)
+	p.batchRecordCount++
 	p.deletedSize += int64(len(recordKey))
 }
 
@@ -310,8 +338,8 @@ func (p *garbagePass) commitBatch(minSize int) error {
 	if p.batch == nil || p.batch.Len() < minSize {
 		return nil
 	}
-	r, batch, versions := p.r, p.batch, p.batchVersions
-	p.batch, p.batchVersions = nil, versionTotals{}
+	r, batch, versions, recordCount := p.r, p.batch, p.batchVersions, p.batchRecordCount
+	p.batch, p.batchVersions, p.batchRecordCount = nil, versionTotals{}, 0
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// Replay can rewrite a collected put that the pass has not seen. Deleting the marker above it would revive it.
@@ -319,18 +347,18 @@ func (p *garbagePass) commitBatch(minSize int) error {
 		return errors.Join(errPassInterrupted, batch.Close())
 	}
 	r.statistics.versions.subtractTotals(versions)
-	r.engine.collectedCount.Add(uint64(batch.Count()))
+	r.engine.collectedCount.Add(recordCount)
 	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
 }
 
-// compactSpan returns the space of a span that was mostly deleted. Without further writes, Pebble might not.
-func (e *Engine) compactSpan(ctx context.Context, span *pb.KeySpan) error {
+// compactSections returns the space of sections that were mostly deleted. Without further writes, Pebble might not.
+func (e *Engine) compactSections(ctx context.Context, sections []keyBounds) error {
 	if err := e.Flush(); err != nil {
 		return err
 	}
 	var spaceError error
-	for _, column := range []byte(recordColumns) {
-		bounds, err := e.db.ListCompactionBounds(getColumnBounds(column, span.StartKey, span.EndKey))
+	for _, section := range sections {
+		bounds, err := e.db.ListCompactionBounds(section.lower, section.upper)
 		if err != nil {
 			return err
 		}

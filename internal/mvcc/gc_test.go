@@ -30,7 +30,7 @@ func getIndexValue(index int) string { return fmt.Sprint(index) }
 // visitVersionsWithHook runs the write column's part of a pass, and calls hook after each committed batch.
 func visitVersionsWithHook(t *testing.T, pass *garbagePass, hook func()) (err error) {
 	defer closeIterator(pass.iterator, &err)
-	requireNoError(t, pass.r.engine.RaiseSafePoint(pass.safePoint))
+	requireNoError(t, pass.raiseSafePoint())
 	return pass.visitColumn(t.Context(), columnWrite, func(recordKey, value []byte, isNewKey bool) error {
 		hadBatch := pass.batch != nil
 		err := pass.visitVersion(recordKey, value, isNewKey)
@@ -187,7 +187,7 @@ func TestFullDiskCollectsAndCompactsASmallPartOfARange(t *testing.T) {
 		}
 	}
 	f.write(10, puts...)
-	requireNoError(t, errors.Join(f.CollectGarbage(t.Context(), 10), f.engine.compactSpan(t.Context(), f.span)))
+	requireNoError(t, errors.Join(f.CollectGarbage(t.Context(), 10), f.engine.compactSections(t.Context(), listColumnSections(f.span))))
 	getTableSize := func() int64 { return f.engine.db.Metrics().Total().TablesSize }
 	expectedSize := getTableSize() - int64(len(deletes))*valueSize*9/10
 	f.write(20, deletes...)

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	ingestionFormatVersion = 1
+	// The commit records of an ingestion have flagSecondary from markedIngestionVersion on. A load has no commit token.
+	baseIngestionVersion, markedIngestionVersion = 1, 2
 	// minIngestedSize is the uncompressed size below which records go to the memtable, because the syncs of a file would
 	// take longer.
 	minIngestedSize = 256 << 10
@@ -27,29 +28,33 @@ const (
 type ingestion struct {
 	commitTS              kv.Timestamp
 	versions              versionTotals
-	fillsCache            bool
+	isMarked, fillsCache  bool
 	lastPrefix            []byte // Of the last record of writeTable.
 	writeTable, dataTable []byte // dataTable is empty without long values.
 }
 
 func (i *ingestion) appendTo(buffer []byte) []byte {
-	fillsCache := byte(0)
+	version, fillsCache := byte(baseIngestionVersion), byte(0)
+	if i.isMarked {
+		version = markedIngestionVersion
+	}
 	if i.fillsCache {
 		fillsCache = 1
 	}
-	buffer = append(buffer, ingestionFormatVersion, fillsCache)
+	buffer = append(buffer, version, fillsCache)
 	buffer = appendUint64s(buffer, i.commitTS, uint64(i.versions.size), uint64(i.versions.count))
 	return appendBytes(appendBytes(appendBytes(buffer, i.lastPrefix), i.writeTable), i.dataTable)
 }
 
 func decodeIngestion(encoded []byte) (*ingestion, error) {
 	d := decoder{data: encoded}
-	if version := d.readByte(); version != ingestionFormatVersion {
-		return nil, fmt.Errorf("ingestion format version is %d: this binary supports version %d",
-			version, ingestionFormatVersion)
+	version := d.readByte()
+	if version != baseIngestionVersion && version != markedIngestionVersion {
+		return nil, fmt.Errorf("ingestion format version is %d: this binary supports versions %d and %d",
+			version, baseIngestionVersion, markedIngestionVersion)
 	}
 	return &ingestion{
-		fillsCache: d.readByte() != 0, commitTS: d.readUint64(),
+		isMarked: version == markedIngestionVersion, fillsCache: d.readByte() != 0, commitTS: d.readUint64(),
 		versions:   versionTotals{int64(d.readUint64()), int64(d.readUint64())},
 		lastPrefix: d.readBytes(), writeTable: d.readBytes(), dataTable: d.readBytes(),
 	}, d.getError("ingestion")
@@ -73,6 +78,9 @@ func (r *Range) ApplyIngestion(encoded []byte) error {
 
 func (r *Range) applyIngestion(encoded []byte) error {
 	decoded, err := decodeIngestion(encoded)
+	if err == nil && decoded.isMarked {
+		err = r.engine.enableOutcomes()
+	}
 	if err != nil {
 		return err
 	}
@@ -144,6 +152,14 @@ var errVisitStopped = errors.New("visit of a table was stopped")
 func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
 	if decoded.versions.size < minIngestedSize {
 		return false, nil
+	}
+	// An ingested file is durable at once, so it must not precede the record of its format version.
+	if decoded.isMarked {
+		if err := e.flushFormatVersion(); errors.Is(err, ErrDiskFull) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
 	}
 	if hasVersions, err := e.hasVersionsInSpan(decoded); hasVersions || err != nil {
 		return false, err

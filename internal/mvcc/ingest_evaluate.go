@@ -41,6 +41,7 @@ func (r *Range) EvaluateIngestion(effects *Effects, rows []byte, options Ingesti
 	defer closeIterator(iterator, &err)
 	iterator.First()
 	builder := ingestionBuilder{engine: r.engine, options: options, inputSize: min(len(rows), maxIngestionSize)}
+	builder.isMarked = r.engine.keepsOutcomes()
 	defer builder.closeTables() //nolint:errcheck // Only after a failure are the tables still open.
 	hasLocks := r.GetLockCount() > 0
 	var prefix []byte
@@ -124,6 +125,7 @@ func (t *memoryTable) closeWriter() error {
 type ingestionBuilder struct {
 	engine                *Engine
 	options               IngestionOptions
+	isMarked              bool
 	inputSize             int
 	writeTable, dataTable memoryTable
 	versions              versionTotals
@@ -147,7 +149,7 @@ func (b *ingestionBuilder) addRow(prefix, value []byte) error {
 		}
 	}
 	b.recordKey = appendSuffix(append(b.recordKey[:0], prefix...), b.options.CommitTS)
-	b.record = appendCommitRecord(b.record[:0], &lock, b.options.CommitTS)
+	b.record = appendCommitRecord(b.record[:0], &lock, b.options.CommitTS, b.isMarked)
 	b.versions.addVersion(b.recordKey, b.record, uint64(lock.longValueSize))
 	return b.addRecord(&b.writeTable, b.record)
 }
@@ -171,7 +173,7 @@ func (b *ingestionBuilder) finish(effects *Effects) error {
 		return err
 	}
 	encoded := ingestion{
-		commitTS: b.options.CommitTS, versions: b.versions, fillsCache: b.options.FillsCache,
+		commitTS: b.options.CommitTS, versions: b.versions, isMarked: b.isMarked, fillsCache: b.options.FillsCache,
 		writeTable: b.writeTable.data, dataTable: b.dataTable.data,
 	}
 	encoded.lastPrefix, _ = splitRecordKey(b.recordKey)

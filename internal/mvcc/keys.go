@@ -18,12 +18,13 @@ import (
 // No prefix extends another, so byte order is the order by column, user key and descending timestamp.
 // A key without a suffix never ends with the byte suffixSize.
 const (
-	columnEngine     = 'a' // Format version, cluster id and safe point.
+	columnEngine     = 'a' // Format version, cluster id and safe points.
 	columnCheckpoint = 'c' // Range states and lock columns.
 	columnData       = 'd' // Long values, at their start timestamps.
 	columnLockRecord = 'l' // Commit records of lock-only mutations, at their commit timestamps.
 	columnRollback   = 'r' // Rollback records, at their start timestamps.
 	columnWrite      = 'w' // Commit records of puts and deletes (versions), at their commit timestamps.
+	columnOutcome    = 'x' // The outcomes of collected commit records. See outcome_keys.go.
 
 	suffixSize   = 9
 	maxTimestamp = kv.Timestamp(math.MaxUint64)

@@ -74,7 +74,7 @@ func (g *filterGeneration) addBatch(batch *pebble.Batch) error {
 		switch {
 		case !hasRecord:
 			return err
-		case kind == pebble.InternalKeyKindRangeDelete:
+		case kind == pebble.InternalKeyKindRangeDelete && key[0] <= columnWrite:
 			g.hasRangeDeletion.Store(true)
 		case key[0] == columnWrite:
 			hashes = append(hashes, hashKey(key[:getPrefixSize(key)]))

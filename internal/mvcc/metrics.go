@@ -22,6 +22,8 @@ func (e *Engine) registerMetrics() {
 		register(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "perkv_storage_" + name, Help: help}, getValue))
 	}
 	addGauge("disk_bytes", "Size of the storage engine's files.", func() float64 { return float64(e.GetDiskSize()) })
+	addGauge("outcome_bytes", "Disk space of the outcomes of collected commits.",
+		func() float64 { return float64(e.EstimateOutcomeDiskSize(nil)) })
 	addGauge("lock_bytes", "Memory that locks use.", func() float64 { return float64(e.GetLockSize()) })
 	addGauge("read_amplification", "Sorted runs that a read may have to search.",
 		func() float64 { return float64(e.db.GetSampledMetrics().ReadAmp()) })

@@ -111,6 +111,7 @@ type modelMachine struct {
 	now, safePoint   kv.Timestamp
 	logs             rangeLogs
 	leader, follower *testNode
+	outcomeModel
 }
 
 func TestEngineMatchesModel(t *testing.T) {
@@ -127,8 +128,9 @@ func TestEngineMatchesModel(t *testing.T) {
 			m.resolveAny, m.checkStatus, m.resolveBatch, m.checkGet, m.checkGet, m.checkScan, m.checkLatestValue,
 			m.splitRange, m.advanceFollower, m.writeCheckpoint, m.flushNode, m.collectGarbage, m.crashNode,
 			m.installSnapshot, m.destroyRange, m.swapLeader,
+			m.skipBuckets, m.enableOutcomes, m.expireOutcomes, m.resolveOldTransactions, m.collectGarbage,
 		}
-		for range 150 {
+		for range 185 {
 			actions[rapid.IntRange(0, 1<<20).Draw(t, "action")%len(actions)](t)
 		}
 		m.swapLeader(t)
@@ -389,14 +391,18 @@ func (m *modelMachine) collectGarbage(t *rapid.T) {
 	m.safePoint = m.drawReadTS(t)
 	for len(m.transactions) > 0 && m.transactions[0].StartTs < m.safePoint {
 		m.resolveTransaction(t, m.transactions[0])
-		m.transactions = m.transactions[1:]
+		m.oldTransactions, m.transactions = append(m.oldTransactions, m.transactions[0]), m.transactions[1:]
 	}
 	for _, request := range m.transactions {
 		if len(request.BatchIds) > 0 { // A store refuses batch ids below the safe point.
 			m.safePoint = min(m.safePoint, request.BatchIds[0])
 		}
 	}
-	for _, replica := range m.drawNode(t).replicas {
+	node := m.drawNode(t)
+	if !node.engine.keepsOutcomes() {
+		m.lostTS = max(m.lostTS, m.safePoint)
+	}
+	for _, replica := range node.replicas {
 		requireNoError(t, replica.CollectGarbage(context.Background(), m.safePoint))
 	}
 }
@@ -420,7 +426,8 @@ func (m *modelMachine) destroyRange(t *rapid.T) {
 func (m *modelMachine) swapLeader(t *rapid.T) {
 	m.follower.catchUp(t, m.logs, m.leader)
 	for rangeID, replica := range m.leader.replicas {
-		if getChecksum(t, replica.Range, m.safePoint) != getChecksum(t, m.follower.replicas[rangeID].Range, m.safePoint) {
+		checksum := getOutcomeChecksum(t, replica.Range, m.safePoint, max(m.lostTS, 1))
+		if getOutcomeChecksum(t, m.follower.replicas[rangeID].Range, m.safePoint, max(m.lostTS, 1)) != checksum {
 			t.Fatalf("replicas of range %d differ", rangeID)
 		}
 	}

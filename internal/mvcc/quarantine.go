@@ -60,7 +60,7 @@ func (r *lossRecord) isCheckpointAffected(rangeID kv.RangeID, key, value []byte)
 	span := getSpan((&decoder{data: value}).readCheckpointHeader().state)
 	return slices.ContainsFunc([]byte(recordColumns), func(column byte) bool {
 		return r.hasOverlap(getColumnBounds(column, span.StartKey, span.EndKey))
-	})
+	}) || slices.ContainsFunc(r.spans, func(lost lostSpan) bool { return lost.hasOutcomeOverlap(span) })
 }
 
 // applyLossRecords quarantines the ranges that lost records in the tables that were repaired since the last start.
@@ -92,8 +92,8 @@ func (e *Engine) quarantineRanges(loss *lossRecord) error {
 	if err != nil {
 		return err
 	}
-	if loss.hasOverlap([]byte(safePointKey), getNextEngineKey([]byte(safePointKey))) {
-		if err := e.RaiseSafePoint(loss.safePoint); err != nil {
+	if loss.hasOverlap([]byte(outcomeSafePointKey), getNextEngineKey([]byte(safePointKey))) {
+		if err := e.restoreSafePoints(loss); err != nil {
 			return err
 		}
 	}
@@ -106,6 +106,21 @@ func (e *Engine) quarantineRanges(loss *lossRecord) error {
 		return err
 	}
 	return e.Flush()
+}
+
+// restoreSafePoints replaces the engine's records of its safe points, which are adjacent, by the upper bounds in loss.
+func (e *Engine) restoreSafePoints(loss *lossRecord) error {
+	if loss.outcomeSafePoint == 0 {
+		return e.DiscardHistory(loss.safePoint)
+	}
+	// Without its record the engine appears to keep no outcomes, so RaiseOutcomeSafePoint would discard all of them.
+	e.safePointMutex.Lock()
+	err := e.writeOutcomeSafePoint(loss.outcomeSafePoint)
+	e.safePointMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return e.RaiseSafePoint(loss.safePoint)
 }
 
 // HasQuarantine reports whether a table was repaired since the last ReleaseQuarantine. A span without a range may then
@@ -125,7 +140,7 @@ func (e *Engine) ReleaseQuarantine(unusedSpans []*pb.RangeDescriptor) error {
 		_ = batch.DeleteRange(lower, upper, nil) // See setKey.
 	}
 	for _, span := range unusedSpans {
-		deleteRecords(batch, span.StartKey, span.EndKey)
+		deleteKeys(batch, e.listSections(&pb.KeySpan{StartKey: span.StartKey, EndKey: span.EndKey})...)
 	}
 	if err := errors.Join(e.commitBatch(batch), e.Flush()); err != nil {
 		return err

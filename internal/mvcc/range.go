@@ -168,7 +168,7 @@ func (r *Range) swapSpan(span *pb.KeySpan) *pb.KeySpan {
 	return span
 }
 
-// Destroy atomically deletes the range's checkpoint, locks and versions. The next Flush makes that durable.
+// Destroy atomically deletes the range's checkpoint, locks, versions and outcomes. The next Flush makes that durable.
 func (r *Range) Destroy() error {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return err
@@ -181,9 +181,9 @@ func (r *Range) Destroy() error {
 	for page := range r.lockPageCount + 1 {
 		deleteKey(batch, getCheckpointKey(r.getRangeID(), page))
 	}
-	deleteRecords(batch, span.StartKey, span.EndKey)
-	r.locks.removeLocksFrom(nil)
 	e := r.engine
+	deleteKeys(batch, e.listSections(span)...)
+	r.locks.removeLocksFrom(nil)
 	if err := e.commitTrackedBatch(batch, &e.layoutFlushNumber); err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (r *Range) Destroy() error {
 // startCompaction returns the space of a deleted span in the background.
 func (e *Engine) startCompaction(span *pb.KeySpan) {
 	e.background.Go(func() {
-		if err := e.compactSpan(e.lifetime, span); err != nil && e.lifetime.Err() == nil {
+		if err := e.compactSections(e.lifetime, e.listSections(span)); err != nil && e.lifetime.Err() == nil {
 			e.config.Logger.Warn("cannot compact a deleted range", "error", err)
 		}
 	})
@@ -207,14 +207,6 @@ func (e *Engine) startCompaction(span *pb.KeySpan) {
 func setKey(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
 
 func deleteKey(batch *pebble.Batch, key []byte) { _ = batch.Delete(key, nil) }
-
-// deleteRecords deletes every record of the user keys in [startKey, endKey).
-func deleteRecords(batch *pebble.Batch, startKey, endKey []byte) {
-	for _, column := range []byte(recordColumns) {
-		lower, upper := getColumnBounds(column, startKey, endKey)
-		_ = batch.DeleteRange(lower, upper, nil) // See setKey.
-	}
-}
 
 // deleteLongValue tells Pebble how much space a compaction of the tombstone returns.
 func deleteLongValue(batch *pebble.Batch, dataKey []byte, size uint64) {

@@ -54,6 +54,12 @@ func (p *pointReader) release() {
 // seekRecord positions the iterator at the newest record of key in column that is at or below timestamp.
 // It returns the record's timestamp.
 func (p *pointReader) seekRecord(column byte, key []byte, timestamp kv.Timestamp) (kv.Timestamp, bool, error) {
+	p.key = appendRecordKey(p.key[:0], column, key, timestamp)
+	return p.seekKey()
+}
+
+// seekKey is seekRecord for the record key p.key.
+func (p *pointReader) seekKey() (kv.Timestamp, bool, error) {
 	if p.iterator == nil {
 		var err error
 		// Without a write-ahead log, the durable state is exactly that of the tables.
@@ -62,7 +68,6 @@ func (p *pointReader) seekRecord(column byte, key []byte, timestamp kv.Timestamp
 			return 0, false, engine.ClassifyError(err)
 		}
 	}
-	p.key = appendRecordKey(p.key[:0], column, key, timestamp)
 	if !p.iterator.SeekPrefixGE(p.key) {
 		return 0, false, engine.ClassifyError(p.iterator.Error())
 	}

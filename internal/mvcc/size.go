@@ -43,8 +43,8 @@ func (r *Range) EstimateSize() (uint64, error) {
 	return uint64(max(statistics.versions.size, 0)), nil
 }
 
-// EstimateDiskSize returns the approximate disk space of a copy of span, at most uncompressedSize. It errs upward: it
-// includes uncompacted garbage, and every unflushed write of the engine. It may read index blocks.
+// EstimateDiskSize returns the approximate disk space of a copy of span without its outcomes, at most uncompressedSize.
+// It errs upward: it includes uncompacted garbage, and every unflushed write of the engine. It may read index blocks.
 func (e *Engine) EstimateDiskSize(span *pb.KeySpan, uncompressedSize uint64) uint64 {
 	size := uint64(max(e.GetUnflushedSize(), 0)) // Read first, so that a concurrent flush hides no bytes.
 	for _, column := range []byte(recordColumns) {
@@ -113,18 +113,24 @@ func (r *Range) captureLocked() (rangeCapture, error) {
 	return rangeCapture{iterator, r.span, r.statistics}, engine.ClassifyError(err)
 }
 
-// selectColumn positions the iterator at the first record of column.
-func (c *rangeCapture) selectColumn(column byte) {
-	c.iterator.SetBounds(getColumnBounds(column, c.span.StartKey, c.span.EndKey))
+// selectSection positions the iterator at the first record in bounds.
+func (c *rangeCapture) selectSection(bounds keyBounds) {
+	c.iterator.SetBounds(bounds.lower, bounds.upper)
 	c.iterator.First()
 }
 
-// visitColumn calls visit with each record of column. isNewKey is true for the newest record of a key.
-func (c *rangeCapture) visitColumn(ctx context.Context, column byte,
-	visit func(recordKey, value []byte, isNewKey bool) error,
-) error {
+// recordVisitor receives records in key order. isNewKey is true for the newest record of a key.
+type recordVisitor func(recordKey, value []byte, isNewKey bool) error
+
+// visitColumn calls visit with each record of column.
+func (c *rangeCapture) visitColumn(ctx context.Context, column byte, visit recordVisitor) error {
+	return c.visitSection(ctx, getColumnSection(column, c.span), visit)
+}
+
+// visitSection calls visit with each record in bounds.
+func (c *rangeCapture) visitSection(ctx context.Context, bounds keyBounds, visit recordVisitor) error {
 	var previousPrefix []byte
-	c.selectColumn(column)
+	c.selectSection(bounds)
 	for count := 0; c.iterator.Valid(); c.iterator.Next() {
 		if count++; count%1024 == 1 && ctx.Err() != nil {
 			return ctx.Err()

@@ -37,11 +37,12 @@ type SnapshotSink struct {
 	paths     []string
 	tableSize int64 // Of the completed tables.
 
-	columns                 string          // Those that have no table yet.
-	writer                  *sstable.Writer // Of the current table, or nil.
-	tableLower, columnUpper []byte
-	lastPrefix              []byte
-	isComplete, isFinished  bool
+	columns                  string          // Those that have no table yet.
+	buckets                  []outcomeBucket // Those that have a table, ascending.
+	writer                   *sstable.Writer // Of the current table, or nil.
+	tableLower, sectionUpper []byte
+	lastPrefix               []byte
+	isComplete, isFinished   bool
 }
 
 func (e *Engine) getStagingDirectory() string {
@@ -127,12 +128,17 @@ func (s *SnapshotSink) addLockPage(page []byte) error {
 }
 
 func (s *SnapshotSink) addRecord(recordKey, value []byte) error {
-	for bytes.Compare(recordKey, s.columnUpper) >= 0 && s.columns != "" {
+	for bytes.Compare(recordKey, s.sectionUpper) >= 0 && s.columns != "" {
 		if err := s.beginNextColumn(); err != nil {
 			return err
 		}
 	}
-	if bytes.Compare(recordKey, s.tableLower) < 0 || bytes.Compare(recordKey, s.columnUpper) >= 0 {
+	if bytes.Compare(recordKey, s.sectionUpper) >= 0 {
+		if err := s.beginOutcomeBucket(recordKey); err != nil {
+			return err
+		}
+	}
+	if bytes.Compare(recordKey, s.tableLower) < 0 || bytes.Compare(recordKey, s.sectionUpper) >= 0 {
 		return s.newDamageError("a record is outside the range")
 	}
 	if prefix, _ := splitRecordKey(recordKey); !bytes.Equal(prefix, s.lastPrefix) {
@@ -150,13 +156,17 @@ func (s *SnapshotSink) addRecord(recordKey, value []byte) error {
 }
 
 func (s *SnapshotSink) beginNextColumn() error {
-	if err := s.endTable(s.columnUpper); err != nil {
+	bounds := getColumnSection(s.columns[0], s.span)
+	s.columns = s.columns[1:]
+	return s.beginSection(bounds)
+}
+
+func (s *SnapshotSink) beginSection(bounds keyBounds) error {
+	if err := s.endTable(s.sectionUpper); err != nil {
 		return err
 	}
-	var lower []byte
-	lower, s.columnUpper = getColumnBounds(s.columns[0], s.span.StartKey, s.span.EndKey)
-	s.columns = s.columns[1:]
-	return s.beginTable(lower)
+	s.sectionUpper = bounds.upper
+	return s.beginTable(bounds.lower)
 }
 
 func (s *SnapshotSink) beginTable(lower []byte) error {
@@ -219,15 +229,21 @@ func (s *SnapshotSink) Finish(replaced *Range) error {
 			return engine.ClassifyError(err)
 		}
 	}
-	if err := s.endTable(s.columnUpper); err != nil {
+	if err := s.endTable(s.sectionUpper); err != nil {
 		return engine.ClassifyError(err)
 	}
 	pages := append([][]byte{s.header.appendTo(nil)}, s.lockPages...)
 	if err := s.stageCheckpoint(s.header.state.Range.RangeId, pages); err != nil {
 		return engine.ClassifyError(err)
 	}
-	s.isFinished = true
 	flushNumber := s.engine.layoutFlushNumber.Load()
+	if s.header.outcomeSafePoint != 0 {
+		if err := s.engine.enableOutcomes(); err != nil {
+			return err
+		}
+		flushNumber = max(flushNumber, s.engine.outcomes.formatFlushNumber.Load())
+	}
+	s.isFinished = true
 	if replaced != nil {
 		flushNumber = max(flushNumber, replaced.flushNumber.Load())
 	}
@@ -275,7 +291,16 @@ func (s *SnapshotSink) ingestTables(replaced *Range, replacedSpan *pb.KeySpan) e
 			return err
 		}
 	}
-	raiseAtomic(&e.safePoint, s.header.safePoint)
+	if err := s.stageOutcomeRemoval(replacedSpan); err != nil {
+		return err
+	}
+	// The snapshot's checkpoint makes both safe points durable together with its records.
+	if err := e.adoptSafePoints(s.header.safePoint, s.header.getLostOutcomeTS()); err != nil {
+		return err
+	}
+	for _, bucket := range s.buckets {
+		e.outcomes.buckets.addBucket(bucket)
+	}
 	// Pebble first flushes the memtables that overlap the tables, so no earlier write to their bounds can be lost
 	// while the ingestion survives.
 	if err := e.db.IngestFiles(s.paths); err != nil {
@@ -293,16 +318,8 @@ func (s *SnapshotSink) stageRemoval(rangeID kv.RangeID, span *pb.KeySpan) error 
 		}
 	}
 	for _, column := range []byte(recordColumns) {
-		oldLower, oldUpper := getColumnBounds(column, span.StartKey, span.EndKey)
-		newLower, newUpper := getColumnBounds(column, s.span.StartKey, s.span.EndKey)
-		for _, bounds := range [...][2][]byte{
-			{oldLower, slices.MinFunc([][]byte{oldUpper, newLower}, bytes.Compare)},
-			{slices.MaxFunc([][]byte{oldLower, newUpper}, bytes.Compare), oldUpper},
-		} {
-			if bytes.Compare(bounds[0], bounds[1]) >= 0 {
-				continue
-			}
-			if err := s.stageTable(bounds[0], bounds[1], nil, nil); err != nil {
+		for _, bounds := range getColumnSection(column, span).subtractBounds(getColumnSection(column, s.span)) {
+			if err := s.stageTable(bounds.lower, bounds.upper, nil, nil); err != nil {
 				return err
 			}
 		}

@@ -30,7 +30,7 @@ type SnapshotSource struct {
 
 	readLockPage  func() ([]byte, bool)
 	stopLockPages func()
-	columns       string // Those that the iterator has not reached.
+	sections      []keyBounds // Those that the iterator has not reached.
 	isFinished    bool
 }
 
@@ -43,12 +43,11 @@ func (r *Range) OpenSnapshot(state *pb.RangeState) (*SnapshotSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The safe point is loaded after the capture, so it covers every deletion that the iterator sees.
-	header := checkpointHeader{state, captured.statistics, r.engine.GetSafePoint()}
-	source := &SnapshotSource{
-		captured: captured, header: header.appendTo(r.engine.appendIdentity(nil)), digest: xxhash.New(),
-		columns: recordColumns,
-	}
+	// The safe points are loaded last, so they cover every deletion that the iterator sees and every bucket that is not listed.
+	sections := r.engine.listSections(captured.span)
+	header := r.engine.newCheckpointHeader(state, captured.statistics)
+	identity := r.engine.appendIdentity(nil, getFormatVersion(header.outcomeSafePoint))
+	source := &SnapshotSource{captured: captured, header: header.appendTo(identity), digest: xxhash.New(), sections: sections}
 	_, _ = source.digest.Write(source.header) // A hash accepts every write.
 	source.readLockPage, source.stopLockPages = iter.Pull(encodeLockPages(groupLocks(r.locks.cloneTree())))
 	return source, nil
@@ -82,11 +81,11 @@ func (s *SnapshotSource) readRecords() error {
 			iterator.Next()
 			continue
 		}
-		if err := iterator.Error(); err != nil || s.columns == "" {
+		if err := iterator.Error(); err != nil || len(s.sections) == 0 {
 			return engine.ClassifyError(err)
 		}
-		s.captured.selectColumn(s.columns[0])
-		s.columns = s.columns[1:]
+		s.captured.selectSection(s.sections[0])
+		s.sections = s.sections[1:]
 	}
 	return nil
 }

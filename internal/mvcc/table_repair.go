@@ -33,16 +33,24 @@ const (
 
 // lossRecord describes what a repaired table lacks.
 type lossRecord struct {
-	safePoint kv.Timestamp // Replaces the engine's record of the safe point, if that is in spans.
-	spans     []lostSpan
+	// safePoint and outcomeSafePoint replace the engine's records of them, if those are in spans.
+	safePoint, outcomeSafePoint kv.Timestamp
+	spans                       []lostSpan
 }
+
+// outcomeSafePointTag precedes an outcomeSafePoint other than 0, at the position of an earlier release's safePoint.
+const outcomeSafePointTag = maxTimestamp
 
 func (r *lossRecord) hasOverlap(lower, upper []byte) bool {
 	return slices.ContainsFunc(r.spans, func(span lostSpan) bool { return span.hasOverlap(lower, upper) })
 }
 
 func (r *lossRecord) encode() []byte {
-	content := appendUint64s(nil, r.safePoint)
+	var content []byte
+	if r.outcomeSafePoint != 0 {
+		content = appendUint64s(content, outcomeSafePointTag, r.outcomeSafePoint)
+	}
+	content = appendUint64s(content, r.safePoint)
 	for _, span := range r.spans {
 		content = appendBytes(appendBytes(content, span.lower), span.upper)
 	}
@@ -59,7 +67,11 @@ func readLossRecord(fs vfs.FS, path string) (record lossRecord, err error) {
 	if checksum := d.readUint64(); d.isMalformed || checksum != xxhash.Sum64(d.data) {
 		return record, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, path)
 	}
-	for record.safePoint = d.readUint64(); len(d.data) > 0; {
+	record.safePoint = d.readUint64()
+	if record.safePoint == outcomeSafePointTag {
+		record.outcomeSafePoint, record.safePoint = d.readUint64(), d.readUint64()
+	}
+	for len(d.data) > 0 {
 		record.spans = append(record.spans, lostSpan{d.readBytes(), d.readBytes()})
 	}
 	return record, d.getError(path)
@@ -150,11 +162,12 @@ func (c *Config) checkTables() error {
 
 // RepairTables repairs the tables of a closed engine that has failed with cause, an ErrCorrupt. OpenEngine then
 // quarantines the ranges that lost records. safePoint is at least every safe point that the engine has had.
+// outcomeSafePoint is at least every commit timestamp whose outcome it has lost, or 0 if the cluster keeps no outcomes.
 //
 // It returns ErrCorrupt, and changes nothing, if the manifest is damaged or a table is missing: the operator may still
 // have that file. It returns another error if every table is intact, because a record that passes its checksum and
 // cannot be decoded is probably the same on every replica.
-func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
+func RepairTables(config Config, cause error, safePoint, outcomeSafePoint kv.Timestamp) error {
 	config.setDefaults()
 	live, err := engine.ListLiveTables(config.Config)
 	if err != nil {
@@ -178,7 +191,7 @@ func RepairTables(config Config, cause error, safePoint kv.Timestamp) error {
 		salvaged, lostSpans, err := salvager.salvageTable()
 		if err == nil && salvaged != nil {
 			repairedCount++
-			err = config.replaceTable(name, salvaged, salvager.unsalvaged, lossRecord{safePoint, lostSpans})
+			err = config.replaceTable(name, salvaged, salvager.unsalvaged, lossRecord{safePoint, outcomeSafePoint, lostSpans})
 		}
 		if err != nil {
 			return fmt.Errorf("repair table %s in %s: %w", name, config.Directory, err)

@@ -85,7 +85,7 @@ func (r *repairFixture) openAndVerify(image vfs.FS) (rangeIDs []kv.RangeID, err 
 	}
 	defer func() { err = errors.Join(engine.db.GetFailure(), err, engine.Close()) }()
 	for _, columns := range ranges {
-		checksum, err := columns.OpenChecksum(repairSafePoint)(r.t.Context())
+		checksum, err := columns.OpenChecksum(repairSafePoint, 0)(r.t.Context())
 		if err != nil {
 			return nil, err
 		}
@@ -103,7 +103,7 @@ func (r *repairFixture) openAndVerify(image vfs.FS) (rangeIDs []kv.RangeID, err 
 func (r *repairFixture) repairAndVerify(image vfs.FS) []kv.RangeID {
 	rangeIDs, err := r.openAndVerify(image)
 	if errors.Is(err, ErrCorrupt) {
-		requireNoError(r.t, RepairTables(newConfig(image), err, repairSafePoint))
+		requireNoError(r.t, RepairTables(newConfig(image), err, repairSafePoint, 0))
 		rangeIDs, err = r.openAndVerify(image)
 	}
 	requireNoError(r.t, err)
@@ -123,7 +123,7 @@ func TestRangeIsIntactOrQuarantinedAfterDamageToAnyTable(t *testing.T) {
 		r := newRepairFixture(t)
 		for _, table := range r.tables {
 			incomplete := r.copyWithDamage(&table, func([]byte) []byte { return nil })
-			if err := RepairTables(newConfig(incomplete), ErrCorrupt, 0); !errors.Is(err, ErrCorrupt) {
+			if err := RepairTables(newConfig(incomplete), ErrCorrupt, 0, 0); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("repair of a missing table returned %v: expected ErrCorrupt", err)
 			}
 			r.repairAndVerify(r.copyWithDamage(&table, func(content []byte) []byte { return content[:len(content)/2] }))
@@ -197,10 +197,10 @@ func TestUndecodableRecordIsNotRepaired(t *testing.T) {
 	f := newFixture(t)
 	requireNoError(t, f.engine.db.Set(appendRecordKey(nil, columnWrite, []byte("key"), 10), nil, pebble.NoSync))
 	f.flushCheckpoint()
-	_, cause := f.OpenChecksum(0)(t.Context())
+	_, cause := f.OpenChecksum(0, 0)(t.Context())
 	image := f.memory.CrashClone(vfs.CrashCloneCfg{})
 	filesBefore := image.String()
-	err := RepairTables(newConfig(image), cause, 0)
+	err := RepairTables(newConfig(image), cause, 0, 0)
 	if !errors.Is(cause, ErrCorrupt) || err == nil || errors.Is(err, ErrCorrupt) || image.String() != filesBefore {
 		t.Fatalf("cause=%v error=%v files=%s: expected another error than ErrCorrupt, and files=%s", cause, err, image, filesBefore)
 	}

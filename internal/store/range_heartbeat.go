@@ -237,6 +237,7 @@ func (s *store) scanReplicas() (leaderless []*pb.RangeDescriptor) {
 }
 
 func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err error) {
+	s.outcomeSafePoints.applyHeartbeatResponse(response)
 	// Reads must be refused before their versions can be collected.
 	s.readSafePoint.Store(max(s.readSafePoint.Load(), response.ReadSafePoint))
 	s.gcSafePoint.Store(max(s.gcSafePoint.Load(), response.GcSafePoint))

@@ -150,7 +150,7 @@ func (v *rangeView) checkSize() bool {
 // updateDiskSize estimates diskSizeBytes, and reports whether it changed.
 func (v *rangeView) updateDiskSize(uncompressedSize uint64) bool {
 	span := &pb.KeySpan{StartKey: v.descriptor.StartKey, EndKey: v.descriptor.EndKey}
-	size := v.store.engine.EstimateDiskSize(span, uncompressedSize)
+	size := v.store.engine.EstimateDiskSize(span, uncompressedSize) + v.store.engine.EstimateOutcomeDiskSize(span)
 	v.diskSizeTime = time.Now()
 	return v.diskSizeBytes.Swap(size) != size
 }

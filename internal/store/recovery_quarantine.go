@@ -25,13 +25,13 @@ const recoveryInterval = time.Second
 
 // repairEngine precedes startComponents after a run that ended with cause, an mvcc.ErrCorrupt. If the whole engine is
 // unusable, it changes none of its files and returns multiraft.ErrStaleDisk, but only once no range needs this node id.
-func (s *store) repairEngine(ctx context.Context, cause error, safePoint kv.Timestamp) error {
+func (s *store) repairEngine(ctx context.Context, cause error, registration *pb.RegisterStoreResponse) error {
 	config := engine.Config{FS: s.directory.GetFS(), Directory: s.directory.GetNodePath("engine"), Logger: s.logger}
 	config.IsDiskFull = func() bool {
 		_, isFull := s.directory.CheckSpace() // Each repaired table changes the space, and no periodic check runs yet.
 		return isFull
 	}
-	damage := mvcc.RepairTables(mvcc.Config{Config: config}, cause, safePoint)
+	damage := mvcc.RepairTables(mvcc.Config{Config: config}, cause, registration.ReadSafePoint, registration.OutcomeGcSafePoint)
 	if !errors.Is(damage, mvcc.ErrCorrupt) {
 		return damage
 	}

@@ -174,7 +174,7 @@ func (s *Server) runNode(ctx context.Context) error {
 		}
 	}()
 	if s.corruption != nil {
-		err = current.repairEngine(ctx, s.corruption, registration.ReadSafePoint)
+		err = current.repairEngine(ctx, s.corruption, registration)
 	}
 	if err == nil {
 		s.corruption, err = nil, current.startComponents(ctx, registration.RecordedPosition)

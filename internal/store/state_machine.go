@@ -30,7 +30,7 @@ var commandAppliers = map[byte]func(r *replica, payload []byte) error{
 		return nil
 	}),
 	commandSafePoint: newMessageApplier(func(r *replica, command *pb.RaiseSafePointRequest) error {
-		return r.store.engine.RaiseSafePoint(command.SafePoint)
+		return r.store.engine.DiscardHistory(command.SafePoint)
 	}),
 	commandBarrier: func(r *replica, _ []byte) error {
 		r.applyBarrier()

@@ -21,6 +21,7 @@ type storageState struct {
 	engine                     *mvcc.Engine
 	checksums                  checksumTable
 	readSafePoint, gcSafePoint atomic.Uint64
+	outcomeSafePoints          outcomeSafePoints
 	availableBytes             atomic.Uint64
 	budget                     spaceBudget
 	isDiskFull                 atomic.Bool

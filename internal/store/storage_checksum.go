@@ -61,7 +61,8 @@ func (r *replica) startChecksum(command *pb.ChecksumCommand) {
 	if view == nil || view.replica != r || !r.group.HasReplayedLog() {
 		return // The engine may hold the effects of later entries.
 	}
-	computeChecksum, result := r.columns.OpenChecksum(command.SafePoint), r.store.checksums.addResult(command.CheckId)
+	computeChecksum := r.columns.OpenChecksum(command.SafePoint, command.OutcomeSafePoint)
+	result := r.store.checksums.addResult(command.CheckId)
 	r.store.tasks.Go(func() {
 		defer close(result.done)
 		result.checksum, result.err = computeChecksum(r.store.ctx)
@@ -87,7 +88,7 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 		return err
 	}
 	// No replica has collected above the read safe point, unless a whole GC round passes before it applies the command.
-	command := &pb.ChecksumCommand{CheckId: rand.Uint64(), SafePoint: s.getSafePoint()}
+	command := &pb.ChecksumCommand{CheckId: rand.Uint64(), SafePoint: s.getSafePoint(), OutcomeSafePoint: s.getChecksumOutcomeSafePoint()}
 	if err := view.proposeMessage(commandChecksum, command); errors.Is(err, errViewChanged) {
 		return s.newInterruptedError()
 	} else if err != nil {

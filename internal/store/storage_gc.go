@@ -18,6 +18,9 @@ func (s *store) collectGarbage() {
 		s.compactionDone = nil
 	default:
 	}
+	if !s.expireOutcomes() {
+		return
+	}
 	for _, r := range s.replicas.listReplicas() {
 		// A full disk may make a pass or a compaction due that was not due before.
 		if r.collectedSafePoint >= safePoint && !s.isDiskFull.Load() || !r.group.HasReplayedLog() {

@@ -33,7 +33,7 @@ type replacement struct {
 }
 
 // estimateReplacement assumes that the snapshot compresses like the local replica. A quarantined one has no uncompressed
-// size, so it counts as incompressible, and as at least as large as the snapshot.
+// size, so it counts as incompressible, and as at least as large as the snapshot. Both copies are taken to have the same outcomes.
 func (s *store) estimateReplacement(sink *mvcc.SnapshotSink) replacement {
 	descriptor, size := sink.GetState().GetRange(), sink.GetSize()
 	estimateDiskSize := func(descriptor *pb.RangeDescriptor) int64 {
@@ -56,8 +56,10 @@ func (s *store) estimateReplacement(sink *mvcc.SnapshotSink) replacement {
 	default:
 		return replacement{}
 	}
+	outcomeSize := int64(s.engine.EstimateOutcomeDiskSize(&pb.KeySpan{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}))
 	return replacement{
-		hasLocalData: true, freesSpace: localSize > size+size/minShrinkDivisor, diskSize: diskSize, localDiskSize: localDiskSize,
+		hasLocalData: true, freesSpace: localSize > size+size/minShrinkDivisor,
+		diskSize: diskSize + outcomeSize, localDiskSize: localDiskSize + outcomeSize,
 	}
 }
 

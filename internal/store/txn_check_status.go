@@ -37,7 +37,7 @@ func (s *store) serveCheckStatus(ctx context.Context, request *pb.CheckStatusReq
 		return err
 	})
 	response.IsBelowSafePoint = response.State != pb.TransactionState_TRANSACTION_STATE_COMMITTED &&
-		max(request.StartTs, request.CommitFloorTs) < s.getSafePoint()
+		max(request.StartTs, request.CommitFloorTs) < s.getOutcomeSafePoint()
 	return err
 }
 

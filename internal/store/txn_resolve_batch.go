@@ -130,7 +130,16 @@ func (s *store) serveResolveBatch(ctx context.Context, request *pb.ResolveBatchR
 				}
 			}
 		case result.response.CommitTs == 0:
-			return s.checkSafePoint(request.BatchId)
+			// GC may have moved the commit record since the search. The lookup is valid only while the view holds the anchor.
+			outcome, err := round.view.columns.FindOutcome(request.AnchorKey, request.BatchId)
+			if !round.view.isCurrent() {
+				continue
+			}
+			response.CommitTs, response.Sequence = outcome.CommitTS, outcome.Sequence
+			if err != nil || outcome.CommitTS != 0 {
+				return s.checkEngineError(err)
+			}
+			return s.checkOutcomeSafePoint(request.BatchId)
 		default:
 			response.CommitTs, response.Sequence = result.response.CommitTs, result.response.Sequence
 			return nil

@@ -268,7 +268,7 @@ func (s *storeService) checkStatus(
 	}
 	if err == nil && status.IsBelowSafePoint {
 		err = kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
-			"start_ts=%d is below the GC safe point: its commit record may have been collected", request.LockTs)
+			"start_ts=%d is below the outcome safe point: its outcome has expired, so check the rows that it writes", request.LockTs)
 	}
 	switch {
 	case err != nil:

@@ -53,7 +53,7 @@ func (r *runner) resolveUnknownCommit(ctx context.Context, index int) error {
 	unknown := r.unknownCommits[index]
 	return retryBulkStep(ctx, bulkTimeout, func(ctx context.Context) error {
 		_, isCommitted, err := r.database.ResolveCommit(ctx, unknown.err)
-		if errors.Is(err, client.ErrSnapshotTooOld) { // The run outlasted the GC retention.
+		if errors.Is(err, client.ErrSnapshotTooOld) { // The run outlasted the outcome retention.
 			r.history.setFlags(unknown.sequence, flagUnknown)
 			return nil
 		}

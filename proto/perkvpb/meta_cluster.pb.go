@@ -369,15 +369,16 @@ func (x *RegisterStoreRequest) GetVersion() *NodeVersion {
 }
 
 type RegisterStoreResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	NodeId           uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	RecordedPosition *LogPosition           `protobuf:"bytes,2,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"` // The highest position on record for node_id.
-	Settings         *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	WasDrained       bool                   `protobuf:"varint,50,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`            // RemoveNode has removed the store. Nothing was registered, and the store must exit.
-	ReadSafePoint    uint64                 `protobuf:"varint,15,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"` // No store has collected versions above it.
-	ClusterVersion   *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	NodeId             uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RecordedPosition   *LogPosition           `protobuf:"bytes,2,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"` // The highest position on record for node_id.
+	Settings           *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	WasDrained         bool                   `protobuf:"varint,50,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`            // RemoveNode has removed the store. Nothing was registered, and the store must exit.
+	ReadSafePoint      uint64                 `protobuf:"varint,15,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"` // No store has collected versions above it.
+	ClusterVersion     *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	OutcomeGcSafePoint uint64                 `protobuf:"varint,150,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"` // No store has lost an outcome above it. It is 0 until the cluster is finalized.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
@@ -450,6 +451,13 @@ func (x *RegisterStoreResponse) GetClusterVersion() *ClusterVersion {
 		return x.ClusterVersion
 	}
 	return nil
+}
+
+func (x *RegisterStoreResponse) GetOutcomeGcSafePoint() uint64 {
+	if x != nil {
+		return x.OutcomeGcSafePoint
+	}
+	return 0
 }
 
 // RemoveNodeRequest drains and removes a store, or removes a meta member. It returns once the removal is accepted;
@@ -528,7 +536,7 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
 	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xc6\x02\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xfa\x02\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
@@ -536,7 +544,8 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\vwas_drained\x182 \x01(\bR\n" +
 	"wasDrained\x12&\n" +
 	"\x0fread_safe_point\x18\x0f \x01(\x04R\rreadSafePoint\x12F\n" +
-	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\",\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x122\n" +
+	"\x15outcome_gc_safe_point\x18\x96\x01 \x01(\x04R\x12outcomeGcSafePoint\",\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeIdB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 

@@ -158,6 +158,7 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.WasDrained = m.WasDrained
 	r.ReadSafePoint = m.ReadSafePoint
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
+	r.OutcomeGcSafePoint = m.OutcomeGcSafePoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -402,6 +403,9 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 		return false
 	}
 	if !this.ClusterVersion.EqualVT(that.ClusterVersion) {
+		return false
+	}
+	if this.OutcomeGcSafePoint != that.OutcomeGcSafePoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -816,6 +820,13 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomeGcSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeGcSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ClusterVersion != nil {
 		size, err := m.ClusterVersion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1072,6 +1083,9 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutcomeGcSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeGcSafePoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2155,6 +2169,25 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeGcSafePoint", wireType)
+			}
+			m.OutcomeGcSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeGcSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3332,6 +3365,25 @@ func (m *RegisterStoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeGcSafePoint", wireType)
+			}
+			m.OutcomeGcSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeGcSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -259,6 +259,8 @@ func (m *StoreHeartbeatResponse) CloneVT() *StoreHeartbeatResponse {
 	r.DirectoryTerm = m.DirectoryTerm
 	r.ReadSafePoint = m.ReadSafePoint
 	r.GcSafePoint = m.GcSafePoint
+	r.OutcomeSafePoint = m.OutcomeSafePoint
+	r.OutcomeGcSafePoint = m.OutcomeGcSafePoint
 	r.FirstRange = m.FirstRange.CloneVT()
 	r.Cluster = m.Cluster.CloneVT()
 	r.RemovalCheck = m.RemovalCheck.CloneVT()
@@ -886,6 +888,12 @@ func (this *StoreHeartbeatResponse) EqualVT(that *StoreHeartbeatResponse) bool {
 		return false
 	}
 	if this.IsLagging != that.IsLagging {
+		return false
+	}
+	if this.OutcomeSafePoint != that.OutcomeSafePoint {
+		return false
+	}
+	if this.OutcomeGcSafePoint != that.OutcomeGcSafePoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1731,6 +1739,20 @@ func (m *StoreHeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomeGcSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeGcSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.OutcomeSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsLagging {
 		i--
 		if m.IsLagging {
@@ -2445,6 +2467,12 @@ func (m *StoreHeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.IsLagging {
 		n += 3
+	}
+	if m.OutcomeSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeSafePoint))
+	}
+	if m.OutcomeGcSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeGcSafePoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4909,6 +4937,44 @@ func (m *StoreHeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeGcSafePoint", wireType)
+			}
+			m.OutcomeGcSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeGcSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7762,6 +7828,44 @@ func (m *StoreHeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeGcSafePoint", wireType)
+			}
+			m.OutcomeGcSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeGcSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

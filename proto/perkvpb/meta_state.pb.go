@@ -645,9 +645,12 @@ type MetaState struct {
 	FenceRecords                 []*FenceRecord         `protobuf:"bytes,30,rep,name=fence_records,json=fenceRecords,proto3" json:"fence_records,omitempty"`                                                         // Ascending by node_id.
 	LostNodeIds                  []uint32               `protobuf:"varint,31,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`                                                  // Stores for which no restarted store waits.
 	Witnesses                    *WitnessSets           `protobuf:"bytes,34,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	FirstOracleBound             uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"` // It can be 0 in a cluster that was created with data directory format 1.
-	Padding                      []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                              // Only in the state file, where it reserves disk space.
-	ClusterVersion               *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`         // Absent until the first finalization.
+	FirstOracleBound             uint64                 `protobuf:"varint,60,opt,name=first_oracle_bound,json=firstOracleBound,proto3" json:"first_oracle_bound,omitempty"`  // It can be 0 in a cluster that was created with data directory format 1.
+	OutcomeSafePoint             uint64                 `protobuf:"varint,150,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"` // As in StoreHeartbeatResponse, and so is outcome_gc_safe_point.
+	OutcomeGcSafePoint           uint64                 `protobuf:"varint,151,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"`
+	OutcomeSamples               []*TimestampSample     `protobuf:"bytes,152,rep,name=outcome_samples,json=outcomeSamples,proto3" json:"outcome_samples,omitempty"` // Oldest first. They span the outcome retention.
+	Padding                      []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                      // Only in the state file, where it reserves disk space.
+	ClusterVersion               *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent until the first finalization.
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -876,6 +879,27 @@ func (x *MetaState) GetFirstOracleBound() uint64 {
 		return x.FirstOracleBound
 	}
 	return 0
+}
+
+func (x *MetaState) GetOutcomeSafePoint() uint64 {
+	if x != nil {
+		return x.OutcomeSafePoint
+	}
+	return 0
+}
+
+func (x *MetaState) GetOutcomeGcSafePoint() uint64 {
+	if x != nil {
+		return x.OutcomeGcSafePoint
+	}
+	return 0
+}
+
+func (x *MetaState) GetOutcomeSamples() []*TimestampSample {
+	if x != nil {
+		return x.OutcomeSamples
+	}
+	return nil
 }
 
 func (x *MetaState) GetPadding() []byte {
@@ -1133,6 +1157,7 @@ type DiscardedMetaState struct {
 	Holds            []*Hold                `protobuf:"bytes,5,rep,name=holds,proto3" json:"holds,omitempty"` // Those whose last change the snapshot lacked, with their remaining ttl_ms.
 	ClusterVersion   *ClusterVersion        `protobuf:"bytes,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	SettingRequestTs map[string]uint64      `protobuf:"bytes,7,rep,name=setting_request_ts,json=settingRequestTs,proto3" json:"setting_request_ts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // As in Administration. A lost change is reported, but not merged.
+	OutcomeSafePoint uint64                 `protobuf:"varint,150,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1214,6 +1239,13 @@ func (x *DiscardedMetaState) GetSettingRequestTs() map[string]uint64 {
 		return x.SettingRequestTs
 	}
 	return nil
+}
+
+func (x *DiscardedMetaState) GetOutcomeSafePoint() uint64 {
+	if x != nil {
+		return x.OutcomeSafePoint
+	}
+	return 0
 }
 
 // IncidentReport is a node's request to the meta leader, and the command that results from it.
@@ -2159,7 +2191,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xff\v\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xac\r\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -2193,7 +2225,10 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\rfence_records\x18\x1e \x03(\v2\x1a.perkv.cluster.FenceRecordR\ffenceRecords\x12\"\n" +
 	"\rlost_node_ids\x18\x1f \x03(\rR\vlostNodeIds\x128\n" +
 	"\twitnesses\x18\" \x01(\v2\x1a.perkv.cluster.WitnessSetsR\twitnesses\x12,\n" +
-	"\x12first_oracle_bound\x18< \x01(\x04R\x10firstOracleBound\x12\x18\n" +
+	"\x12first_oracle_bound\x18< \x01(\x04R\x10firstOracleBound\x12-\n" +
+	"\x12outcome_safe_point\x18\x96\x01 \x01(\x04R\x10outcomeSafePoint\x122\n" +
+	"\x15outcome_gc_safe_point\x18\x97\x01 \x01(\x04R\x12outcomeGcSafePoint\x12H\n" +
+	"\x0foutcome_samples\x18\x98\x01 \x03(\v2\x1e.perkv.cluster.TimestampSampleR\x0eoutcomeSamples\x12\x18\n" +
 	"\apadding\x18F \x01(\fR\apadding\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersionJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
 	"\vWitnessSets\x12\x19\n" +
@@ -2216,7 +2251,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x10NodeRegistration\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x04node\x12(\n" +
 	"\x10replaced_node_id\x18\x02 \x01(\rR\x0ereplacedNodeId\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xd3\x03\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\x82\x04\n" +
 	"\x12DiscardedMetaState\x12!\n" +
 	"\foracle_bound\x18\x01 \x01(\x04R\voracleBound\x12\"\n" +
 	"\rnext_range_id\x18\x02 \x01(\x04R\vnextRangeId\x12&\n" +
@@ -2224,7 +2259,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.perkv.cluster.NodeRecordR\x05nodes\x12)\n" +
 	"\x05holds\x18\x05 \x03(\v2\x13.perkv.cluster.HoldR\x05holds\x12F\n" +
 	"\x0fcluster_version\x18\x06 \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12e\n" +
-	"\x12setting_request_ts\x18\a \x03(\v27.perkv.cluster.DiscardedMetaState.SettingRequestTsEntryR\x10settingRequestTs\x1aC\n" +
+	"\x12setting_request_ts\x18\a \x03(\v27.perkv.cluster.DiscardedMetaState.SettingRequestTsEntryR\x10settingRequestTs\x12-\n" +
+	"\x12outcome_safe_point\x18\x96\x01 \x01(\x04R\x10outcomeSafePoint\x1aC\n" +
 	"\x15SettingRequestTsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
@@ -2385,48 +2421,49 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	4,  // 17: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
 	28, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
 	11, // 19: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
-	29, // 20: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	5,  // 21: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	25, // 22: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 23: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 24: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	30, // 25: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 26: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	31, // 27: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	29, // 28: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	21, // 29: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	24, // 30: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 31: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 32: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 33: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 34: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 35: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	26, // 36: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 37: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	32, // 38: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 39: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 40: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 41: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	33, // 42: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	34, // 43: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 44: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	29, // 45: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	30, // 46: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 47: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 48: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	35, // 49: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 50: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	25, // 51: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	10, // 52: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	36, // 53: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	36, // 54: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	30, // 55: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 56: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	5,  // 20: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
+	29, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	5,  // 22: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	25, // 23: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 24: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 25: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	30, // 26: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 27: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	31, // 28: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	29, // 29: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	21, // 30: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	24, // 31: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 32: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 33: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 34: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 35: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 36: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	26, // 37: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 38: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	32, // 39: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 40: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 41: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 42: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	33, // 43: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	34, // 44: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 45: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	29, // 46: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	30, // 47: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 48: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 49: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	35, // 50: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 51: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	25, // 52: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	10, // 53: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	36, // 54: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	36, // 55: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	30, // 56: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 57: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }

@@ -237,6 +237,8 @@ func (m *MetaState) CloneVT() *MetaState {
 	r.HoldChangeFloor = m.HoldChangeFloor
 	r.Witnesses = m.Witnesses.CloneVT()
 	r.FirstOracleBound = m.FirstOracleBound
+	r.OutcomeSafePoint = m.OutcomeSafePoint
+	r.OutcomeGcSafePoint = m.OutcomeGcSafePoint
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
@@ -298,6 +300,13 @@ func (m *MetaState) CloneVT() *MetaState {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.LostNodeIds = tmpContainer
+	}
+	if rhs := m.OutcomeSamples; rhs != nil {
+		tmpContainer := make([]*TimestampSample, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OutcomeSamples = tmpContainer
 	}
 	if rhs := m.Padding; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -407,6 +416,7 @@ func (m *DiscardedMetaState) CloneVT() *DiscardedMetaState {
 	r.NextRangeId = m.NextRangeId
 	r.ReadSafePoint = m.ReadSafePoint
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
+	r.OutcomeSafePoint = m.OutcomeSafePoint
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -1300,6 +1310,29 @@ func (this *MetaState) EqualVT(that *MetaState) bool {
 	if this.ReleasedOracleBound != that.ReleasedOracleBound {
 		return false
 	}
+	if this.OutcomeSafePoint != that.OutcomeSafePoint {
+		return false
+	}
+	if this.OutcomeGcSafePoint != that.OutcomeGcSafePoint {
+		return false
+	}
+	if len(this.OutcomeSamples) != len(that.OutcomeSamples) {
+		return false
+	}
+	for i, vx := range this.OutcomeSamples {
+		vy := that.OutcomeSamples[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimestampSample{}
+			}
+			if q == nil {
+				q = &TimestampSample{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1506,6 +1539,9 @@ func (this *DiscardedMetaState) EqualVT(that *DiscardedMetaState) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.OutcomeSafePoint != that.OutcomeSafePoint {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2825,6 +2861,34 @@ func (m *MetaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OutcomeSamples) > 0 {
+		for iNdEx := len(m.OutcomeSamples) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutcomeSamples[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
+	if m.OutcomeGcSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeGcSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.OutcomeSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ReleasedOracleBound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedOracleBound))
 		i--
@@ -3410,6 +3474,13 @@ func (m *DiscardedMetaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutcomeSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.SettingRequestTs) > 0 {
 		for k := range m.SettingRequestTs {
@@ -4783,6 +4854,18 @@ func (m *MetaState) SizeVT() (n int) {
 	if m.ReleasedOracleBound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedOracleBound))
 	}
+	if m.OutcomeSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeSafePoint))
+	}
+	if m.OutcomeGcSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeGcSafePoint))
+	}
+	if len(m.OutcomeSamples) > 0 {
+		for _, e := range m.OutcomeSamples {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4917,6 +5000,9 @@ func (m *DiscardedMetaState) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.OutcomeSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeSafePoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7427,6 +7513,78 @@ func (m *MetaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeGcSafePoint", wireType)
+			}
+			m.OutcomeGcSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeGcSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSamples", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeSamples = append(m.OutcomeSamples, &TimestampSample{})
+			if err := m.OutcomeSamples[len(m.OutcomeSamples)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8388,6 +8546,25 @@ func (m *DiscardedMetaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SettingRequestTs[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12571,6 +12748,78 @@ func (m *MetaState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeGcSafePoint", wireType)
+			}
+			m.OutcomeGcSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeGcSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSamples", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeSamples = append(m.OutcomeSamples, &TimestampSample{})
+			if err := m.OutcomeSamples[len(m.OutcomeSamples)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13536,6 +13785,25 @@ func (m *DiscardedMetaState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SettingRequestTs[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

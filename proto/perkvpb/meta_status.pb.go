@@ -223,6 +223,7 @@ type GetStatusResponse struct {
 	LockCount                 uint64                 `protobuf:"varint,9,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	ReadSafePoint             uint64                 `protobuf:"varint,10,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"`
 	GcSafePoint               uint64                 `protobuf:"varint,11,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
+	OutcomeSafePoint          uint64                 `protobuf:"varint,150,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"` // An older commit token may not resolve.
 	Holds                     []*Hold                `protobuf:"bytes,12,rep,name=holds,proto3" json:"holds,omitempty"`
 	Incidents                 []*Incident            `protobuf:"bytes,140,rep,name=incidents,proto3" json:"incidents,omitempty"` // Each one that is not acknowledged is also in problems.
 	HottestRanges             []*RangeStatus         `protobuf:"bytes,13,rep,name=hottest_ranges,json=hottestRanges,proto3" json:"hottest_ranges,omitempty"`
@@ -359,6 +360,13 @@ func (x *GetStatusResponse) GetReadSafePoint() uint64 {
 func (x *GetStatusResponse) GetGcSafePoint() uint64 {
 	if x != nil {
 		return x.GcSafePoint
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetOutcomeSafePoint() uint64 {
+	if x != nil {
+		return x.OutcomeSafePoint
 	}
 	return 0
 }
@@ -539,7 +547,7 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xd0\b\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xff\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -558,7 +566,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"lock_count\x18\t \x01(\x04R\tlockCount\x12&\n" +
 	"\x0fread_safe_point\x18\n" +
 	" \x01(\x04R\rreadSafePoint\x12\"\n" +
-	"\rgc_safe_point\x18\v \x01(\x04R\vgcSafePoint\x12)\n" +
+	"\rgc_safe_point\x18\v \x01(\x04R\vgcSafePoint\x12-\n" +
+	"\x12outcome_safe_point\x18\x96\x01 \x01(\x04R\x10outcomeSafePoint\x12)\n" +
 	"\x05holds\x18\f \x03(\v2\x13.perkv.cluster.HoldR\x05holds\x126\n" +
 	"\tincidents\x18\x8c\x01 \x03(\v2\x17.perkv.cluster.IncidentR\tincidents\x12A\n" +
 	"\x0ehottest_ranges\x18\r \x03(\v2\x1a.perkv.cluster.RangeStatusR\rhottestRanges\x128\n" +

@@ -85,6 +85,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.LockCount = m.LockCount
 	r.ReadSafePoint = m.ReadSafePoint
 	r.GcSafePoint = m.GcSafePoint
+	r.OutcomeSafePoint = m.OutcomeSafePoint
 	r.Settings = m.Settings.CloneVT()
 	r.CreationTs = m.CreationTs
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
@@ -427,6 +428,9 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 			}
 		}
 	}
+	if this.OutcomeSafePoint != that.OutcomeSafePoint {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -699,6 +703,13 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutcomeSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Incidents) > 0 {
 		for iNdEx := len(m.Incidents) - 1; iNdEx >= 0; iNdEx-- {
@@ -1145,6 +1156,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OutcomeSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeSafePoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2237,6 +2251,25 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3526,6 +3559,25 @@ func (m *GetStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -139,11 +139,12 @@ func (x *SplitCommand) GetRangeIds() []uint64 {
 
 // ChecksumCommand makes every replica hash the data that is visible at and above safe_point.
 type ChecksumCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CheckId       uint64                 `protobuf:"varint,1,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
-	SafePoint     uint64                 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CheckId          uint64                 `protobuf:"varint,1,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
+	SafePoint        uint64                 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	OutcomeSafePoint uint64                 `protobuf:"varint,150,opt,name=outcome_safe_point,json=outcomeSafePoint,proto3" json:"outcome_safe_point,omitempty"` // If not 0, the outcomes above it are hashed too.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChecksumCommand) Reset() {
@@ -190,6 +191,13 @@ func (x *ChecksumCommand) GetSafePoint() uint64 {
 	return 0
 }
 
+func (x *ChecksumCommand) GetOutcomeSafePoint() uint64 {
+	if x != nil {
+		return x.OutcomeSafePoint
+	}
+	return 0
+}
+
 var File_perkvpb_storage_proto protoreflect.FileDescriptor
 
 const file_perkvpb_storage_proto_rawDesc = "" +
@@ -202,11 +210,12 @@ const file_perkvpb_storage_proto_rawDesc = "" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\"?\n" +
 	"\fSplitCommand\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1b\n" +
-	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\"K\n" +
+	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\"z\n" +
 	"\x0fChecksumCommand\x12\x19\n" +
 	"\bcheck_id\x18\x01 \x01(\x04R\acheckId\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x02 \x01(\x04R\tsafePointB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"safe_point\x18\x02 \x01(\x04R\tsafePoint\x12-\n" +
+	"\x12outcome_safe_point\x18\x96\x01 \x01(\x04R\x10outcomeSafePointB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_storage_proto_rawDescOnce sync.Once

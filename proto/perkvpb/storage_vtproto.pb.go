@@ -75,6 +75,7 @@ func (m *ChecksumCommand) CloneVT() *ChecksumCommand {
 	r := new(ChecksumCommand)
 	r.CheckId = m.CheckId
 	r.SafePoint = m.SafePoint
+	r.OutcomeSafePoint = m.OutcomeSafePoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +156,9 @@ func (this *ChecksumCommand) EqualVT(that *ChecksumCommand) bool {
 		return false
 	}
 	if this.SafePoint != that.SafePoint {
+		return false
+	}
+	if this.OutcomeSafePoint != that.OutcomeSafePoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -312,6 +316,13 @@ func (m *ChecksumCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutcomeSafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeSafePoint))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SafePoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafePoint))
 		i--
@@ -379,6 +390,9 @@ func (m *ChecksumCommand) SizeVT() (n int) {
 	}
 	if m.SafePoint != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
+	}
+	if m.OutcomeSafePoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeSafePoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -731,6 +745,25 @@ func (m *ChecksumCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1103,6 +1136,25 @@ func (m *ChecksumCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSafePoint", wireType)
+			}
+			m.OutcomeSafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutcomeSafePoint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

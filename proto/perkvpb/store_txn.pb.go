@@ -1195,7 +1195,7 @@ type CheckStatusResponse struct {
 	CommitTs       uint64                 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	MinCommitTs    uint64                 `protobuf:"varint,3,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`          // If LOCKED or ABSENT.
 	RemainingTtlMs uint32                 `protobuf:"varint,4,opt,name=remaining_ttl_ms,json=remainingTtlMs,proto3" json:"remaining_ttl_ms,omitempty"` // If LOCKED.
-	// With ROLLED_BACK: start_ts and commit_floor_ts are below the safe point, so a commit record may have been collected.
+	// With ROLLED_BACK: start_ts and commit_floor_ts are below the outcome safe point, so a commit may have been forgotten.
 	// Remaining locks may be rolled back, but the outcome must not be reported to a user.
 	IsBelowSafePoint bool              `protobuf:"varint,5,opt,name=is_below_safe_point,json=isBelowSafePoint,proto3" json:"is_below_safe_point,omitempty"`
 	ReplacedState    *TransactionState `protobuf:"varint,6,opt,name=replaced_state,json=replacedState,proto3,enum=perkv.cluster.TransactionState,oneof" json:"replaced_state,omitempty"` // ABSENT or LOCKED, if this request has rolled the transaction back.

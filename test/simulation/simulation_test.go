@@ -180,6 +180,7 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		BatchRate:        drawElement(random, 0, 0.3, 0.7),
 		LoadRate:         drawElement(s.newRandom(streamLoads), 0, 0.02, 0.1),
 	}
+	config.LateResolutionDelay, config.KeepsOutcomes = s.getLateResolutionDelay(), s.isFinalized
 	// A dense workload finds races between requests, and a long one finds sequences of faults, at the same cost.
 	density := drawElement[time.Duration](random, 1, 1, 3)
 	config.MeanThinkTime = time.Duration(config.WorkerCount) * 12 * time.Millisecond / density
@@ -297,6 +298,7 @@ func (s *simulation) checkRecoveredCluster() (rangeCount uint32) {
 	s.runCheck("read the final state after a power loss", s.drivers[1].ReadFinalState)
 	s.runCheck("compare the replicas after a power loss", s.cluster.CheckAllRanges)
 	s.runCheck("compare the settings", s.checkSettings)
+	s.checkLateResolutions()
 	s.runCheck("compare the node ids", s.checkNodeIDs)
 	s.runCheck("check the incidents", s.checkIncidents)
 	s.recorder.Append(restart)

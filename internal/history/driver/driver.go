@@ -36,6 +36,12 @@ type Config struct {
 	BatchRate         float64       // Writes that use ExecuteBatch instead of an interactive transaction.
 	LoadRate          float64       // Calls of LoadRows.
 	MaxResolutionWait time.Duration // Limit on the random sleep before ResolveCommit. Default 1 s.
+	// LateResolutionDelay, if positive, is the time after which each resolved token is resolved again. It should exceed the GC
+	// retention.
+	LateResolutionDelay time.Duration
+	// KeepsOutcomes, if not nil, reports whether the token of a write that starts now lasts until the end of the run. Its expiry
+	// is then a violation.
+	KeepsOutcomes func() bool
 }
 
 // Driver is one client's workload.
@@ -47,13 +53,17 @@ type Driver struct {
 	mutex      sync.Mutex
 	runCount   uint64
 	unresolved []unknownOutcome
+
+	lateResolutions lateResolutionQueue
 }
 
 // unknownOutcome is a write on which ResolveCommit is due.
 type unknownOutcome struct {
-	id      string
-	token   client.CommitToken
-	dueTime time.Time
+	id         string
+	token      client.CommitToken
+	dueTime    time.Time
+	isLate     bool // The token has resolved before.
+	isRetained bool // See Config.KeepsOutcomes.
 }
 
 // NewDriver returns a Driver that records on recorder.
@@ -141,6 +151,7 @@ func (d *Driver) takeUnknownOutcome(mustBeDue bool) (unknown unknownOutcome, isF
 // resolveOutcome records one call of ResolveCommit, and queues unknown again if another call may succeed.
 func (d *Driver) resolveOutcome(ctx context.Context, unknown unknownOutcome) error {
 	record := history.Record{Kind: history.KindOutcome, ID: unknown.id, InvokeTime: d.recorder.GetTime()}
+	record.IsRetained = unknown.isRetained
 	commitTS, isCommitted, err := d.client.ResolveCommit(ctx, unknown.token)
 	switch {
 	case err != nil:
@@ -152,10 +163,16 @@ func (d *Driver) resolveOutcome(ctx context.Context, unknown unknownOutcome) err
 		record.Status = history.StatusAborted
 	}
 	d.recorder.Append(record)
-	if err == nil || record.IsFinal {
+	switch {
+	case record.IsFinal:
 		return nil
+	case err == nil && d.config.LateResolutionDelay > 0 && !unknown.isLate:
+		d.lateResolutions.addToken(unknown, d.config.LateResolutionDelay)
+	case err != nil && unknown.isLate:
+		d.lateResolutions.addToken(unknown, d.config.LateResolutionDelay)
+	case err != nil:
+		d.addUnknownOutcome(unknown)
 	}
-	d.addUnknownOutcome(unknown)
 	return err
 }
 

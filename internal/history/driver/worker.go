@@ -20,6 +20,7 @@ type worker struct {
 	id           uint64
 	random       *rand.Rand
 	valueCount   int
+	isRetained   bool // The result of KeepsOutcomes at the start of the current operation.
 	lastCommitTS client.Timestamp
 	lastValues   map[history.Key][]byte // From this worker's batches, so that some comparisons succeed.
 }
@@ -27,7 +28,11 @@ type worker struct {
 func (w *worker) runOperations(ctx context.Context) error {
 	for ctx.Err() == nil {
 		var err error
+		w.isRetained = w.config.KeepsOutcomes != nil && w.config.KeepsOutcomes()
 		unknown, isDue := w.takeUnknownOutcome(true)
+		if !isDue {
+			unknown, isDue = w.lateResolutions.takeToken(true)
+		}
 		switch choice := w.random.IntN(100); {
 		case isDue:
 			_ = w.callWithTimeout(func(ctx context.Context) error { return w.resolveOutcome(ctx, unknown) })
@@ -188,5 +193,6 @@ func (w *worker) recordOutcome(outcome history.Record, commitTS client.Timestamp
 
 // queueResolution delays ResolveCommit, so that readers, writers and the sweep meet the orphaned locks first.
 func (w *worker) queueResolution(id string, token client.CommitToken) {
-	w.addUnknownOutcome(unknownOutcome{id, token, time.Now().Add(w.drawDuration(w.config.MaxResolutionWait))})
+	dueTime := time.Now().Add(w.drawDuration(w.config.MaxResolutionWait))
+	w.addUnknownOutcome(unknownOutcome{id: id, token: token, dueTime: dueTime, isRetained: w.isRetained})
 }

@@ -21,6 +21,7 @@ func (s State) ExtractDiscardedState(successor State) *pb.DiscardedMetaState {
 	discarded := &pb.DiscardedMetaState{
 		OracleBound: s.OracleBound, NextRangeId: s.NextRangeId, ReadSafePoint: s.ReadSafePoint, Nodes: s.Nodes,
 		ClusterVersion: s.ClusterVersion, SettingRequestTs: s.GetAdministration().GetSettingRequestTs(),
+		OutcomeSafePoint: s.OutcomeSafePoint,
 	}
 	for _, hold := range s.Holds {
 		if requestTS := s.getHoldRequestTS(hold.Name); requestTS > max(s.HoldChangeFloor, successor.getHoldRequestTS(hold.Name)) {
@@ -113,6 +114,7 @@ func (d Draft) mergeDiscardedState(discarded *pb.DiscardedMetaState) {
 		safePoint = min(safePoint, hold.Timestamp)
 	}
 	d.raiseReadSafePoint(safePoint)
+	d.discardOutcomes(cmp.Or(discarded.OutcomeSafePoint, discarded.ReadSafePoint)) // Stores may have lost the outcomes up to it.
 }
 
 // restoreNode appends node as a replaced one if it is a meta member, which the membership lacks, or if another id has its directory

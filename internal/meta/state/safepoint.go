@@ -25,10 +25,25 @@ func (s State) IsGCRoundStalled() bool {
 
 // pauseRetention excludes durationMs of uptime from the age of every timestamp sample.
 func (d Draft) pauseRetention(durationMs uint64) {
-	d.Samples = slices.Clone(d.Samples)
-	for index, sample := range d.Samples {
-		d.Samples[index] = &pb.TimestampSample{Timestamp: sample.Timestamp, UptimeMs: sample.UptimeMs + durationMs}
+	d.Samples, d.OutcomeSamples = delaySamples(d.Samples, durationMs), delaySamples(d.OutcomeSamples, durationMs)
+}
+
+func delaySamples(samples []*pb.TimestampSample, durationMs uint64) (delayed []*pb.TimestampSample) {
+	for _, sample := range samples {
+		delayed = append(delayed, &pb.TimestampSample{Timestamp: sample.Timestamp, UptimeMs: sample.UptimeMs + durationMs})
 	}
+	return delayed
+}
+
+// addSample returns samples with sample, if one is due, and with at most one sample that is retentionMs old.
+func (s State) addSample(samples []*pb.TimestampSample, sample *pb.TimestampSample, retentionMs uint64) []*pb.TimestampSample {
+	if len(samples) == 0 || s.UptimeMs-samples[len(samples)-1].UptimeMs >= retentionMs/samplesPerRetention {
+		samples = append(slices.Clip(samples), sample)
+	}
+	for len(samples) > 1 && s.UptimeMs-samples[1].UptimeMs >= retentionMs {
+		samples = samples[1:]
+	}
+	return samples
 }
 
 // pauseHolds delays the expiry of every hold by durationMs of uptime.
@@ -48,14 +63,10 @@ func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
 		d.Holds = slices.DeleteFunc(slices.Clone(d.Holds), isExpired)
 	}
 	retentionMs := d.GetEffectiveRetentionMs()
-	if len(d.Samples) == 0 || d.UptimeMs-d.Samples[len(d.Samples)-1].UptimeMs >= retentionMs/samplesPerRetention {
-		d.Samples = append(slices.Clip(d.Samples), tick.Sample)
-	}
-	for len(d.Samples) > 1 && d.UptimeMs-d.Samples[1].UptimeMs >= retentionMs {
-		d.Samples = d.Samples[1:]
-	}
+	d.Samples = d.addSample(d.Samples, tick.Sample, retentionMs)
+	d.recordOutcomeSample(tick.Sample)
 	if tick.SettledTs == d.ReadSafePoint {
-		d.GcSafePoint = d.ReadSafePoint
+		d.GcSafePoint, d.OutcomeGcSafePoint = d.ReadSafePoint, d.OutcomeSafePoint
 	}
 
 	isDue := d.UptimeMs-d.GcRoundUptimeMs >= max(retentionMs/roundsPerRetention, minRoundIntervalMs)
@@ -68,6 +79,7 @@ func (d Draft) advanceSafePoints(tick *pb.MetaTick) {
 	}
 	if candidate > d.ReadSafePoint {
 		d.ReadSafePoint, d.GcRoundUptimeMs = candidate, d.UptimeMs
+		d.advanceOutcomeSafePoint()
 	}
 }
 

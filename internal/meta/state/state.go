@@ -2,7 +2,7 @@
 // clock. A State is immutable, so readers need no lock and cannot delay the Raft event loop.
 //
 // Invariants:
-//  1. NextRangeId, UptimeMs, both safe points and each node's position never decrease. OracleBound is never below an
+//  1. NextRangeId, UptimeMs, all safe points and each node's position never decrease. OracleBound is never below an
 //     issued timestamp.
 //  2. GcSafePoint <= ReadSafePoint <= the timestamp of every hold.
 //  3. A node id is never reused, and only a replaced node returns to an earlier phase.
@@ -59,6 +59,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		DownStores: s.DownStores, ReadSafePoint: s.ReadSafePoint, GcSafePoint: s.GcSafePoint,
 		GcRoundUptimeMs: s.GcRoundUptimeMs, Samples: s.Samples, Holds: s.Holds, FirstRange: s.FirstRange,
 		Incidents: s.Incidents, ReleasedOracleBound: s.ReleasedOracleBound,
+		OutcomeSafePoint: s.OutcomeSafePoint, OutcomeGcSafePoint: s.OutcomeGcSafePoint, OutcomeSamples: s.OutcomeSamples,
 		HoldChanges: s.HoldChanges, HoldChangeFloor: s.HoldChangeFloor,
 		Administration: s.Administration, RetentionFloorExpiryUptimeMs: s.RetentionFloorExpiryUptimeMs,
 		IsFirstRangeReported: s.IsFirstRangeReported, Layout: s.Layout,
@@ -111,6 +112,7 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		d.deleteHold(command.DeleteHold)
 	case *pb.MetaCommand_RaiseReadSafePoint:
 		d.raiseReadSafePoint(command.RaiseReadSafePoint)
+		d.discardOutcomes(command.RaiseReadSafePoint) // A restore loads no outcomes.
 	case *pb.MetaCommand_SetFirstRange:
 		d.FirstRange = cmp.Or(d.FirstRange, command.SetFirstRange)
 	case *pb.MetaCommand_UpdateFences:

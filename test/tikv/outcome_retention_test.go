@@ -1,0 +1,36 @@
+package tikv
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+func TestStatusCheckResolvesBelowTheGCSafePoint(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	f := newFixture(t, testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 1000}})
+	committed, abortedTS := f.beginTransaction("1", "a"), f.getTimestamp()
+	f.requireSuccess(errors.Join(committed.Commit(f.ctx), f.beginTransaction("2", "a").Commit(f.ctx)))
+	for range 2 { // The passes of the first GC round run during the second.
+		ts := f.getTimestamp()
+		f.requireSuccess(retry.WaitUntil(f.ctx, func() error {
+			status, err := f.cluster.GetStatus(f.ctx)
+			if err == nil && status.GcSafePoint <= ts {
+				err = fmt.Errorf("gc_safe_point=%d: expected more than %d", status.GcSafePoint, ts)
+			}
+			return err
+		}))
+	}
+	for startTS, expectedTS := range map[uint64]uint64{committed.StartTS(): getCommitTS(committed), abortedTS: 0} {
+		status, err := f.tikv.GetLockResolver().GetTxnStatus(startTS, 0, []byte("a"))
+		if err != nil || status.TTL() != 0 || status.CommitTS() != expectedTS {
+			t.Errorf("start_ts=%d has status=%v error=%v: expected commit_ts=%d", startTS, status, err, expectedTS)
+		}
+	}
+}

@@ -12,6 +12,19 @@ const skippedTermCount = 1 << 20
 // voted in no later term before the restart. Any goroutine may call it, after isSuspended has returned false.
 func (g *Group) getForgottenTerm() uint64 { return g.host.peerCheck.state.Load().reportedTerms[g.id] }
 
+// listUnadoptedTerms returns those of terms, whose keys are group ids, that exceed the term of the local replica.
+func (h *Host) listUnadoptedTerms(terms map[uint64]uint64) map[uint64]uint64 {
+	h.groupMutex.RLock()
+	defer h.groupMutex.RUnlock()
+	unadopted := map[uint64]uint64{}
+	for groupID, term := range terms {
+		if g := h.groups[groupID]; g != nil && term > max(g.recovered.term, g.GetTerm()) {
+			unadopted[groupID] = term
+		}
+	}
+	return unadopted
+}
+
 // skipForgottenTerms adopts the highest reported term. It also skips terms, once, if the replica continues without the answer of a voter. That voter may still be
 // collecting votes in a term that no other has seen. With Config.DiscardsConflicts it may also have led, because the evidence
 // that replaces its answer covers acknowledged entries, but not votes.
@@ -19,6 +32,7 @@ func (g *Group) skipForgottenTerms() {
 	state := g.host.peerCheck.state.Load()
 	if term := state.reportedTerms[g.id]; term > g.term {
 		g.adoptTerm(term)
+		g.waitForSync() // The fence record that ends the peer's pending state has a position that covers the term.
 	}
 	if (state.hasUnansweredPeer || g.host.config.DiscardsConflicts) && g.skippedTerm.Load() == 0 && !g.lacksAnswers(state, g.voters) {
 		g.skipUnansweredTerms()

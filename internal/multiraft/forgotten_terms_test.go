@@ -88,6 +88,10 @@ func (c *testCluster) restartFiveVoters() {
 	}
 	c.filterMessages(func(*message) simnet.Action { return simnet.Action{Drop: true} })
 	c.startNodes(c.listNodeIDs()...)
+	c.waitUntil(5*time.Second, "the end of the comparisons", func() bool {
+		return !slices.ContainsFunc(c.listNodeIDs(), func(nodeID kv.NodeID) bool { return len(c.getProcess(nodeID).host.ListPendingPeers()) > 0 })
+	})
+	time.Sleep(maxPositionQueryInterval) // The last queries end.
 }
 
 // forgetPendingVote lets candidateID collect the vote of node 2 and no other. It then isolates the candidate, and restarts node 2

@@ -48,8 +48,10 @@ type peer struct {
 	positionMutex sync.Mutex
 	position      wal.Position // The highest that the peer has sent.
 
-	confirmQueue    confirmQueue // Guarded by confirmer.mutex.
+	confirmQueue confirmQueue // Guarded by confirmer.mutex.
+
 	promiseRequests promiseRequests
+	queryWakeup     chan struct{} // Makes compareLogs query the peer again.
 
 	// The values about which the monitor last notified the loops. Only the monitor uses them.
 	notifiedStatus      peerStatus
@@ -71,7 +73,7 @@ func (h *Host) getPeer(nodeID kv.NodeID) *peer {
 	h.peerMutex.Lock()
 	defer h.peerMutex.Unlock()
 	if h.peers[nodeID] == nil {
-		h.peers[nodeID] = &peer{host: h, nodeID: nodeID, promiseRequests: promiseRequests{wakeup: make(chan struct{}, 1)}}
+		h.peers[nodeID] = &peer{host: h, nodeID: nodeID, queryWakeup: make(chan struct{}, 1)}
 	}
 	return h.peers[nodeID]
 }

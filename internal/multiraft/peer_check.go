@@ -40,8 +40,10 @@ type checkState struct {
 	startupGroups     map[uint64]startupGroup
 	reportedTerms     map[uint64]uint64    // The highest term of each group that a peer has reported with a new floor.
 	reportedVoters    map[uint64]*voterSet // The newest that the answers have named for each group.
-	hasUnansweredPeer bool                 // A required peer has not answered, or awaits a voter.
-	pendingNodeIDs    []kv.NodeID          // Required peers that have not answered, and peers with binding floors. Ascending.
+	round             uint64               // See startRound.
+	groupRounds       map[uint64]uint64    // The round in which the answers for each group were last outdated.
+	hasUnansweredPeer bool                 // A required peer has not answered, awaits a voter, or has an outdated answer.
+	pendingNodeIDs    []kv.NodeID          // Those peers, and the ones with binding floors or unadopted terms. Ascending.
 }
 
 // startupGroup describes the last committed membership of a group at the start.
@@ -61,9 +63,15 @@ type peerResult struct {
 
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
+	unadoptedTerms  map[uint64]uint64         // The terms that a required peer has reported, and the local replicas have not reached.
+	round           uint64                    // The value of checkState.round before the last answered query.
 }
 
 func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
+
+func (s *checkState) isUnanswered(result peerResult) bool {
+	return result.isAwaited() || result.isRequired && (result.awaitsVoter() || s.hasOutdatedEnd(result))
+}
 
 // selectVoters returns the mask of the queried voters whose result satisfies isSelected. A peer that was not queried is newer
 // than the restart, or is lost.
@@ -96,11 +104,12 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	next := &checkState{
 		peers: map[kv.NodeID]peerResult{}, startupGroups: previous.startupGroups,
 		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
+		round: previous.round, groupRounds: previous.groupRounds,
 	}
 	maps.Copy(next.peers, previous.peers)
 	modify(next)
 	for nodeID, result := range next.peers {
-		if isUnanswered := result.isAwaited() || result.awaitsVoter(); isUnanswered || result.hasBindingFloors() {
+		if isUnanswered := next.isUnanswered(result); isUnanswered || result.hasBindingFloors() || len(result.unadoptedTerms) > 0 {
 			next.hasUnansweredPeer = next.hasUnansweredPeer || isUnanswered
 			next.pendingNodeIDs = append(next.pendingNodeIDs, nodeID)
 		}
@@ -123,7 +132,9 @@ func (h *Host) startPeerCheck(
 	}
 	deadline := time.Now().Add(absentPeerTimeout)
 	err := h.pollUntil(ctx, time.Millisecond, func() (bool, error) {
-		return !h.peerCheck.state.Load().hasUnansweredPeer || !time.Now().Before(deadline), nil
+		state := h.peerCheck.state.Load()
+		isAwaited := func(nodeID kv.NodeID) bool { return state.peers[nodeID].isAwaited() }
+		return !slices.ContainsFunc(state.pendingNodeIDs, isAwaited) || !time.Now().Before(deadline), nil
 	})
 	if failure := h.peerCheck.failure.Load(); failure != nil {
 		return *failure
@@ -140,7 +151,8 @@ func (p *peer) compareLogs() {
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
 	for result.isRequired || result.hasFencedEnds || check.state.Load().hasUnansweredPeer {
 		var reportedTerms map[uint64]uint64
-		promisedTerms := p.collectPromises()
+		wasAwaited, promisedTerms := result.isAwaited(), p.collectPromises()
+		stateAtQuery := check.state.Load()
 		// A node that cannot finish its recovery still answers, and may be declared lost.
 		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
@@ -148,36 +160,55 @@ func (p *peer) compareLogs() {
 				h.stopWithError(err)
 				return
 			}
-			check.state.Load().markRecoveringEnds(response)
-			reportedTerms = result.applyAnswer(response, promisedTerms)
+			stateAtQuery.markRecoveringEnds(response)
+			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms)
 		} else if h.isPeerLost(p.nodeID) && p.recordSkippedLog(result) == nil {
 			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
-			result.isRequired, result.isSkipped, result.floors, result.provisionalEnds = false, true, nil, nil
+			result.isRequired, result.isSkipped = false, true
+			result.floors, result.provisionalEnds, result.unadoptedTerms = nil, nil, nil
 			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
 			return
 		}
 		result.floors = h.listUnreachedEnds(result.floors)
-		voters := h.listReportedVoters(result.ends)
+		result.isRequired = result.isRequired || result.ends != nil && stateAtQuery.hasLargeGroupFloor(result)
+		if result.isRequired {
+			result.unadoptedTerms = h.listUnadoptedTerms(mergeMaxima(result.unadoptedTerms, reportedTerms))
+		}
+		voters, startsRound := h.listReportedVoters(result.ends), wasAwaited && len(result.provisionalEnds) > 0
 		check.updateState(func(state *checkState) {
 			state.peers[p.nodeID] = result
 			state.mergeReportedVoters(voters)
-			state.reportedTerms = mergeTerms(state.reportedTerms, reportedTerms)
+			state.reportedTerms = mergeMaxima(state.reportedTerms, reportedTerms)
+			if startsRound {
+				state.startRound(result.provisionalEnds)
+			}
 		})
-		var retryTimer <-chan time.Time
-		hasUnansweredPeer := check.state.Load().hasUnansweredPeer
-		isAnswered := result.ends != nil && len(result.provisionalEnds) == 0 || !hasUnansweredPeer
-		if !isAnswered || len(result.floors) > 0 || h.needsNewerAnswers() {
-			retryTimer = time.After(backoff.DrawDelay())
-		} else if !hasUnansweredPeer {
-			return
+		if startsRound {
+			h.repeatOutdatedQueries()
 		}
-		select {
-		case <-retryTimer:
-		case <-p.promiseRequests.wakeup:
-		case <-h.ctx.Done():
+		if !p.waitForNextQuery(result, &backoff) {
 			return
 		}
 	}
+}
+
+// waitForNextQuery returns false if the comparison with the peer, whose result is given, has ended.
+func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool {
+	state := p.host.peerCheck.state.Load()
+	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || len(result.provisionalEnds) > 0 || state.hasOutdatedEnd(result))
+	var retryTimer <-chan time.Time
+	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
+		retryTimer = time.After(backoff.DrawDelay())
+	} else if !state.hasUnansweredPeer {
+		return false
+	}
+	select {
+	case <-retryTimer:
+	case <-p.queryWakeup:
+	case <-p.host.ctx.Done():
+		return false
+	}
+	return true
 }
 
 // queryPosition asks the peer for its record of this node and its log ends. It returns nil if the call fails.
@@ -218,17 +249,20 @@ func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPosi
 	return target.callPosition(request, reply)
 }
 
-// applyAnswer sets the floors from the first answer, from one that follows a provisional end, and from one that follows
+// applyAnswer sets the floors from the first answer, and from one that follows a provisional end, an outdated end or
 // promisedTerms. It returns the terms that came with those floors. It raises no other floor: later entries were not acknowledged
 // before the restart. It lowers one if a leader has replaced the peer's entries, and drops one whose holder cannot be elected.
-func (r *peerResult) applyAnswer(response *pb.RaftPositionResponse, promisedTerms map[uint64]uint64) (terms map[uint64]uint64) {
+func (r *peerResult) applyAnswer(
+	stateAtQuery *checkState, response *pb.RaftPositionResponse, promisedTerms map[uint64]uint64,
+) (terms map[uint64]uint64) {
 	previous := *r
-	r.position, r.ends = response.ReceiverPosition, indexLogEnds(response.LogEnds)
+	r.position, r.ends, r.round = response.ReceiverPosition, indexLogEnds(response.LogEnds), stateAtQuery.round
 	r.floors, r.provisionalEnds, terms = map[uint64]*pb.RaftLogEnd{}, map[uint64]*pb.RaftLogEnd{}, map[uint64]uint64{}
-	r.promisedTerms = mergeTerms(previous.promisedTerms, promisedTerms)
+	r.promisedTerms = mergeMaxima(previous.promisedTerms, promisedTerms)
 	for groupID, end := range r.ends {
 		switch floor := previous.floors[groupID]; {
-		case previous.ends == nil || previous.provisionalEnds[groupID] != nil || promisedTerms[groupID] != 0:
+		case previous.ends == nil || previous.provisionalEnds[groupID] != nil || stateAtQuery.isEndOutdated(previous, groupID) ||
+			promisedTerms[groupID] != 0:
 			r.floors[groupID], terms[groupID] = end, end.CurrentTerm
 			if end.IsSuspended {
 				r.provisionalEnds[groupID] = end
@@ -243,14 +277,14 @@ func (r *peerResult) applyAnswer(response *pb.RaftPositionResponse, promisedTerm
 	return terms
 }
 
-// mergeTerms returns the higher term of each group in two maps. It modifies neither.
-func mergeTerms(terms, newTerms map[uint64]uint64) map[uint64]uint64 {
-	if len(newTerms) == 0 {
-		return terms
+// mergeMaxima returns the higher value for each key of two maps. It modifies neither.
+func mergeMaxima(values, newValues map[uint64]uint64) map[uint64]uint64 {
+	if len(newValues) == 0 {
+		return values
 	}
-	merged := maps.Clone(newTerms)
-	for groupID, term := range terms {
-		merged[groupID] = max(merged[groupID], term)
+	merged := maps.Clone(newValues)
+	for key, value := range values {
+		merged[key] = max(merged[key], value)
 	}
 	return merged
 }
@@ -299,7 +333,7 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 		result, isQueried := state.peers[p.nodeID]
 		switch {
 		case !isQueried: // The peer is newer than the restart, or is lost.
-		case result.ends == nil:
+		case result.ends == nil || state.isEndOutdated(result, g.id):
 			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired
 		case result.ends[g.id] == nil && isUnconfirmed:
 			// The disk may have lost the change that replaced this voter with the unanswered peer.
@@ -322,9 +356,7 @@ func (h *Host) ListAwaitedPeers() []kv.NodeID {
 	for _, g := range h.groups {
 		if g.isSuspended(g.view.Load().voters) {
 			return slices.DeleteFunc(slices.Clone(state.pendingNodeIDs),
-				func(nodeID kv.NodeID) bool {
-					return !state.peers[nodeID].isAwaited() && !state.peers[nodeID].awaitsVoter()
-				})
+				func(nodeID kv.NodeID) bool { return !state.isUnanswered(state.peers[nodeID]) })
 		}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package multiraft
 
-import pb "github.com/perkv/perkv/proto/perkvpb"
+import (
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
 
 // A minority of five voters is two, so the voter that responds to a restarted replica may have an old disk too. For example, A
 // commits with B and C, which both lose the entry. Neither finds it on the other, or on D or E, so both must wait for A.
@@ -44,13 +48,62 @@ func (s *checkState) getProvisionalMask(groupID uint64, voters *voterSet) uint64
 	return s.selectVoters(voters, func(result peerResult) bool { return result.provisionalEnds[groupID] != nil })
 }
 
-// awaitsVoter reports whether the peer is required, and itself waits for a voter of some group. As a leader, it may have
+// awaitsVoter reports whether the peer itself waits for a voter of some group. As a leader, it may have
 // committed an entry that it has lost too, with the local replica and that voter.
 func (r peerResult) awaitsVoter() bool {
 	for _, end := range r.provisionalEnds {
-		if r.isRequired && end.AwaitsVoter {
+		if end.AwaitsVoter {
 			return true
 		}
 	}
 	return false
+}
+
+// hasLargeGroupFloor reports whether the peer has set a floor in a large group, which makes it required. Another restarted voter
+// may rely on that floor, so it must still bind once every other required peer has answered.
+func (s *checkState) hasLargeGroupFloor(result peerResult) bool {
+	for groupID, floor := range result.floors {
+		if max(s.startupGroups[groupID].replicaCount, len(kv.ListReplicas(floor.Membership))) >= minLargeGroupSize {
+			return true
+		}
+	}
+	return false
+}
+
+// startRound outdates the earlier answers for the groups of provisionalEnds, which are from the first answer of a required peer.
+// As a leader, that peer may have committed an entry with a voter that had already answered, and then lost it.
+func (s *checkState) startRound(provisionalEnds map[uint64]*pb.RaftLogEnd) {
+	s.round++
+	rounds := make(map[uint64]uint64, len(provisionalEnds))
+	for groupID := range provisionalEnds {
+		rounds[groupID] = s.round
+	}
+	s.groupRounds = mergeMaxima(s.groupRounds, rounds)
+}
+
+// isEndOutdated reports whether the peer may have acknowledged an entry of groupID, to a leader that has restarted, after its
+// last answer. A promise excludes that.
+func (s *checkState) isEndOutdated(result peerResult, groupID uint64) bool {
+	return result.round < s.groupRounds[groupID] && result.ends[groupID] != nil && result.promisedTerms[groupID] == 0
+}
+
+func (s *checkState) hasOutdatedEnd(result peerResult) bool {
+	if result.round == s.round {
+		return false
+	}
+	for groupID := range result.ends {
+		if s.isEndOutdated(result, groupID) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *Host) repeatOutdatedQueries() {
+	state := h.peerCheck.state.Load()
+	for nodeID, result := range state.peers {
+		if state.hasOutdatedEnd(result) {
+			syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
+		}
+	}
 }

@@ -94,3 +94,46 @@ func TestFiveVotersRecoverFromAPowerLossWithoutALostOne(t *testing.T) {
 		checkValues(t, c.waitForLeader(1, 10*time.Second), "acknowledged")
 	})
 }
+
+// The leader commits with the lost acknowledgement after the other voters have responded to node 2, and then loses the entry too.
+func TestResponseOfARestartedLeaderOutdatesTheEarlierOnes(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, c.listNodeIDs()...)
+		leaderImage := c.copyDisk(1)
+		c.rejectLeaderQueries()
+		c.commitWithLostAcknowledgement(1, c.copyDisk(2))
+		c.network.SetFilter(func(_, _ string, info simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: info.Method == methodMessages || isPromiseRequest(info)}
+		})
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.rollBackNode(1, leaderImage)
+		c.network.HealPartitions()
+		c.startNodes(1)
+		time.Sleep(3 * time.Second)
+		c.network.SetFilter(nil)
+		c.requireCommitAfterStart(3)
+	})
+}
+
+// Only node 2 reaches the holder, from which it needs no response. The leader, node 1, then continues with the floor of node 2,
+// which ends the doubt of node 2.
+func TestFloorOfAFencedHolderOutlastsTheDoubt(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.commitOnHolders([]kv.NodeID{1, 2, 3}, []kv.NodeID{1, 2})
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+		c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
+			var request pb.RaftPositionRequest
+			isQuery := from == getHostName(1) && info.Method == methodGetPosition && !info.IsReply() && request.UnmarshalVT(info.Payload) == nil
+			return simnet.Action{Drop: isQuery && request.ToNodeId == 3 || from == getHostName(3) && info.Method == methodMessages}
+		})
+		c.startNodes(1, 2)
+		time.Sleep(time.Second) // Both wait for the holder.
+		c.startNodes(3)
+		c.waitUntil(10*time.Second, "the end of the suspensions", func() bool { return !c.isSuspended(1, 1) && !c.isSuspended(1, 2) })
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.network.SetFilter(nil)
+		c.requireCommitAfterStart(3)
+	})
+}

@@ -31,9 +31,8 @@ const maxPromisedTerm = math.MaxInt64 - 1
 
 // promiseRequests holds the terms, by group id, that the next call asks one peer to promise.
 type promiseRequests struct {
-	mutex  sync.Mutex
-	terms  map[uint64]uint64
-	wakeup chan struct{}
+	mutex sync.Mutex
+	terms map[uint64]uint64
 }
 
 func (r *promiseRequests) addTerm(groupID, term uint64) {
@@ -43,7 +42,6 @@ func (r *promiseRequests) addTerm(groupID, term uint64) {
 		r.terms = map[uint64]uint64{}
 	}
 	r.terms[groupID] = term
-	syncutil.SendSignal(r.wakeup)
 }
 
 func (r *promiseRequests) takeTerms() map[uint64]uint64 {
@@ -92,6 +90,7 @@ func (g *Group) requestPromises() {
 		}
 		if requestMask>>i&1 != 0 {
 			p.promiseRequests.addTerm(g.id, g.skippedTerm.Load())
+			syncutil.SendSignal(p.queryWakeup)
 		}
 	}
 }

@@ -247,6 +247,9 @@ func TestRestartedVoterAdoptsTheTermOfAPendingCandidate(t *testing.T) {
 		c.rollBackNode(2, image)
 		c.startNodes(2)
 		c.waitUntil(time.Second, "the end of the replay", c.getProcess(2).host.isRecovered.Load)
+		if pendingIDs := c.getProcess(2).host.ListPendingPeers(); c.findMachine(1, 2).group.GetTerm() == deposedTerm && len(pendingIDs) == 0 {
+			t.Errorf("node_id=2 has term=%d and no pending peer: expected node_id=1, whose term a further restart would forget", deposedTerm)
+		}
 		if c.attestsTerm(2, deposedTerm) {
 			t.Errorf("node_id=2 attests term=%d after a vote in a later term: expected a rejection", deposedTerm)
 		}

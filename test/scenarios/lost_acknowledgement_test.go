@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -122,5 +126,59 @@ func TestTwoOldDisksAmongFiveReplicasLoseNoCommit(t *testing.T) {
 		requireValueOrNoResponse(s, "a", "new")
 		s.WaitForProblem(fmt.Sprint("wait for store ", s.FindNodeID(leader)))
 		s.Require(leader.Start())
+	})
+}
+
+// Two members lose a hold that a bare majority has. The other holders are down, and no store can reveal the old disks.
+func TestOldDisksOfAMinorityOfMetaMembersLoseNoHold(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	for _, memberCount := range []int{5, 6} {
+		for _, oldDiskCount := range []int{1, 2} {
+			t.Run(fmt.Sprintf("member_count=%d,old_disk_count=%d", memberCount, oldDiskCount), func(t *testing.T) {
+				scenario.Run(t, testcluster.Config{MetaCount: memberCount}, func(s *scenario.Scenario) { rollBackHolders(s, oldDiskCount) })
+			})
+		}
+	}
+}
+
+func rollBackHolders(s *scenario.Scenario, oldDiskCount int) {
+	s.SetValues("value", "a")
+	leader, err := s.FindMetaLeader(s.Context)
+	s.Require(err)
+	members := s.ListMetaMembers()
+	holders := append(scenario.ExcludeNodes(members, leader)[:len(members)/2], leader)
+	rolledBack := holders[:oldDiskCount]
+	isolateNodes := func(nodes []*testcluster.Node) {
+		s.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
+			isIsolated := func(name string) bool {
+				return slices.ContainsFunc(nodes, func(n *testcluster.Node) bool { return n.Name == name })
+			}
+			return simnet.Action{Drop: isIsolated(from) != isIsolated(to)}
+		})
+	}
+	holdTS := client.Timestamp(s.GetTimestamp())
+	isolateNodes(scenario.ExcludeNodes(members, holders...))
+	var images []*vfs.MemFS
+	for _, n := range rolledBack {
+		images = append(images, n.CopyDisk())
+	}
+	s.Require(s.Client.CreateHold(s.Context, "report", holdTS, time.Hour))
+	isolateNodes(s.ListStores())
+	for _, n := range holders {
+		n.CutPower(0)
+	}
+	for i, n := range rolledBack {
+		n.RestoreDisk(images[i])
+		s.Require(n.Start())
+	}
+	time.Sleep(10 * time.Second) // The running members can elect a leader meanwhile.
+	if elected, err := s.FindMetaLeader(s.WithTimeout(time.Second)); err == nil {
+		s.T.Fatalf("%s leads without the acknowledged hold: expected no leader", elected.Name)
+	}
+	s.RestartNodes(holders[oldDiskCount:]...)
+	s.Network.SetFilter(nil)
+	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
+		return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
 	})
 }

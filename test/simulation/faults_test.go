@@ -25,6 +25,7 @@ func listDelayAndOldDiskFaults() []fault {
 		{"lose, delay and duplicate frames", (*simulation).disturbFrames, false},
 		{"partial replication", (*simulation).replicatePartially, false},
 		{"old disk", (*simulation).restoreOldDisk, false},
+		{"old disks on all meta members", (*simulation).restoreAllMetaDisks, true},
 	}
 }
 

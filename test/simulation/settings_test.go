@@ -107,8 +107,6 @@ func (s *simulation) checkSettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Old disks on a majority of the meta members may lose an acknowledged change.
-	isDurable := s.faults.damageCounts[testcluster.RoleMeta] <= s.getMinoritySize(testcluster.RoleMeta)
 	changes := append([]settingChange{{change: s.settings.initial}}, s.settings.changes...)
 	for _, name := range state.ListChangedSettings(s.settings.initial) {
 		getValue := func(settings proto.Message) uint64 {
@@ -117,7 +115,7 @@ func (s *simulation) checkSettings(ctx context.Context) error {
 		}
 		if !slices.ContainsFunc(changes, func(last settingChange) bool {
 			return getValue(last.change) == getValue(status.Settings) && !slices.ContainsFunc(changes, func(later settingChange) bool {
-				return isDurable && later.isAcknowledged && getValue(later.change) != 0 && later.startTime.After(last.endTime)
+				return later.isAcknowledged && getValue(later.change) != 0 && later.startTime.After(last.endTime)
 			})
 		}) {
 			return fmt.Errorf("%s is %d: expected the value of a call that no acknowledged call has followed", name, getValue(status.Settings))

@@ -24,6 +24,9 @@ log, and recognizes a repeated report by its fingerprint. A record has a kind, a
 | The read safe point | Raised up to the oldest hold | The plain maximum: it would delete such a hold. |
 | A lost change of a setting | Reported | Merged: it would bypass the checks of a change, and has the same ordering problem. |
 
+A lost peer is reported for the leaderless ranges in which it may have had a commit with the restarted store. The first version required that the
+two form a majority, and so missed two old disks beside a lost store among five replicas (`TestLostStoreBesideTwoOldDisksOfFiveIsReported`).
+
 ## The oracle check
 
 Each range report carries the range's highest commit timestamp, and each heartbeat the highest timestamp that the store was issued. Both

@@ -94,9 +94,10 @@ func (f *fencer) recordPeersLostBeforeStart(isLogComplete bool) error {
 }
 
 // recordLostPeer records the leaderless groups in which lostID may have a commit that the local log lacks. That holds if the log is
-// behind the group's entry in floors, or if lostID is in unansweredIDs and those nodes are a majority with this one.
+// behind the group's entry in floors, or if lostID is in unansweredIDs and those nodes are a majority with this one. In a large
+// group, voters that have not verified their own logs count toward that majority as they do for a suspension.
 func (h *Host) recordLostPeer(lostID kv.NodeID, unansweredIDs []kv.NodeID, floors map[uint64]*pb.RaftLogEnd) error {
-	discard := Discard{Cause: DiscardLostPeer, PeerID: lostID}
+	discard, state := Discard{Cause: DiscardLostPeer, PeerID: lostID}, h.peerCheck.state.Load()
 	for _, end := range h.listLogEnds() {
 		voters := h.getLeaderlessVoters(end.GroupId)
 		if voters.isUnknown() || !voters.isSharedWith(h.getPeer(lostID)) {
@@ -108,10 +109,13 @@ func (h *Host) recordLostPeer(lostID kv.NodeID, unansweredIDs []kv.NodeID, floor
 				unknownMask |= 1 << index
 			}
 		}
+		verifiedMask := state.selectVoters(voters, func(result peerResult) bool {
+			return result.ends != nil && result.provisionalEnds[end.GroupId] == nil
+		})
 		entries := DiscardedEntries{GroupID: end.GroupId, Membership: voters.membership, Term: end.Term, FirstIndex: end.Index + 1}
 		if floor := floors[end.GroupId]; floor != nil && isLogEndAfter(floor, end.Term, end.Index) {
 			entries.Term, entries.FirstIndex, entries.LastIndex = floor.Term, min(entries.FirstIndex, floor.Index), floor.Index
-		} else if !slices.Contains(unansweredIDs, lostID) || !voters.hasAnyMajority(unknownMask) {
+		} else if !slices.Contains(unansweredIDs, lostID) || !voters.hasAnyMajorityWithSuspects(unknownMask, ^verifiedMask) {
 			continue
 		}
 		discard.Groups = append(discard.Groups, entries)

@@ -266,6 +266,30 @@ func TestStoreThatRestartsWithoutTheLogOfALostStoreReportsIt(t *testing.T) {
 	}
 }
 
+// The lost store is no majority with either restarted store alone.
+func TestLostStoreBesideTwoOldDisksOfFiveIsReported(t *testing.T) {
+	t.Parallel()
+	for _, isDeclaredFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_declared_first=", isDeclaredFirst), func(t *testing.T) {
+			runWithFiveReplicas(t, func(s *scenario.Scenario) {
+				holder, rolledBack := rollBackTwoOfThreeHolders(s)
+				holderID := s.FindNodeID(holder)
+				if !isDeclaredFirst {
+					s.RestartNodes(rolledBack...)
+				}
+				s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, holderID) }))
+				if isDeclaredFirst {
+					s.RestartNodes(rolledBack...)
+				}
+				s.WaitForProblem(fmt.Sprint("continued without the log of the lost store ", holderID))
+				s.SetValues("repeated", "a")
+				holder.WipeDisk()
+				s.Require(holder.Start())
+			})
+		})
+	}
+}
+
 func TestIncidentSurvivesPowerLossesUntilItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {

@@ -98,28 +98,34 @@ func requireValueOrNoResponse(s *scenario.Scenario, key, expected string) {
 	}
 }
 
+// rollBackTwoOfThreeHolders commits "new" at the key "a" on three of five stores, stops those, and restores old disks on two.
+func rollBackTwoOfThreeHolders(s *scenario.Scenario) (leader *testcluster.Node, rolledBack []*testcluster.Node) {
+	s.SetValues("old", "a")
+	leader = s.FindLeader("a")
+	rolledBack = scenario.ExcludeNodes(s.ListStores(), leader)[:2]
+	commit := lockKeyForCommit(s)
+	firstImage, secondImage := rolledBack[0].CopyDisk(), rolledBack[1].CopyDisk()
+	holders := []string{leader.Name, rolledBack[0].Name, rolledBack[1].Name}
+	s.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
+		isAdminFrame := from == testcluster.AdminHost || to == testcluster.AdminHost
+		return simnet.Action{Drop: !isAdminFrame && slices.Contains(holders, from) != slices.Contains(holders, to)}
+	})
+	s.Require(commit())
+	s.ExpectValues("new", "a")
+	leader.CutPower(0)
+	rolledBack[0].CutPower(0)
+	rolledBack[1].CutPower(0)
+	rolledBack[0].RestoreDisk(firstImage)
+	rolledBack[1].RestoreDisk(secondImage)
+	s.Network.SetFilter(nil)
+	return leader, rolledBack
+}
+
 // Two of five voters lose a commit, whose third holder is down. Each finds the commit on none of the running voters.
 func TestTwoOldDisksAmongFiveReplicasLoseNoCommit(t *testing.T) {
 	t.Parallel()
 	runWithFiveReplicas(t, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		leader := s.FindLeader("a")
-		rolledBack := scenario.ExcludeNodes(s.ListStores(), leader)[:2]
-		commit := lockKeyForCommit(s)
-		firstImage, secondImage := rolledBack[0].CopyDisk(), rolledBack[1].CopyDisk()
-		holders := []string{leader.Name, rolledBack[0].Name, rolledBack[1].Name}
-		s.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
-			isAdminFrame := from == testcluster.AdminHost || to == testcluster.AdminHost
-			return simnet.Action{Drop: !isAdminFrame && slices.Contains(holders, from) != slices.Contains(holders, to)}
-		})
-		s.Require(commit())
-		s.ExpectValues("new", "a")
-		leader.CutPower(0)
-		rolledBack[0].CutPower(0)
-		rolledBack[1].CutPower(0)
-		rolledBack[0].RestoreDisk(firstImage)
-		rolledBack[1].RestoreDisk(secondImage)
-		s.Network.SetFilter(nil)
+		leader, rolledBack := rollBackTwoOfThreeHolders(s)
 		s.Require(rolledBack[0].Start())
 		s.Require(rolledBack[1].Start())
 		time.Sleep(10 * time.Second) // The four running voters can elect a leader meanwhile.

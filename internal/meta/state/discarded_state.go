@@ -45,7 +45,7 @@ func (s State) getHoldRequestTS(name string) kv.Timestamp {
 }
 
 // ListLostChanges describes the values of discarded that s lacks. The result is empty if s descends from the state of discarded.
-// It omits the safe point, which the leader never waits for witnesses of, so that one old disk can lose it.
+// It omits the safe points, which ticks raise all the time, so that one old disk can lose a value that no store has received.
 func (s State) ListLostChanges(discarded *pb.DiscardedMetaState) (descriptions []string) {
 	addChange := func(format string, arguments ...any) {
 		descriptions = append(descriptions, fmt.Sprintf(format, arguments...))

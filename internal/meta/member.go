@@ -153,6 +153,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
 		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
+		IsDiskConfirmed:   func() bool { return len(m.listUnconfirmingStores()) == 0 },
 		Resumption:        resumption,
 		DiscardsConflicts: true, // See preserveDivergedState.
 	})

@@ -69,6 +69,9 @@ type Config struct {
 	// IsPeerDispensable, if not nil, reports whether other evidence replaces the answer of nodeID after a restart. It is
 	// used only without UpdateFences, and must not block.
 	IsPeerDispensable func(nodeID kv.NodeID) bool
+	// IsDiskConfirmed, if not nil, reports whether records outside the group prove that the log has every entry that the
+	// application has acknowledged with it. The log ends of the node are then not provisional. It must not block.
+	IsDiskConfirmed func() bool
 	// IsBusy, if not nil, reports whether requests wait for this node's resources. Snapshots from and to it then yield.
 	IsBusy         func() bool
 	LoopCount      int

@@ -20,8 +20,8 @@ func (g *Group) describeRecovery(voters *voterSet, end *pb.RaftLogEnd) {
 	if voters.isUnknown() || len(voters.replicaIDs) < minLargeGroupSize {
 		return
 	}
-	state := g.host.peerCheck.state.Load()
-	end.IsSuspended = g.isSuspendedIn(state, voters)
+	state, isDiskConfirmed := g.host.peerCheck.state.Load(), g.host.config.IsDiskConfirmed
+	end.IsSuspended = g.isSuspendedIn(state, voters) && (isDiskConfirmed == nil || !isDiskConfirmed())
 	end.AwaitsVoter = end.IsSuspended && state.getAwaitedMask(g.getNewestVoters(state, voters)) != 0
 	for floor := range state.listBindingFloors(g.id) {
 		// A floor that is itself a report of lost entries is omitted. Two replicas would otherwise keep it for each other.

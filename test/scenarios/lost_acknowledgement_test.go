@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -187,4 +189,49 @@ func rollBackHolders(s *scenario.Scenario, oldDiskCount int) {
 	s.WaitForStatus(func(status *pb.GetStatusResponse) bool {
 		return slices.ContainsFunc(status.Holds, func(hold *pb.Hold) bool { return hold.Name == "report" })
 	})
+}
+
+// The witnesses confirm the disks of the restarted members, so those need not suspect each other.
+func TestSixMetaMembersRecoverFromPowerLossWithoutAZone(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	getZone := func(n *testcluster.Node) string { return fmt.Sprint("zone", n.Name[len(n.Name)-1]%3) }
+	config := testcluster.Config{
+		MetaCount: 6, StoreCount: 9, ConfigureNode: func(n *testcluster.Node, config *node.Config) { config.Zone = getZone(n) },
+	}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("value", "a")
+		time.Sleep(5 * time.Second) // Every store joins the committee.
+		lostNodes := slices.DeleteFunc(slices.Clone(s.ListNodes()), func(n *testcluster.Node) bool { return getZone(n) != "zone0" })
+		for _, n := range lostNodes {
+			n.CutPower(0)
+		}
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), lostNodes...)...)
+		s.GetTimestamp()
+		s.RestartNodes(lostNodes...)
+	})
+}
+
+func TestFiveReplicasRecoverFromPowerLossWithoutAStore(t *testing.T) {
+	t.Parallel()
+	for _, hasFailedEarlier := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_failed_earlier=", hasFailedEarlier), func(t *testing.T) {
+			runWithFiveReplicas(t, func(s *scenario.Scenario) {
+				s.SetValues("old", "a")
+				absent := s.FindLeader("a")
+				absentID := s.FindNodeID(absent)
+				if absent.CutPower(0); hasFailedEarlier {
+					time.Sleep(3 * time.Second) // The other stores fence it.
+				}
+				s.RestartNodes(scenario.ExcludeNodes(s.ListStores(), absent)...)
+				if !hasFailedEarlier {
+					s.WaitForProblem(fmt.Sprint("perkv node declare-lost ", absentID))
+					s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, absentID) }))
+				}
+				s.CheckValues()
+				s.SetValues("new", "a")
+				s.Require(absent.Start())
+			})
+		})
+	}
 }

@@ -15,15 +15,16 @@ import (
 func TestManyOverlappingLargeBatchesMeetTheirDeadlines(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount, timeout = 128, 120, 240, 3 * time.Second
-	var violation error
-	runWithDefaults(t, func(f *fixture) {
-		var batches errgroup.Group
-		for range batchCount {
-			batches.Go(func() error { return f.incrementByBatch(timeout, selectSpreadKeys(walletCount, keyCount)) })
-		}
-		if violation = batches.Wait(); violation != nil {
-			f.requireError(violation, context.DeadlineExceeded)
-		}
+	knownbug.ExpectFailure(t, "overlapping large batches miss their deadlines", func() (violation error) {
+		runWithDefaults(t, func(f *fixture) {
+			var batches errgroup.Group
+			for range batchCount {
+				batches.Go(func() error { return f.incrementByBatch(timeout, selectSpreadKeys(walletCount, keyCount)) })
+			}
+			if violation = batches.Wait(); violation != nil {
+				f.requireError(violation, context.DeadlineExceeded)
+			}
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "overlapping large batches miss their deadlines", violation)
 }

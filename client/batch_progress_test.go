@@ -136,26 +136,27 @@ func TestOverlappingBatchesAndTransactionsMakeProgress(t *testing.T) {
 func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount, timeout = 1500, 16, 1000, 200 * time.Millisecond
-	var violation error
-	runWithDefaults(t, func(f *fixture) {
-		var batches errgroup.Group
-		for index := range batchCount {
-			keys := [][]byte{fmt.Append(nil, "a/payer", index)}
-			for _, walletIndex := range rand.Perm(walletCount)[:keyCount] {
-				keys = append(keys, fmt.Append(nil, "a/wallet", walletIndex))
+	knownbug.ExpectFailure(t, "overlapping batches exhaust the wait limit", func() (violation error) {
+		runWithDefaults(t, func(f *fixture) {
+			var batches errgroup.Group
+			for index := range batchCount {
+				keys := [][]byte{fmt.Append(nil, "a/payer", index)}
+				for _, walletIndex := range rand.Perm(walletCount)[:keyCount] {
+					keys = append(keys, fmt.Append(nil, "a/wallet", walletIndex))
+				}
+				batches.Go(func() error {
+					err := f.incrementByBatch(timeout, keys)
+					if errors.Is(err, client.ErrOverloaded) {
+						return err
+					}
+					if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+						f.Errorf("err=%v: expected a commit or a timeout", err)
+					}
+					return nil
+				})
 			}
-			batches.Go(func() error {
-				err := f.incrementByBatch(timeout, keys)
-				if errors.Is(err, client.ErrOverloaded) {
-					return err
-				}
-				if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-					f.Errorf("err=%v: expected a commit or a timeout", err)
-				}
-				return nil
-			})
-		}
-		violation = batches.Wait()
+			violation = batches.Wait()
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "overlapping batches exhaust the wait limit", violation)
 }

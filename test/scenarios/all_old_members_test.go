@@ -118,27 +118,28 @@ func TestOldDisksOfAllMembersIssueNoTimestampWithoutStores(t *testing.T) {
 func TestOneNewestDirectoryRecoversMetaFromOldDisksOfAllMembers(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		members := s.ListMetaMembers()
-		restoreNewestDisk := rollBackAllMembers(s, members[0])
-		restoreImages := copyDisks(members[1:]...)
-		runMembersWithoutStores(s)
-		s.Network.HealPartitions()
-		time.Sleep(5 * time.Second)
-		restoreNewestDisk()
-		s.Require(members[0].Start())
-		status, err := s.GetStatus(s.WithTimeout(absenceDuration))
-		if err != nil {
-			violation = errors.New("meta has no leader")
-			restoreImages()
-			s.RestartNodes(members[1:]...)
-			status, err = s.GetStatus(s.WithTimeout(absenceDuration))
-		}
-		s.Require(err)
-		s.Require(checkReportHold(status))
+	knownbug.ExpectFailure(t, "members that have run on old disks do not resume beside a newest directory", func() (violation error) {
+		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			members := s.ListMetaMembers()
+			restoreNewestDisk := rollBackAllMembers(s, members[0])
+			restoreImages := copyDisks(members[1:]...)
+			runMembersWithoutStores(s)
+			s.Network.HealPartitions()
+			time.Sleep(5 * time.Second)
+			restoreNewestDisk()
+			s.Require(members[0].Start())
+			status, err := s.GetStatus(s.WithTimeout(absenceDuration))
+			if err != nil {
+				violation = errors.New("meta has no leader")
+				restoreImages()
+				s.RestartNodes(members[1:]...)
+				status, err = s.GetStatus(s.WithTimeout(absenceDuration))
+			}
+			s.Require(err)
+			s.Require(checkReportHold(status))
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "members that have run on old disks do not resume beside a newest directory", violation)
 }
 
 // runMembersBesideEmptyStores starts the members, and the stores on empty directories. The result restores the stores' disks.
@@ -182,27 +183,28 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T)
 func TestMetaImagesFromAStartWithoutStoresResume(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		s.SetValues("value", "a")
-		time.Sleep(time.Second) // Meta records the stores' positions.
-		rolledBack := s.ListMetaMembers()[1:]
-		runMembersWithoutStores(s)
-		restoreImages := copyDisks(rolledBack...)
-		s.Network.HealPartitions()
-		for _, member := range rolledBack {
-			s.RestartNodes(member)
-			s.Require(s.WaitUntilHealthy(s.Context))
-		}
-		time.Sleep(2 * time.Second) // The stores save the members' positions.
-		rolledBack[0].Kill()
-		restoreNewestDisk := copyDisks(rolledBack[0])
-		restoreImages()
-		s.RestartNodes(rolledBack...)
-		if _, violation = s.GetStatus(s.WithTimeout(absenceDuration)); violation != nil {
-			restoreNewestDisk()
-			s.Require(rolledBack[0].Start())
-		}
+	knownbug.ExpectFailure(t, "an image with an unverified start counts as a second history", func() (violation error) {
+		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			s.SetValues("value", "a")
+			time.Sleep(time.Second) // Meta records the stores' positions.
+			rolledBack := s.ListMetaMembers()[1:]
+			runMembersWithoutStores(s)
+			restoreImages := copyDisks(rolledBack...)
+			s.Network.HealPartitions()
+			for _, member := range rolledBack {
+				s.RestartNodes(member)
+				s.Require(s.WaitUntilHealthy(s.Context))
+			}
+			time.Sleep(2 * time.Second) // The stores save the members' positions.
+			rolledBack[0].Kill()
+			restoreNewestDisk := copyDisks(rolledBack[0])
+			restoreImages()
+			s.RestartNodes(rolledBack...)
+			if _, violation = s.GetStatus(s.WithTimeout(absenceDuration)); violation != nil {
+				restoreNewestDisk()
+				s.Require(rolledBack[0].Start())
+			}
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "an image with an unverified start counts as a second history", violation)
 }

@@ -214,16 +214,17 @@ func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
 func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-		damaged, intact, lost := loseUncommittedEntry(s)
-		lostID := s.FindNodeID(lost)
-		s.RestartNodes(damaged, intact)
-		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, lostID) }))
-		violation = checkKeyIsReadable(s, "a", "old")
-		s.Require(errors.Join(lost.Start(), checkKeyIsReadable(s, "a", "old")))
+	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", func() (violation error) {
+		scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+			damaged, intact, lost := loseUncommittedEntry(s)
+			lostID := s.FindNodeID(lost)
+			s.RestartNodes(damaged, intact)
+			s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, lostID) }))
+			violation = checkKeyIsReadable(s, "a", "old")
+			s.Require(errors.Join(lost.Start(), checkKeyIsReadable(s, "a", "old")))
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", violation)
 }
 
 // loseCommitRecord sends the commit record of "a" to two stores, and damages it on one before that store has saved a commit index

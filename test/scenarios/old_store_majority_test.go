@@ -97,24 +97,25 @@ func TestResumedStoreDoesNotVoteForAShorterLog(t *testing.T) {
 func TestRangeSurvivesOldDisksOnTwoCrashedStores(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		rolledBack := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
-		restoreOldDisks := copyDisks(rolledBack...)
-		s.SetValues("new", "a")
-		time.Sleep(time.Second)
-		for _, store := range rolledBack {
-			store.Kill()
-		}
-		restoreNewestDisks := copyDisks(rolledBack...)
-		restoreOldDisks()
-		s.RestartNodes(rolledBack...)
-		violation = checkKeyIsReadable(s, "a", "new")
-		restoreNewestDisks()
-		s.RestartNodes(rolledBack...)
+	knownbug.ExpectFailure(t, "two crashed stores on old disks retire although the third has every commit", func() (violation error) {
+		scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+			s.SetValues("old", "a")
+			rolledBack := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
+			restoreOldDisks := copyDisks(rolledBack...)
+			s.SetValues("new", "a")
+			time.Sleep(time.Second)
+			for _, store := range rolledBack {
+				store.Kill()
+			}
+			restoreNewestDisks := copyDisks(rolledBack...)
+			restoreOldDisks()
+			s.RestartNodes(rolledBack...)
+			violation = checkKeyIsReadable(s, "a", "new")
+			restoreNewestDisks()
+			s.RestartNodes(rolledBack...)
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "two crashed stores on old disks retire although the third has every commit", violation)
 }
 
 // Meta has recorded the damaged frames, so logs that end before them would count as old.

@@ -58,11 +58,13 @@ func TestFullFollowerAcceptsTheBacklogThatItsQuorumNeeds(t *testing.T) {
 func TestFullFollowerAcceptsARequiredEntryThatFitsOnce(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	runWithRequiredBacklog(t, true, 1, 280<<10, func(s *scenario.Scenario, _ *scenario.Transaction) {
-		_, _, violation = s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))
+	const description = "a range stays unavailable if an entry does not fit twice on the full follower that it needs"
+	knownbug.ExpectFailure(t, description, func() (violation error) {
+		runWithRequiredBacklog(t, true, 1, 280<<10, func(s *scenario.Scenario, _ *scenario.Transaction) {
+			_, _, violation = s.Admin.Coordinator.GetValue(s.WithTimeout(20*time.Second), s.GetTimestamp(), []byte("a"))
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "a range stays unavailable if an entry does not fit twice on the full follower that it needs", violation)
 }
 
 // The full store misses a write to each range and a split, and the other stores truncate their logs.

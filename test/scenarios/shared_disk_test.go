@@ -196,12 +196,13 @@ func TestBlockedCompactionDoesNotStopGC(t *testing.T) {
 func TestPartialDeletesOfALargeRangeFreeACriticalFollower(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
-		deletePages(s, writtenPageCount*3/4)
-		violation = checkStoresRecover(s)
+	knownbug.ExpectFailure(t, "a full store stays full if the snapshots of its shrunken ranges do not fit", func() (violation error) {
+		runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
+			deletePages(s, writtenPageCount*3/4)
+			violation = checkStoresRecover(s)
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "a full store stays full if the snapshots of its shrunken ranges do not fit", violation)
 }
 
 func writeWithOneFullAndTwoLowDisks(t *testing.T, rangeSize uint64) (violation error) {
@@ -227,26 +228,28 @@ func TestWritesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
 func TestWritesToLargeRangesContinueWithOneFullAndTwoLowDisks(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "with ranges above half of the reserve, one full and two low disks stop writes",
-		writeWithOneFullAndTwoLowDisks(t, smallDiskSize/2))
+	knownbug.ExpectFailure(t, "with ranges above half of the reserve, one full and two low disks stop writes", func() error {
+		return writeWithOneFullAndTwoLowDisks(t, smallDiskSize/2)
+	})
 }
 
 func TestDeletesContinueOnFullDisksBeforeGC(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
-		s.Require(s.Client.CreateHold(s.Context, "before the deletes", client.Timestamp(s.GetTimestamp()), time.Hour))
-		for _, store := range s.ListStores() {
-			fillSmallDisk(s, store, 90)
-			defer store.SetForeignSize(0)
-		}
-		const pageCount = smallDiskSize / (pageRowCount * rowSize) / 2
-		if deletedCount := changePagesUntilDiskFull(s, pageCount, true); deletedCount < pageCount {
-			violation = fmt.Errorf("ErrDiskFull after deleted_count=%d: expected page_count=%d", deletedCount, pageCount)
-		}
+	knownbug.ExpectFailure(t, "deletes beyond half of the reserve fail until GC has run", func() (violation error) {
+		runOnSmallDisks(t, [3]uint64{smallDiskSize, smallDiskSize, smallDiskSize}, func(s *scenario.Scenario) {
+			s.Require(s.Client.CreateHold(s.Context, "before the deletes", client.Timestamp(s.GetTimestamp()), time.Hour))
+			for _, store := range s.ListStores() {
+				fillSmallDisk(s, store, 90)
+				defer store.SetForeignSize(0)
+			}
+			const pageCount = smallDiskSize / (pageRowCount * rowSize) / 2
+			if deletedCount := changePagesUntilDiskFull(s, pageCount, true); deletedCount < pageCount {
+				violation = fmt.Errorf("ErrDiskFull after deleted_count=%d: expected page_count=%d", deletedCount, pageCount)
+			}
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "deletes beyond half of the reserve fail until GC has run", violation)
 }
 
 // A burst of entries, or a flush that is repeated, can exhaust a disk for a moment.

@@ -98,25 +98,26 @@ func TestWitnessThatIsCutOffFromMetaIsCalledThroughAnother(t *testing.T) {
 func TestMachineOutageThatOverlapsTheLossOfAnotherStopsNoTimestamps(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		members, stores := s.ListMetaMembers(), s.ListStores()
-		lostID := s.FindNodeID(stores[0])
-		s.Network.IsolateHost(members[2].Name)
-		s.Network.IsolateHost(stores[2].Name)
-		time.Sleep(5 * time.Second)
-		members[0].CutPower(0)
-		stores[0].CutPower(0)
-		s.Network.HealPartitions()
-		if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
-			s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", lostID))
-			s.Require(declareNodeLost(s, lostID))
-			s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
-		}
-		s.RestartNodes(members[0], stores[0])
+	knownbug.ExpectFailure(t, "the loss of one of the last two witnesses stops the oracle", func() (violation error) {
+		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			s.SetValues("old", "a")
+			members, stores := s.ListMetaMembers(), s.ListStores()
+			lostID := s.FindNodeID(stores[0])
+			s.Network.IsolateHost(members[2].Name)
+			s.Network.IsolateHost(stores[2].Name)
+			time.Sleep(5 * time.Second)
+			members[0].CutPower(0)
+			stores[0].CutPower(0)
+			s.Network.HealPartitions()
+			if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
+				s.WaitForProblem(fmt.Sprintf("`perkv node declare-lost %d`", lostID))
+				s.Require(declareNodeLost(s, lostID))
+				s.Require(s.WriteValues(s.WithTimeout(4*time.Second), "new", "a"))
+			}
+			s.RestartNodes(members[0], stores[0])
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "the loss of one of the last two witnesses stops the oracle", violation)
 }
 
 // TestHungWitnessDelaysNoQuorumOfTheOthers fails the calls to one witness for a second, while those to another never end.
@@ -217,22 +218,23 @@ func TestStoreThatIsCutOffFromMetaStaysAWitness(t *testing.T) {
 func TestMetaRecoversFromPowerLossWithoutAMemberAndADownStore(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	var violation error
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
-		s.SetValues("old", "a")
-		member, store := s.ListMetaMembers()[0], s.ListStores()[0]
-		memberID := s.FindNodeID(member)
-		store.Kill()
-		time.Sleep(5 * time.Second)
-		member.CutPower(0)
-		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), member, store)...)
-		if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
-			s.Require((&admin.Session{Connection: s.Admin}).DeclareMemberLost(s.Context, memberID))
-			s.Require(s.WriteValues(s.WithTimeout(8*time.Second), "new", "a"))
-		}
-		s.RestartNodes(member, store)
+	knownbug.ExpectFailure(t, "a store that was down before a power loss is still a witness", func() (violation error) {
+		scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			s.SetValues("old", "a")
+			member, store := s.ListMetaMembers()[0], s.ListStores()[0]
+			memberID := s.FindNodeID(member)
+			store.Kill()
+			time.Sleep(5 * time.Second)
+			member.CutPower(0)
+			s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), member, store)...)
+			if violation = s.WriteValues(s.WithTimeout(10*time.Second), "new", "a"); violation != nil {
+				s.Require((&admin.Session{Connection: s.Admin}).DeclareMemberLost(s.Context, memberID))
+				s.Require(s.WriteValues(s.WithTimeout(8*time.Second), "new", "a"))
+			}
+			s.RestartNodes(member, store)
+		})
+		return violation
 	})
-	knownbug.ExpectFailure(t, "a store that was down before a power loss is still a witness", violation)
 }
 
 func TestMachineRestartsBesideAStoreThatIsCutOffFromMeta(t *testing.T) {

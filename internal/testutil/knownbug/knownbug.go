@@ -6,26 +6,21 @@ package knownbug
 
 import "testing"
 
-// ExpectFailure takes the result of a scenario that shows the open bug described by description in every run.
-// A violation ends t as skipped. A nil violation fails t, so that the test and the entry of a fixed bug are updated.
-func ExpectFailure(t testing.TB, description string, violation error) {
-	t.Helper()
-	if violation == nil {
-		t.Fatalf("UNEXPECTED PASS (%s): if the bug is fixed, assert the promise and update docs/known-issues.md", description)
-	} else {
-		t.Skipf("EXPECTED FAILURE (%s): %v", description, violation)
-	}
-}
+// maxAttemptCount keeps a test from failing because a rare goroutine schedule has avoided its bug.
+const maxAttemptCount = 5
 
-// ExpectIntermittentFailure is ExpectFailure for a bug that depends on the goroutine schedule. It calls runScenario until that
-// returns a violation, at most maxAttemptCount times.
-func ExpectIntermittentFailure(t testing.TB, description string, maxAttemptCount int, runScenario func() (violation error)) {
+// ExpectFailure calls runScenario, which shows the open bug described by description, until it returns a violation.
+// That ends t as skipped. If no attempt does, t fails, so that the test and the entry of a fixed bug are updated.
+func ExpectFailure(t testing.TB, description string, runScenario func() (violation error)) {
 	t.Helper()
-	var violation error
-	for attemptCount := 0; attemptCount < maxAttemptCount && violation == nil; attemptCount++ {
-		violation = runScenario()
+	for attempt := 1; attempt <= maxAttemptCount; attempt++ {
+		if violation := runScenario(); violation != nil {
+			t.Skipf("EXPECTED FAILURE (%s) in attempt=%d: %v", description, attempt, violation)
+			return
+		}
 	}
-	ExpectFailure(t, description, violation)
+	t.Fatalf("UNEXPECTED PASS (%s) in attempt_count=%d: if the bug is fixed, assert the promise and update docs/known-issues.md",
+		description, maxAttemptCount)
 }
 
 // TolerateMissedTarget takes the result of a measurement in real time, whose target is known to be missed on some machines or in
@@ -33,6 +28,6 @@ func ExpectIntermittentFailure(t testing.TB, description string, maxAttemptCount
 func TolerateMissedTarget(t testing.TB, description string, violation error) {
 	t.Helper()
 	if violation != nil {
-		ExpectFailure(t, description, violation)
+		t.Skipf("EXPECTED FAILURE (%s): %v", description, violation)
 	}
 }

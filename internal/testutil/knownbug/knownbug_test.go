@@ -15,13 +15,12 @@ func (r *verdictRecorder) Fatalf(string, ...any) { r.verdict = "failed" }
 func (r *verdictRecorder) Skipf(string, ...any)  { r.verdict = "skipped" }
 
 func TestExpectedFailureFailsUnlessAnAttemptShowsTheBug(t *testing.T) {
-	const maxAttemptCount = 3
 	for _, test := range []struct {
 		violatingAttempt, expectedAttemptCount int
 		expectedVerdict                        string
-	}{{1, 1, "skipped"}, {3, 3, "skipped"}, {4, 3, "failed"}} {
+	}{{1, 1, "skipped"}, {maxAttemptCount, maxAttemptCount, "skipped"}, {maxAttemptCount + 1, maxAttemptCount, "failed"}} {
 		recorder, attemptCount := &verdictRecorder{TB: t}, 0
-		ExpectIntermittentFailure(recorder, "bug", maxAttemptCount, func() error {
+		ExpectFailure(recorder, "bug", func() error {
 			if attemptCount++; attemptCount == test.violatingAttempt {
 				return errors.New("violation")
 			}

@@ -15,7 +15,9 @@ var TermPromises = newSafetyFix(Version2, "old disks among five replicas cannot 
 
 // Incidents covers the incident log, the nodes' outboxes, and the merge of a diverged meta member's state.
 var Incidents = newSafetyFix(Version2, "a possible loss of data after disk faults on a majority is reported")
-var WitnessQuorum = Feature{Version2}
+
+// WitnessQuorum gates the stored quorum of the witnesses. Their protection is complete once every meta member has this build.
+var WitnessQuorum = newSafetyFix(Version2, "old disks on the meta members cannot hide a commit or repeat a timestamp")
 
 // OutcomeColumn is storage format 4, in which version GC saves the outcomes of the commit records that it deletes.
 var OutcomeColumn = newSafetyFix(Version2, "a commit token resolves for the outcome retention, not only for the GC retention")

@@ -164,21 +164,26 @@ func (c *processCluster) removeStore(n *processNode) {
 	}
 }
 
-// moveLeaderTo gives n, which has started empty, a replica of the first range by a snapshot, and makes it the leader.
+// moveLeaderTo gives n, which has started empty, a replica of the first wallets by a snapshot, and makes it the leader.
 func (c *processCluster) moveLeaderTo(n *processNode) {
 	c.t.Helper()
-	nodeID := c.findNodeID(n)
+	nodeID, key := c.findNodeID(n), []byte{1}
 	c.waitUntil("move a replica and its leadership", func(ctx context.Context) error {
-		ranges, err := c.session.ListRanges(ctx)
-		if err != nil || len(ranges) == 0 {
-			return errors.Join(errors.New("no range is listed"), err)
+		session, err := admin.OpenSession(ctx, strings.Split(c.endpoints, ","), nil) // Balancing outdates cached routes.
+		if err != nil {
+			return err
 		}
-		if voterIDs := ranges[0].VoterNodeIDs; !slices.Contains(voterIDs, nodeID) {
-			if err := c.session.MoveReplica(ctx, nil, voterIDs[0], nodeID); err != nil {
+		defer session.Close()
+		route, err := session.Router.LocateKey(ctx, key)
+		if err != nil {
+			return err
+		}
+		if voters := route.Range.Membership.Voters; !slices.ContainsFunc(voters, func(id kv.ReplicaID) bool { return kv.GetNodeID(id) == nodeID }) {
+			if err := session.MoveReplica(ctx, key, kv.GetNodeID(voters[0]), nodeID); err != nil {
 				return err
 			}
 		}
-		return c.session.TransferLeader(ctx, nil, nodeID)
+		return session.TransferLeader(ctx, key, nodeID)
 	})
 }
 

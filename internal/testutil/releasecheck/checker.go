@@ -18,8 +18,10 @@ import (
 // since it sees that step on the network. It is safe for concurrent use.
 type Checker struct {
 	isFinalizing, isActivated atomic.Bool
-	entryCount                atomic.Int64
-	firstViolation            atomic.Pointer[error]
+	// isForwardedCommand marks each method that a node may repeat, as the proxy of testcluster.AdminHost.
+	isForwardedCommand [256]atomic.Bool
+	entryCount         atomic.Int64
+	firstViolation     atomic.Pointer[error]
 }
 
 // NewChecker checks every frame on network, except those between testcluster.AdminHost and meta: an operator may try a new command.
@@ -27,8 +29,9 @@ func NewChecker(network *simnet.Network) *Checker {
 	c := &Checker{}
 	network.SetObserver(func(from, to string, frame simnet.FrameInfo) {
 		isCommand := from == testcluster.AdminHost && isMetaHost(to) || to == testcluster.AdminHost && isMetaHost(from)
-		isForwarded := frame.Method == methodForward && from == testcluster.AdminHost
-		if !isCommand && !isForwarded && !c.isActivated.Load() {
+		if frame.Method == methodForward && from == testcluster.AdminHost {
+			c.isForwardedCommand[frame.Payload[0]].Store(true)
+		} else if !isCommand && !c.isActivated.Load() {
 			c.recordViolation("frame from "+from+" to "+to, c.checkFrame(isMetaHost(from), frame))
 		}
 	})

@@ -63,7 +63,8 @@ func (c *Checker) checkFrame(isFromMeta bool, frame simnet.FrameInfo) error {
 	if method == methodForward && !frame.IsReply() {
 		method = transport.Method(frame.Payload[0])
 	}
-	if !slices.ContainsFunc(releasedMethods, func(run [2]transport.Method) bool { return run[0] <= method && method <= run[1] }) {
+	isReleased := slices.ContainsFunc(releasedMethods, func(run [2]transport.Method) bool { return run[0] <= method && method <= run[1] })
+	if !isReleased && !c.isForwardedCommand[method].Load() {
 		return fmt.Errorf("method=%d is new", method)
 	}
 	if reply := (&pb.Error{}); frame.Kind == transport.FrameError && reply.UnmarshalVT(frame.Payload) == nil && reply.Code > lastErrorCode {

@@ -1,0 +1,97 @@
+# What a restarted voter must know before it counts
+
+## Problem
+
+The release let a restarted voter count once it and the voters that had not responded were no majority. With three voters that means
+every response. With five it means three, and [one old disk lost a commit](bugs/lost-acknowledgement-among-five-voters.md): a response shows the past,
+but an absent leader can still use a lost acknowledgement. The documents also promised to survive faulty disks on a minority, and nothing had checked
+two of five.
+
+## Rules
+
+Each test failed in 10 of 10 runs with its rule removed.
+
+| Rule | Loss without it | Found by | Test |
+| --- | --- | --- | --- |
+| Beside an absent voter, the others promise the skipped term, and their next log ends are the floors | The bug above | A review | `TestCommitWithALostAcknowledgementSurvivesAmongFiveVoters`, `…InAnUnflushedSplit` |
+| A promise is synced first | The voter crashes, is fenced by the others, and follows the old leader | The first model | `TestPromiseCountsOnlyOnceItIsSynced` |
+| A promise passes no fence | The fence's position predates the promise, so a second old disk goes unnoticed | Reasoning | `TestPromisePassesNoFence` |
+| The highest reported term is adopted, also after every response | Three voters: a lost vote for a candidate without an entry of its term | The first model | `TestRestartedVoterAdoptsTheTermOfAPendingCandidate` |
+| Its reporter stays pending until that term is synced | A second restart, behind a fence, forgets it | The model | The same |
+| A learner may be a voter | It acknowledges for a deposed leader that counts it | Reasoning | `TestLearnerThatMayHaveForgottenItsPromotionSupportsNoLeader` |
+| A suspended voter's response is provisional | Two old disks vouch for each other while the third holder is down | Reasoning | `TestTwoOldDisksWaitForTheAbsentHolders`, `TestTwoOldDisksAmongFiveReplicasLoseNoCommit` |
+| A voter is in doubt while a required one awaits a voter | The leader and a follower have old disks, and the follower had fenced the holder | Reasoning | `TestOldDiskWaitsForTheHolderThatItsRolledBackLeaderAwaits` |
+| A response includes its sender's floor | The same, and the holder has responded only to the leader | Reasoning | `TestOldDiskTakesTheFloorOfItsRolledBackLeader` |
+| A provisional first response outdates the earlier ones | The leader commits after them, and then loses the entry too | The model | `TestResponseOfARestartedLeaderOutdatesTheEarlierOnes` |
+| In a large group, a fenced voter's floor always binds | The floor lapsed once the doubt ended, while the leader relied on it | A test that failed in 1 of 150 runs | `TestFloorOfAFencedHolderOutlastsTheDoubt` |
+
+Joint memberships apply each rule to both halves. A voter uses the newest membership that any response names. A group that a split creates after
+the restart asks for its own promises, since the disk may have lost it. Attestations for reads and timestamps pass the same check as appends. One by a
+former process needs no rule: it was true when it was made. Relayed responses count as responses, but never as promises.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Wait for every required voter | Safe, but five replicas would tolerate no more than three after two crashes. |
+| Announce the term in a Raft message, and count any response that shows it | The prototype. It passes the first test, but the term is not synced, and a node reads its log ends before its terms. |
+| One call that syncs the term and returns the log ends | A node of the release would return ends that it read before the term. Two calls cost one more round trip, and work with both. |
+| State the fault model as one old disk at a time | Keeps five replicas available after a power loss without one store. Rejected: that state looks exactly like two old disks beside the absent holder. |
+| Report floors transitively | Two voters would keep each other's floor after its holder was declared lost. Only floors from a holder are reported. |
+
+**Mixed clusters.** Nothing is gated, so an old disk cannot switch a rule off. A node of the release ignores the new fields. It learns the term from a Raft
+message, which the restarted voter repeats, and its unsynced term counts. A rolling upgrade thus cannot deadlock, and the rules are complete once every node
+has the new binary. On real processes, one new store resumed beside three stores of the release and a dead one, and then completed a quorum.
+
+## Cost
+
+Commits and reads send and sync nothing more. A restart beside an absent voter adds two round trips and one sync on each other voter, in one batch
+for all groups. The election that the term skip already caused hides them.
+
+The table has the virtual time from the start until the restarted node has applied a new entry of each of 20 groups. Links take 0.1 ms and syncs 2 ms.
+Each figure is the range of 15 runs of the test cluster of `internal/multiraft`.
+
+| Restart | Release | Now |
+| --- | --- | --- |
+| One of three voters | 21 to 23 ms | 21 to 23 ms |
+| One of five | 23 ms | 23 ms |
+| One of five, beside an absent one | 1,120 to 1,124 ms | 1,118 to 1,124 ms |
+| All three, or all five | 333 ms | 333 ms |
+
+The real cost is availability. If three of five replicas crash within a second and one stays down, the range now waits for it or for `node declare-lost`,
+as a range of three does. A store that had failed earlier is fenced, and causes no wait.
+
+## Wrong guesses
+
+- Provisional responses first applied to every meta member. Six members then issued no timestamp after a power loss without one zone, or when a zone
+  restarted 1 s after another was lost. A member whose disk the witnesses have confirmed now responds conclusively, and both cases serve again
+  (`TestSixMetaMembersRecoverFromPowerLossWithoutAZone`).
+- Polling for newer responses on meta members too let one skip from the other's skipped term, which `TestSyncedTermSkipExceedsTheTermOfALateAnswer` caught.
+- The model first ended a voter's comparison when its suspension ended, and so missed the lapsing floor. It now has late responses.
+
+## The model
+
+`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. Each of its 17 rules has a
+schedule of faults that loses a commit without the rule, and none with it. It is a separate description, so only the tests above tie it to the code.
+Symmetry and the pruning of states that can reach no violation took four voters with two restarts and a fence from 924,000 states to 33,000.
+
+| Voters | Crashes, stops, old disks, fences | States | Runs |
+| --- | --- | --- | --- |
+| 3 | 1, 1, 2, 2 | 157,223 | In CI |
+| 4 | 1, 0, 1, 1 | 27,203 | In CI |
+| 5 | 0, 0, 2, 0 | 104,855 | In CI |
+| 6 | 0, 0, 1, 1 | 20,160 | In CI |
+| 3 | 2, 1, 2, 2 | 793,992 | With `-exhaustive` |
+| 5 | 1, 0, 1, 1 | 2,994,688 | With `-exhaustive` |
+| 5 | 0, 0, 2, 1 | 2,918,444 | With `-exhaustive` |
+| 6 | 0, 0, 2, 0 | 431,915 | With `-exhaustive` |
+
+Five voters with two old disks and a further crash did not finish in 200 s. The model omits membership changes, two candidates in one term, the lifting of
+fences and the lowering of floors.
+
+## Changed tests
+
+`TestForgottenVoteAmongFiveVotersElectsNoSecondLeader`, `TestPendingCandidateAmongFiveVotersSharesItsTermWithNoLeader` and
+`TestPendingCandidateInSkippedTermsSharesItsTermWithNoLeader` restarted four of five voters, only to erase their record of the old disk's position, and demanded
+a leader without the fifth. That is the state that must now wait. They erase the record directly, and keep their names and assertions. The third also isolates
+its absent voter instead of crashing it, and drops promises, which would spread the term. It still fails in 10 of 10 runs without `syncSkippedTerms`.

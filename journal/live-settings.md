@@ -76,7 +76,10 @@ Each removal failed its test in 3 of 3 runs.
 | The choice of surplus voters | `TestLowerReplicaCountRemovesTheVotersThatAreDownOrInMaintenance` |
 | The request timestamp | `TestConcurrentAndDelayedSettingChangesSurviveAPowerLoss` |
 | The revision; the probe of a store that has just stopped | `TestMaintenanceThatWouldCostAMajorityIsRejected` |
+| The release of the bound | `TestMaintenanceMovesTheOracle` |
+| The step-down after a failed handover | `TestOracleServesAgainAfterAFailedHandover` |
 | The delay of the repair | `TestStoreInMaintenanceLeadsNothingAndIsRepairedAfterTheTTL` |
 
 The simulation changes the settings and maintains nodes under faults. It never lowers the replica count below the initial one, so its
 damaged disks stay a minority. Its check that no range has too few voters compares with that count, and no longer with the setting.
+With a planted bug, in which a change reverted the other settings, 3 of 30 seeds failed its comparison of the settings.

@@ -86,8 +86,12 @@ Symmetry and the pruning of states that can reach no violation took four voters 
 | 5 | 0, 0, 2, 1 | 2,918,444 | With `-exhaustive` |
 | 6 | 0, 0, 2, 0 | 431,915 | With `-exhaustive` |
 
-Five voters with two old disks and a further crash did not finish in 200 s. The model omits membership changes, two candidates in one term, the lifting of
+Five voters with two old disks and any further crash did not finish in 200 s. The three orders with two old followers and a crash of the
+leader did, with 1.6 to 2.6 million states each and no violation. The model omits membership changes, two candidates in one term, the lifting of
 fences and the lowering of floors.
+
+`TestRandomRollbacks` runs the code itself through random starts, fences and partitions after a minority has lost a commit. 300 seeds passed with each of 3, 4,
+5 and 6 voters. Without provisional responses, 20 of 50 seeds failed with five voters, and 3 with six.
 
 ## Changed tests
 

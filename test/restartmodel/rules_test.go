@@ -8,7 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
-var isExhaustive = flag.Bool("exhaustive", false, "also search the models that take a minute or more, and up to 4 GiB, each")
+var isExhaustive = flag.Bool("exhaustive", false, "also search the models that take up to a minute and 2 GiB each")
 
 var (
 	crashLeader      = scheduledFault{fault: faultCounts{crashCount: 1}, isOnLeader: true}

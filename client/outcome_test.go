@@ -145,8 +145,8 @@ func TestTokenResolvesAfterTheRetention(t *testing.T) {
 		f.requireSuccess(err)
 		committedToken, err := transaction.GetCommitToken()
 		f.requireSuccess(err)
-		f.commitWrites("3", "a")
-		time.Sleep(2 * tokenRetention)
+		f.waitUntilCollected(f.commitWrites("3", "a"))
+		time.Sleep(2 * time.Second) // The stores run their passes.
 		f.requireOutcome(abortedToken, false)
 		if resolvedTS := f.requireOutcome(committedToken, true); resolvedTS != commitTS {
 			f.Fatalf("the token has commit_ts=%d: expected %d", resolvedTS, commitTS)

@@ -32,3 +32,6 @@ signature, field or format version are omitted.
 | `TestFaultsAtThePeakDelayNoCall` | [At least as many callers as measured the peak](bugs/faults-at-the-peak.md) | The same rate, fault and limits. Latency still counts from the scheduled arrival. |
 | `TestST3FailedOperationIsNeverRetriedOrAcknowledged` | [The failure comes while the log is idle](bugs/log-failure-test-is-flaky.md) | The same assertions. `TestST3SyncThatRacesWithAFailureIsNeverRetriedOrAcknowledged` fails each operation while other syncs run. |
 | `TestSoleMetaMemberRestartsBesideOneStore` | Requires `status` beside one store, and a timestamp beside two, each within the former 3 s | **Weaker on availability:** a timestamp beside one of three stores was [the bug](bugs/lagging-stores-confirm-old-meta-disks.md). No range serves then. |
+| `TestTokenResolvesAfterTheRetention`, and the tests that use `runWithTokenRetention` | The first is no longer an expected failure. The others set the [outcome retention](commit-outcomes.md) to their GC retention | Under the default of 24 hours, their tokens would resolve without the fixes that they test. |
+| `TestOlderEngineOpensAndTakesTheCurrentVersion` | Expects `baseFormatVersion` | It is still 3. Format 4 waits for the finalization. |
+| `TestEngineMatchesModel` | Five more actions, and 185 steps instead of 150 | Stricter: its checksums cover outcomes too. |

@@ -131,6 +131,9 @@ func TestOutcomeSafePointCoversCollectionsBeforeTheConversion(t *testing.T) {
 	requireNoError(t, receiver.engine.Flush())
 	_, err := installSnapshot(receiver.engine, header, chunks, receiver.Range)
 	requireNoError(t, errors.Join(err, f.engine.RaiseOutcomeSafePoint(5)))
+	if safePoint := f.engine.GetOutcomeSafePoint(); safePoint != 20 {
+		t.Fatalf("outcome_safe_point=%d after the conversion: expected 20", safePoint)
+	}
 	f.deleteGarbageAt(100)
 	f.expectOutcome("a", 21, Outcome{CommitTS: 22}) // Its record is from before the conversion.
 	requireNoError(t, f.engine.Flush())

@@ -1,4 +1,4 @@
-# A commit token expired early (fixed), and expires at all (open)
+# A commit token expired early, and then with the GC retention
 
 - **Found by:** model-run tests of the client and of transactions; the outage by reading.
 - **Symptom:** with a retention of 40 s, `ResolveCommit` returned `ErrSnapshotTooOld` 20 s after a long transaction had issued its
@@ -25,7 +25,7 @@ It cannot know which tokens were saved, and a client that has crashed acknowledg
 for ever. At 16 bytes for each commit, 80,000 commits/s would add 110 GB a day to each copy.
 
 The outcome itself stays single, and all readers agree on it. Only the query expires, with an error and never with a wrong answer.
-`--gc-retention` or a hold extends the time, and the payment recipes keep a ledger entry for each transfer, which never expires. A
+The [outcome column](../commit-outcomes.md) pays that price for `--outcome-retention`, 24 hours by default, and the payment recipes keep a ledger entry for each transfer, which never expires. A
 status check of a TiKV client carries no bound, so its retention counts from the transaction's start.
 
-`TestTokenResolvesAfterTheRetention` is the expected failure.
+`TestTokenResolvesAfterTheRetention` was the expected failure. It now requires the right answer for a committed and an aborted token.

@@ -153,6 +153,7 @@ func TestOutcomesSurviveChangesOfTheirReplica(t *testing.T) {
 }
 
 func TestLateResolutionIsFinal(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, newGCConfig(), func(s *scenario.Scenario) {
 		group, delayed := s.BeginTransaction("a", "group", longTTL), s.BeginTransaction("a", "delayed", longTTL)

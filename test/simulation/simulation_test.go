@@ -157,9 +157,11 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 		"settings", config.Settings, "link", s.link, "sync_delay", s.syncDelay)
 }
 
-// simulateWorkTime adds a random CPU time to the virtual time since startTime, so that flushes, compactions and GC are paced.
+// simulateWorkTime makes a step of a flush, a compaction or GC take virtual time. The engine pauses after it only if writes
+// were applied meanwhile.
 func simulateWorkTime(startTime time.Time) time.Duration {
-	return time.Since(startTime) + rand.N(engine.PacingInterval*3/2)
+	time.Sleep(rand.N(10 * engine.PacingInterval))
+	return time.Since(startTime)
 }
 
 func getClientHost(index int) string { return fmt.Sprint("client", index) }

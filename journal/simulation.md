@@ -68,3 +68,52 @@ started with a damaged table and its engine had reported the corruption. The onl
 statistics, about a million goroutines later: it restarts after each error. Nothing was in `delayRetry`, so this error probably arrives
 through `BackgroundError`, which has no delay, and not through `DataCorruption`. In real time the loop should end when the failed store
 closes its engine. That is not confirmed, and it is not fixed.
+
+## Larger groups, old disks and delayed messages
+Two ways to lose a commit had survived several runs of 5,000 seeds: a lost acknowledgement among five replicas, and old disks on every meta
+member. Reviews found both. The simulation could not: every range had three replicas, a seed damaged one disk of each role, and a
+partition lasted too long and changed too seldom for a leader to outlive it.
+
+- **Sizes follow the seed's residue** modulo 7, not a random draw, so that the default seeds cover every combination of 3 and 5 replicas
+  with 3, 5 and 6 members, whatever draws are added later.
+- **Any minority loses its disks**, also at once, and with images of one instant.
+- **Partial replication.** A leader reaches one or two random followers for up to 200 ms, then none, then others. TCP holds the rest of
+  its messages and delivers them later. Each follower that it has reached may restart on an image from the start of that round. Nothing
+  inspects a frame or waits for a protocol step, so the fault does not depend on the restart rule that it tests.
+- **Old disks on all members**, with clocks that are behind. That is outside the fault model, so meta may refuse to serve, and the operator
+  then restores the newest disks. It must not serve wrongly.
+- **A third of the seeds** draw only from these faults and from lost, delayed and duplicated frames. Otherwise other faults spend the
+  budget of damaged disks first.
+
+| Without the fix for | Failed seeds among 1 to 143 | How it shows |
+| --- | --- | --- |
+| A lost acknowledgement among five replicas | 13, 114 | Two stores exit, because the leader's log conflicts with a committed entry. |
+| Old disks on all members | 4, 34, 56, 110, 122, 139 | Timestamps out of order, and then stale reads. |
+
+Seed 13 failed in both of its two runs, and seed 4 too.
+
+The first version of the meta fault failed only 3 of about 390 seeds. In 60 runs of it alone, meta rejected every image older than 0.85 s,
+and the oracle seldom passes its stored bound that soon. Two general additions widened that window: a clock that is
+ahead before the crash, and stores that hear nothing from meta meanwhile. Seed 34 first failed with "no reply" to a timestamp request,
+because clients discard timestamps below those that they have seen. The fault therefore records a timestamp from a new client, and the history
+is now checked even after another step has failed.
+
+A seed now takes about 6 CPU seconds on a busy Xeon. The profile is still flat: `MemFS` syncs took 12% in two seeds with five replicas.
+
+## The table format and the pacing
+The engine used to detect virtual time and write columnar tables there, because Pebble's row writer takes channels from a process-wide pool,
+and a channel of one `synctest` bubble is a fatal error in another. No simulated fault met the format that ships.
+
+| Option | Verdict |
+| --- | --- |
+| A configuration field for the format | Row tables only where a process has one bubble: the simulation, but none of the scenarios. |
+| Empty the pool between bubbles, with two collections | Parallel tests run several bubbles at once. |
+| Create the pooled channels outside all bubbles (`pebblepool`) | Chosen. It names a private variable of Pebble, but only in tests, and panics if that is gone. |
+
+Pacing measures work time, which is zero in a bubble, so the clock of that measurement is injected. Adding a random time to the result was
+not enough: a counter showed no pause in two seeds, because a pause also needs a write to be applied during the work. The steps now sleep,
+and five seeds paused 0 to 2,087 times.
+
+## Expected failures
+An expected failure whose bug was gone only logged a line. It now fails, after five attempts, since a schedule could avoid a bug by chance.
+The four measurements in real time are exempt: `TestOP5OverloadKeepsThroughputAndRecovers`, for example, misses its target in 2 of 15 runs.

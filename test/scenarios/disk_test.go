@@ -163,7 +163,7 @@ func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
 	t.Parallel()
 	for _, damage := range []string{"empty", "old", "corrupt", "without_log"} {
 		t.Run(damage, func(t *testing.T) {
-			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+			scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) { // The other stores witness the registrations.
 				s.SetValues(strings.Repeat("old", 20_000), "a")
 				holder, damaged, lagging := findReplicaStores(s)
 				oldID, oldDisk := s.FindNodeID(damaged), damaged.CopyDisk()

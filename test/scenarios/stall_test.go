@@ -256,10 +256,10 @@ func TestRollingRestartDelaysNoCommitByAnElection(t *testing.T) {
 
 func TestRangeWithoutAMajorityServesNothing(t *testing.T) {
 	t.Parallel()
-	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) { // The other stores keep the oracle available.
 		s.SetValues("old", "a")
 		leader, readTS := s.FindLeader("a"), s.GetTimestamp()
-		followers := scenario.ExcludeNodes(s.ListStores(), leader)
+		followers := scenario.ExcludeNodes(s.ListReplicaStores("a"), leader)
 		followers[0].CutPower(0)
 		followers[1].CutPower(0)
 		_, _, err := s.Admin.Coordinator.GetValue(s.WithTimeout(3*time.Second), readTS, []byte("a"))

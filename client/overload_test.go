@@ -132,7 +132,6 @@ func TestCallsToAnUnavailableRangeDoNotFillTheLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, testcluster.Config{StoreCount: 5}, func(f *fixture) { // Two witnesses stay up for the oracle.
-				time.Sleep(time.Second) // The witnesses include every store.
 				f.limitClient()
 				route, err := f.cluster.LocateKey(f.ctx, []byte("a"))
 				f.requireSuccess(err)

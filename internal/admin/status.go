@@ -54,6 +54,7 @@ type Node struct {
 	Zone             string    `json:"zone"`
 	State            string    `json:"state"`
 	IsLive           bool      `json:"is_live"`            // The node runs and is reachable, also while it is draining.
+	IsWitness        bool      `json:"is_witness"`         // The store saves meta's log positions.
 	MaintenanceTTLMS uint64    `json:"maintenance_ttl_ms"` // The remaining time of its maintenance, or 0.
 	LeaderCount      uint32    `json:"leader_count"`
 	ReplicaCount     uint32    `json:"replica_count"`
@@ -134,8 +135,8 @@ func convertNode(node *pb.NodeStatus) Node {
 	return Node{
 		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
 		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
-		MaintenanceTTLMS: node.MaintenanceTtlMs,
-		IsLive:           node.IsLive, LockCount: statistics.GetLockCount(),
+		MaintenanceTTLMS: node.MaintenanceTtlMs, IsWitness: node.IsWitness,
+		IsLive: node.IsLive, LockCount: statistics.GetLockCount(),
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
 		ReadsPerSecond: statistics.GetReadsPerSecond(), CommitsPerSecond: statistics.GetCommitsPerSecond(),
 		ReadP99MS: statistics.GetReadP99Ms(), CommitP99MS: statistics.GetCommitP99Ms(),

@@ -188,8 +188,12 @@ func (l *leader) runMembership(ctx context.Context) {
 // reconcileMembership makes one change. If the group refuses a change, it tries the next.
 func (l *leader) reconcileMembership(ctx context.Context) (err error) {
 	current := l.getState()
+	witnessed, _ := l.witnesses.getWitnessedState()
 	pending := slices.DeleteFunc(slices.Collect(current.ListMembers()), func(record *pb.NodeRecord) bool {
-		return current.IsExcludedMember(record.NodeId) ||
+		// A removal starts only once its request can be acknowledged.
+		isUnwitnessed := record.Phase == pb.NodePhase_NODE_PHASE_DRAINING &&
+			(witnessed.MetaState == nil || witnessed.GetNode(record.NodeId).GetPhase() != record.Phase)
+		return isUnwitnessed || current.IsExcludedMember(record.NodeId) ||
 			record.Phase == pb.NodePhase_NODE_PHASE_ACTIVE && isVoter(current.Membership, record.NodeId)
 	})
 	if len(pending) == 0 {

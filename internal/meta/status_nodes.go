@@ -80,6 +80,7 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 	blockedRepairs := findBlockedMoves(b.current, ranges, stores, func(store storeView) bool { return !store.IsUp })
 	for _, store := range stores {
 		status := newNodeStatus(store.record, store.IsUp)
+		status.IsWitness = slices.Contains(b.current.Witnesses.GetNodeIds(), store.NodeID)
 		b.Stores = append(b.Stores, status)
 		if status.State == "down" && store.isIsolated() {
 			status.State = "unreachable"

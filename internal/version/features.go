@@ -18,9 +18,6 @@ var Incidents = newSafetyFix(Version2, "a possible loss of data after disk fault
 
 // WitnessQuorum gates the stored quorum of the witnesses. Their protection is complete once every meta member has this build.
 var WitnessQuorum = newSafetyFix(Version2, "old disks on the meta members cannot hide a commit or repeat a timestamp")
-// WitnessQuorum gates only the quorum in WitnessSets. A new meta leader waits for the witnesses from its first start, and
-// finalization proves that no other can be elected.
-var WitnessQuorum = newSafetyFix(Version2, "old disks on all meta members cannot repeat a timestamp")
 
 // OutcomeColumn is storage format 4, in which version GC saves the outcomes of the commit records that it deletes.
 var OutcomeColumn = newSafetyFix(Version2, "a commit token resolves for the outcome retention, not only for the GC retention")

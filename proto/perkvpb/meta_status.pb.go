@@ -33,6 +33,7 @@ type NodeStatus struct {
 	Statistics       *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`                                          // Stores only.
 	MaintenanceTtlMs uint64                 `protobuf:"varint,110,opt,name=maintenance_ttl_ms,json=maintenanceTtlMs,proto3" json:"maintenance_ttl_ms,omitempty"` // The remaining time of its maintenance, or 0.
 	IsLive           bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`                                  // The node runs and is reachable. The state of a draining node does not tell.
+	IsWitness        bool                   `protobuf:"varint,120,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`                        // The store is in the committee that saves meta's log positions.
 	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                              // Meta members only. The statistics have that of a store.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -120,6 +121,13 @@ func (x *NodeStatus) GetMaintenanceTtlMs() uint64 {
 func (x *NodeStatus) GetIsLive() bool {
 	if x != nil {
 		return x.IsLive
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsWitness() bool {
+	if x != nil {
+		return x.IsWitness
 	}
 	return false
 }
@@ -527,7 +535,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xc9\x02\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xe8\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -539,7 +547,9 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"statistics\x18\x06 \x01(\v2\x1e.perkv.cluster.StoreStatisticsR\n" +
 	"statistics\x12,\n" +
 	"\x12maintenance_ttl_ms\x18n \x01(\x04R\x10maintenanceTtlMs\x12\x17\n" +
-	"\ais_live\x18< \x01(\bR\x06isLive\x124\n" +
+	"\ais_live\x18< \x01(\bR\x06isLive\x12\x1d\n" +
+	"\n" +
+	"is_witness\x18x \x01(\bR\tisWitness\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xbc\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +

@@ -35,6 +35,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Statistics = m.Statistics.CloneVT()
 	r.MaintenanceTtlMs = m.MaintenanceTtlMs
 	r.IsLive = m.IsLive
+	r.IsWitness = m.IsWitness
 	r.Version = m.Version.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -223,6 +224,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.MaintenanceTtlMs != that.MaintenanceTtlMs {
+		return false
+	}
+	if this.IsWitness != that.IsWitness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -525,6 +529,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWitness {
+		i--
+		if m.IsWitness {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MaintenanceTtlMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceTtlMs))
@@ -1031,6 +1047,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.MaintenanceTtlMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceTtlMs))
 	}
+	if m.IsWitness {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1484,6 +1503,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWitness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWitness = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2784,6 +2823,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWitness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWitness = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

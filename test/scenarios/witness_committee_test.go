@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func getNodeNumber(n *testcluster.Node) int {
@@ -52,8 +53,14 @@ func findWitnesses(s *scenario.Scenario) []*testcluster.Node {
 	})
 	time.Sleep(time.Second)
 	s.Network.SetFilter(nil)
+	status, err := s.GetStatus(s.Context)
+	s.Require(err)
 	return slices.DeleteFunc(s.ListStores(), func(store *testcluster.Node) bool {
 		_, isCalled := calledNames.Load(store.Name)
+		isListed := slices.ContainsFunc(status.Stores, func(n *pb.NodeStatus) bool { return n.IsWitness && n.Address == store.Address })
+		if isCalled != isListed {
+			s.T.Fatalf("%s has is_called=%t and is_witness=%t: expected equal values", store.Name, isCalled, isListed)
+		}
 		return !isCalled
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
@@ -74,11 +75,14 @@ func TestOldMetaDisksLoseNoChangeAcknowledgedJustBeforeAPowerLoss(t *testing.T) 
 		"range id": func(s *scenario.Scenario) error {
 			return s.Admin.Meta.Call(s.Context, transport.MethodAllocateRangeIDs, &pb.AllocateRangeIdsRequest{Count: 1}, &pb.AllocateRangeIdsResponse{})
 		},
-		"removal":      func(s *scenario.Scenario) error { return s.RemoveNode(s.Context, s.FindNodeID(s.ListStores()[3])) },
-		"finalization": func(s *scenario.Scenario) error { return s.FinalizeUpgrade(s.Context) },
+		"setting": func(s *scenario.Scenario) error {
+			_, err := (&admin.Session{Connection: s.Admin}).ChangeSetting(s.Context, &pb.ClusterSettings{GcRetentionMs: 3_600_000})
+			return err
+		},
+		"removal": func(s *scenario.Scenario) error { return s.RemoveNode(s.Context, s.FindNodeID(s.ListMetaMembers()[0])) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			testcluster.RunSimulated(t, testcluster.Config{StoreCount: 4, IsUnfinalized: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+			testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 				s := &scenario.Scenario{Cluster: cluster, T: t, Context: t.Context(), Client: cluster.MustNewClient(t)}
 				time.Sleep(2 * time.Second)
 				restoreImages := copyDisks(s.ListMetaMembers()...)

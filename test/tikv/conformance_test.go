@@ -23,14 +23,16 @@ import (
 func TestCallsOnAnUnavailableRangeFail(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	f := newClusterFixture(t, testcluster.Config{})
+	f := newClusterFixture(t, testcluster.Config{StoreCount: 5}) // The other stores keep the oracle available.
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: 500 * time.Millisecond})
 	f.tikv = f.newClient()
-	for _, store := range f.cluster.ListStores()[:2] {
-		store.Kill()
+	route, err := f.cluster.LocateKey(f.ctx, []byte("a"))
+	f.requireSuccess(err)
+	for _, replica := range route.Nodes[:2] {
+		f.cluster.FindNode(replica.Address).Kill()
 	}
 	snapshot := f.tikv.GetSnapshot(f.getTimestamp())
-	_, err := snapshot.Get(f.ctx, []byte("a"))
+	_, err = snapshot.Get(f.ctx, []byte("a"))
 	f.requireError(err, "is unavailable")
 	_, err = snapshot.Iter([]byte("a"), nil) // It takes no context.
 	f.requireError(err, "is unavailable")

@@ -21,6 +21,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
 	_ "github.com/perkv/perkv/internal/testutil/pebblepool" // Stores write tables inside bubbles.
@@ -137,7 +138,26 @@ func (c *Cluster) startNodes() error {
 	if err := c.initializeCluster(ctx); err != nil {
 		return err
 	}
-	return c.WaitUntilHealthy(ctx)
+	if err := c.WaitUntilHealthy(ctx); err != nil {
+		return err
+	}
+	return c.waitForWitnesses(ctx)
+}
+
+// waitForWitnesses waits until the committee is complete, so that the effect of a store's failure on meta is reproducible.
+func (c *Cluster) waitForWitnesses(ctx context.Context) error {
+	return retry.WaitUntil(ctx, func() error {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		expectedCount := min(len(status.Stores), state.MaxWitnessCount)
+		witnesses := slices.DeleteFunc(status.Stores, func(store *pb.NodeStatus) bool { return !store.IsWitness })
+		if len(witnesses) != expectedCount {
+			return fmt.Errorf("witness_count=%d: expected %d", len(witnesses), expectedCount)
+		}
+		return nil
+	})
 }
 
 func (c *Cluster) initializeCluster(ctx context.Context) error {

@@ -117,6 +117,7 @@ func TestClusterWithAnOldFounderStartsUnfinalized(t *testing.T) {
 }
 
 func TestFinalizationNamesOldAndDownNodesAndChangesNothing(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{IsUnfinalized: true, MetaCount: 5, StoreCount: 4}, func(s *scenario.Scenario) {
 		checker := releasecheck.NewChecker(s.Network)
@@ -159,6 +160,7 @@ func TestFinalizationNamesOldAndDownNodesAndChangesNothing(t *testing.T) {
 }
 
 func TestNodeThatReturnsToTheOldBinaryDuringAFinalizationIsRejected(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, role := range []testcluster.Role{testcluster.RoleStore, testcluster.RoleMeta} {
 		scenario.Run(t, unfinalizedConfig, func(s *scenario.Scenario) {

@@ -19,6 +19,7 @@ func TestDeclaringAnAwaitedStoreLostIsAnIncidentUntilItIsAcknowledged(t *testing
 	s := newShell(t)
 	cluster := s.startCluster("--meta-count", "1", "--store-count", "3")
 	s.runCommand("put", "key", "value")
+	s.runCommand("range", "check") // Every store has applied the write.
 	s.requireOutput("No incident is recorded.", "incident", "list")
 	s.requireFailure("no incident has id=1", "incident", "acknowledge", "1")
 
@@ -32,8 +33,9 @@ func TestDeclaringAnAwaitedStoreLostIsAnIncidentUntilItIsAcknowledged(t *testing
 	for _, store := range stores[1:] {
 		restartNode(t, store)
 	}
-	waitUntil(t, "the status names the command", func() bool { return strings.Contains(s.runCommand("status"), "node declare-lost") })
-	s.runCommand("node", "declare-lost", stores[0].Address)
+	waitUntil(t, "meta accepts that the absent store is lost", func() bool {
+		return s.startCommand("node", "declare-lost", stores[0].Address).Wait() == nil
+	})
 	s.requireOutput("value", "get", "key")
 
 	waitUntil(t, "both stores have reported", func() bool { return len(s.getStatus().Incidents) == 2 })

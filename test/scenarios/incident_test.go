@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -127,6 +128,7 @@ func TestMetaChangesThatOldDisksLostAreMergedAndReported(t *testing.T) {
 
 // The leader's log no longer has the index at which the histories fork, so Raft finds no conflict.
 func TestLostMetaChangesAreMergedAfterTheLeaderHasTruncatedItsLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		holder, requireMerge := loseMetaChanges(s)
@@ -268,6 +270,7 @@ func TestStoreThatRestartsWithoutTheLogOfALostStoreReportsIt(t *testing.T) {
 
 // The lost store is no majority with either restarted store alone.
 func TestLostStoreBesideTwoOldDisksOfFiveIsReported(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, isDeclaredFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_declared_first=", isDeclaredFirst), func(t *testing.T) {

@@ -71,7 +71,7 @@ func (m *member) describeLoggedState() *pb.MetaState {
 	return &pb.MetaState{
 		AppliedIndex: newest.AppliedIndex, Membership: newest.Membership, Nodes: newest.Nodes,
 		Positions: newest.Positions, LostNodeIds: newest.LostNodeIds,
-		Witnesses: newest.Witnesses, Genesis: newest.Genesis,
+		Witnesses: newest.Witnesses, Genesis: newest.Genesis, Administration: newest.Administration,
 	}
 }
 

@@ -13,14 +13,17 @@ stores, those include one of every pair that could commit. Until then, heartbeat
 **Cost.** After a restart of meta, timestamps need two stores instead of one, as every range does. `TestRestartedMetaServesBesideTheQuorumOfOneRange` shows that
 two of five suffice.
 
-**Open: a whole quorum of lagging stores.** Compare two runs with five stores, where A and B hold a majority of a range:
+**Later case: a whole quorum of lagging stores.** The [witness committee](../witness-committee.md) has fixed it, and replaced the rule above. The
+reasoning that had left it open:
+
+Compare two runs with five stores, where A and B hold a majority of a range:
 
 1. A and B go down, and images are taken of the members. Meta acknowledges a hold. Everything stops, the images are restored, and the members, A and B start.
 2. The same, but everything loses power at the time of the images.
 
 The running nodes have the same disks in both. The range has a live majority in the second and must serve, so meta serves without the hold in the first.
 Waiting for a store of every quorum would tell them apart. It was rejected: 59 of 60 stores would have to return from a power loss before any transaction.
-`TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores` is the expected failure. By reading, one such store suffices if the images list only
+`TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores` was the expected failure, and now asserts the wait. By reading, one such store suffices if the images list only
 two witnesses, and it kept running while it was cut off from meta: the start then counts as verified.
 
 A store whose saved positions are absent or damaged counts as a lagging one. Ignoring it was rejected: it gets new positions only after the confirmation, and

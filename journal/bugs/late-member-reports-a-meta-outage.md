@@ -12,4 +12,4 @@ caught up and no request waited.
 
 **Cost.** Such an outage is reported 0.4 s later, when the oracle's bound runs out.
 
-**Test.** `TestBrieflyLateMemberBesideDownStoresIsNoMetaOutage`.
+**Test.** `TestBrieflyMissingWitnessesAreNoMetaOutage`. Since [every change is witnessed](../witness-committee.md), two down stores of three are a real outage.

@@ -1,5 +1,7 @@
 # A meta member on an old disk voted after a timeout
 
+The [witness committee](../witness-committee.md) has since replaced the exception for entries that every voter has, and the quorums below.
+
 **Found by** a model-run review of the oracle, and shown by model-run tests of real processes.
 
 **How it showed.** Member C is down, and A and B commit. B returns on an older image, or with a flipped bit in its last frame,

@@ -37,6 +37,11 @@ switch it off.
 - Two stores returned on old disks, retired their ids, and then got their newest directories back. Their successors were two of the three witnesses, and had
   vanished, so neither could register. Replaced stores now stay witnesses while a range is unavailable, and a lost one counts in a quorum that has another.
   Keeping them until their removal was too much: three lost disks of five then blocked a restart.
+- A store was a candidate as soon as its registration was committed. If the reply was lost and the members restarted, the read quorum needed a store that did
+  not know its id, and its registration needed that quorum. The simulation found it (seed 523). Only stores with a recorded position are now selected
+  (`TestStoreWithoutItsIDIsNoWitness`).
+- The committee left a failed zone whenever a member was down too. Six members then waited if a second zone failed as the first returned, although they
+  need no witness in place of two. They now keep that zone's witnesses for the repair delay (`TestSixMembersOutliveOverlappingZoneOutages`).
 - The leader offered proxies at each failed call to a witness, now five times a second, and whether it reached a partitioned store depended on a race.
   It now does so only in a round that has lasted 100 ms.
 - A member's removal could start before its request was acknowledged, since that takes a round longer. It now waits for the witnessed state.
@@ -81,4 +86,5 @@ These tests demanded the former rule, or depended on it:
 | `TestUnreadableDirectoryRetiresNoNode` | It starts each store again before the next, and now also compares the node ids. |
 | `TestHandshakeThatEveryReplicaDeniesFailsTheCall` | It opens its snapshot before the stores stop. |
 | `TestRangeWithoutAMajorityServesNothing`, `TestStoreWithALostDiskNeitherVotesNorLosesACommit`, `TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote`, `TestConcurrentRegistrationsOfAReplacedStoreAllSucceed`, `TestCallsToAnUnavailableRangeDoNotFillTheLimit`, `TestCallsOnAnUnavailableRangeFail` | Five stores, so that the oracle outlives the range. The first two still passed with three, but their write or registration then ended at meta. |
+| `TestSuccessorsOfThreeLostDisksDoNotBlockEachOther` | It waits until two successors are witnesses before it restarts meta and empties the third disk. |
 | `TestAdvancedOracleAndRangeIDsSurviveFailover`, `TestEveryMemberCanBeReplacedByEmptyDisk` | They have stores. |

@@ -38,31 +38,43 @@ func (l *leader) runWitnessChanges(ctx context.Context) {
 	}
 }
 
-// selectWitnesses returns the next committee, or the current one if too few of its stores have started.
+// selectWitnesses returns the next committee, or the current one if too few stores could replace it.
 func (l *leader) selectWitnesses(current state.State) state.Committee {
 	committee, _ := current.GetCommittees()
 	runningIDs := l.listRunningStores(current)
-	candidateIDs := runningIDs
+	isRunning := func(nodeID kv.NodeID) bool {
+		_, found := slices.BinarySearch(runningIDs, nodeID)
+		return found
+	}
+	selectCommittee := func(candidateIDs []kv.NodeID) state.Committee {
+		// A store without a position may not know its id. It could not answer, and its registration could wait for that answer.
+		isUnstarted := func(nodeID kv.NodeID) bool {
+			return current.GetPosition(nodeID) == nil && l.stores.getActivity(nodeID).position == nil
+		}
+		return current.SelectCommittee(slices.DeleteFunc(slices.Clone(candidateIDs), isUnstarted), func(nodeID kv.NodeID) bool {
+			statistics := l.stores.getActivity(nodeID).statistics
+			return isRunning(nodeID) && current.GetNode(nodeID).Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
+				!statistics.GetIsDiskSlow() && !statistics.GetIsStalled() && !statistics.GetIsStopping()
+		})
+	}
 	// A silent store that is no witness cannot make up for the loss of one when it returns. It therefore stays a candidate unless
 	// a restarted member would wait for it, or its ranges are repaired. A new leader cannot tell yet whether a member lags.
-	if len(l.listLaggingMembers()) == 0 && time.Since(l.startTime).Milliseconds() >= witnessSilenceMs {
-		candidateIDs, l.witnesses.lastIntactUptimeMs = l.listUnrepairedStores(current), l.clock.readUptimeMs()
-	} else if len(runningIDs) < int(current.GetSettings().GetReplicaCount()) && l.omitsUsefulWitness(current, runningIDs) {
+	next := selectCommittee(l.listUnrepairedStores(current))
+	laggingCount := len(slices.Compact(slices.Sorted(slices.Values(l.listLaggingMembers()))))
+	isNewLeader := time.Since(l.startTime).Milliseconds() < witnessSilenceMs
+	switch {
+	case !isNewLeader && laggingCount == 0:
+		l.witnesses.lastIntactUptimeMs = l.clock.readUptimeMs()
+	case !isNewLeader && laggingCount < len(current.Membership.Voters)/2 && current.CanConfirmStart(next, isRunning):
+		// A restarted member needs no witness in place of the lagging ones, as in a group of six without a zone.
+	case len(runningIDs) < int(current.GetSettings().GetReplicaCount()) && l.omitsUsefulWitness(current, runningIDs):
 		return committee
+	default:
+		next = selectCommittee(runningIDs)
 	}
-	// A store without a position may still wait for its id, and saves no positions until then.
-	isUnstarted := func(nodeID kv.NodeID) bool { return current.GetPosition(nodeID) == nil }
-	next := current.SelectCommittee(candidateIDs, func(nodeID kv.NodeID) bool {
-		_, isRunning := slices.BinarySearch(runningIDs, nodeID)
-		statistics := l.stores.getActivity(nodeID).statistics
-		return isRunning && !isUnstarted(nodeID) && current.GetNode(nodeID).Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
-			!statistics.GetIsDiskSlow() && !statistics.GetIsStalled() && !statistics.GetIsStopping()
-	})
 	// The next committee needs a write quorum. It may be smaller than that of a range only if the current one is.
-	startedCount := len(slices.DeleteFunc(slices.Clone(next.NodeIDs), func(nodeID kv.NodeID) bool {
-		return isUnstarted(nodeID) || state.IsRetired(current.GetNode(nodeID))
-	}))
-	if startedCount < max(1, current.GetWriteQuorum(next), min(current.GetWriteQuorum(committee), current.GetRangeQuorum())) {
+	activeCount := len(slices.DeleteFunc(slices.Clone(next.NodeIDs), func(nodeID kv.NodeID) bool { return state.IsRetired(current.GetNode(nodeID)) }))
+	if activeCount < max(1, current.GetWriteQuorum(next), min(current.GetWriteQuorum(committee), current.GetRangeQuorum())) {
 		return committee
 	}
 	return next
@@ -75,7 +87,7 @@ func (l *leader) listRunningStores(current state.State) (nodeIDs []kv.NodeID) {
 		// A new leader counts every store as just heard, which must not bring back a former witness.
 		activity := l.stores.getActivity(store.NodeId)
 		_, isWitness := slices.BinarySearch(current.Witnesses.GetNodeIds(), store.NodeId)
-		isCandidate := isWitness || activity.statistics != nil || current.GetPosition(store.NodeId) == nil
+		isCandidate := isWitness || activity.statistics != nil
 		isRunning := uptimeMs < max(activity.contactUptimeMs, activity.witnessUptimeMs)+witnessSilenceMs
 		if isCandidate && isRunning && !state.IsRetired(store) {
 			nodeIDs = append(nodeIDs, store.NodeId)

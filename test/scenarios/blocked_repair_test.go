@@ -93,7 +93,9 @@ func TestSuccessorsOfThreeLostDisksDoNotBlockEachOther(t *testing.T) {
 		stores := s.ListStores()
 		lostIDs := []kv.NodeID{s.FindNodeID(stores[0]), s.FindNodeID(stores[1]), s.FindNodeID(stores[2])}
 		startOnEmptyDisks(s, stores[:2]...)
-		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 7 })
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { // The restart of meta needs both successors as witnesses.
+			return len(status.Stores) == 7 && status.Stores[5].IsWitness && status.Stores[6].IsWitness
+		})
 		s.Require(s.MoveReplica(s.Context, []byte("a"), lostIDs[0], s.FindNodeID(stores[0])))
 		s.Require(s.MoveReplica(s.Context, []byte("b"), lostIDs[1], s.FindNodeID(stores[1])))
 		s.RestartNodes(s.ListMetaMembers()...) // It ends the actions in flight.

@@ -201,3 +201,43 @@ func TestRollingRestartOfMembersNeedsNoReadQuorum(t *testing.T) {
 		s.Require(leader.Start())
 	})
 }
+
+// TestStoreWithoutItsIDIsNoWitness loses the replies to a new store's registration. As a fourth witness it would raise the read
+// quorum to three.
+func TestStoreWithoutItsIDIsNoWitness(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		absent := s.ListStores()[0]
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.Method == transport.MethodRegisterStore && frame.IsReply()}
+		})
+		_, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 4 })
+		time.Sleep(time.Second) // The leader selects the witnesses.
+		absent.Kill()
+		s.RestartNodes(s.ListMetaMembers()...)
+		s.Network.SetFilter(nil)
+		s.RequireDuration(5*time.Second, func() { s.GetTimestamp() })
+		s.Require(absent.Start())
+	})
+}
+
+// TestSixMembersOutliveOverlappingZoneOutages loses one zone just before another returns.
+func TestSixMembersOutliveOverlappingZoneOutages(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, newCommitteeConfig(6, 12, 3), func(s *scenario.Scenario) {
+		first, second := listNodesInZone(s.ListNodes(), 0), listNodesInZone(s.ListNodes(), 1)
+		time.Sleep(2 * time.Second) // The committee spreads over the zones.
+		cutPowerOfNodes(first...)
+		time.Sleep(10 * time.Second)
+		cutPowerOfNodes(second...)
+		s.RestartNodes(first...)
+		s.RequireDuration(6*time.Second, func() {
+			time.Sleep(time.Second) // The oracle's last bound expires.
+			s.GetTimestamp()
+		})
+		s.RestartNodes(second...)
+	})
+}

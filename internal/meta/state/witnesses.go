@@ -136,23 +136,32 @@ func (s State) HasIntactWitnesses(hasAnswered, isRegistered func(kv.NodeID) bool
 }
 
 // ListUnconfirmingWitnesses returns nil if the answers of the witnesses rule out that all members are on old disks, and otherwise
-// the witnesses that may still answer. A full committee can spare one more answer, so it allows for one old store disk too. If
-// the state has no committee, the stores in startedIDs stand for one.
+// the witnesses that may still answer. If the state has no committee, the stores in startedIDs stand for one.
 func (s State) ListUnconfirmingWitnesses(startedIDs []kv.NodeID, hasAnswered, isRegistered func(kv.NodeID) bool) []kv.NodeID {
 	current, next := s.GetCommittees()
 	if len(current.NodeIDs) == 0 {
 		current.NodeIDs = startedIDs
 	}
 	for _, committee := range []Committee{current, next} {
-		oldDiskCount := 0
-		if len(committee.NodeIDs) == MaxWitnessCount && committee.Quorum == MaxWitnessQuorum {
-			oldDiskCount = 1
-		}
-		if quorums := s.getQuorums(committee); !quorums.hasReadQuorum(hasAnswered, isRegistered, oldDiskCount) {
+		if quorums := s.getQuorums(committee); !quorums.hasReadQuorum(hasAnswered, isRegistered, committee.getSpareAnswerCount()) {
 			return quorums.listOthers(hasAnswered)
 		}
 	}
 	return nil
+}
+
+// CanConfirmStart reports whether the running witnesses of committee suffice for ListUnconfirmingWitnesses, even after a restart.
+func (s State) CanConfirmStart(committee Committee, isRunning func(kv.NodeID) bool) bool {
+	return s.getQuorums(committee).hasReadQuorum(isRunning, func(kv.NodeID) bool { return false }, committee.getSpareAnswerCount())
+}
+
+// getSpareAnswerCount returns the number of old store disks for which the confirmation of a start allows. Only a full committee
+// can demand one more answer and still start without a zone.
+func (c Committee) getSpareAnswerCount() int {
+	if len(c.NodeIDs) == MaxWitnessCount && c.Quorum == MaxWitnessQuorum {
+		return 1
+	}
+	return 0
 }
 
 // CountLargestZone returns the highest number of nodeIDs in one zone, or 0 if they are all in the same zone.

@@ -122,8 +122,22 @@ func runSimulation(t *testing.T, seed uint64, directory string) {
 func (s *simulation) requireNoError(step string, err error) {
 	s.t.Helper()
 	if err != nil {
-		s.t.Fatalf("%s (at %s): %v", step, time.Now().UTC().Format("15:04:05.000"), err)
+		s.t.Fatalf("%s (at %s): %v\n%s", step, time.Now().UTC().Format("15:04:05.000"), err, s.describeHealth())
 	}
+}
+
+// describeHealth returns the health of each node and the problems that the status lists.
+func (s *simulation) describeHealth() (description string) {
+	if s.cluster == nil {
+		return ""
+	}
+	for _, n := range s.cluster.ListNodes() {
+		description += fmt.Sprintf("%s: health_error=%v\n", n.Name, n.CheckHealth())
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	status, err := s.cluster.GetStatus(ctx)
+	return description + fmt.Sprintf("status_error=%v problems=%q", err, status.Problems)
 }
 
 func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -106,6 +107,9 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	}
 	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize {
 		return c.executeBatchLocally(ctx, request.Operations)
+	}
+	if crashPoint := coordinator.GetCrashPoint(ctx); crashPoint != 0 {
+		return c.executeCrashingBatch(ctx, request.Operations, crashPoint)
 	}
 	if err := c.startCall(ctx, true); err != nil {
 		return BatchResult{}, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
 	"github.com/perkv/perkv/internal/retry"
@@ -43,6 +44,8 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 		commitTS, err := transaction.runAndCommit(ctx, fn)
 		if err == nil {
 			committed = transaction.buffer.mutations
+		} else if errors.Is(err, ErrCommitUnknown) && coordinator.GetCrashPoint(ctx) != 0 {
+			writer.AbandonKeys()
 		}
 		outage, isOutage := errors.AsType[*routing.OutageError](transaction.commitError)
 		if err == nil || transaction.hasToken || !isOutage && !errors.Is(transaction.commitError, ErrConflict) {

@@ -1,37 +1,29 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"runtime"
 	"time"
 
-	"github.com/perkv/perkv/internal/admin"
-	"github.com/perkv/perkv/internal/nodehttp"
-	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/workload"
-)
-
-const (
-	maxClientHeapHeadroom = 1 << 30
-	// An open loop uses minClientProcs threads, or one for each transferRatePerProc. Spare threads spin, and
-	// delay the servers of a local cluster.
-	minClientProcs      = 8
-	transferRatePerProc = 6000
 )
 
 type benchCommand struct {
 	Wallet benchWalletCommand `cmd:"" help:"Run the wallet mix and check every answer. Exit 1 on a wrong one."`
 	Merge  benchMergeCommand  `cmd:"" help:"Combine the saved results of several instances."`
+	Worker benchWorkerCommand `cmd:"" hidden:""`
 }
 
 type benchWalletCommand struct {
 	WalletCount          int64         `default:"100000" help:"Number of wallets. Absent ones are loaded first."`
+	HistoryDepth         int64         `placeholder:"COUNT" help:"Ledger entries to load for each wallet. Default: as in the data set, or 0."`
 	Rate                 float64       `default:"0" help:"Transfers per second. 0 runs a closed loop."`
+	FindRate             bool          `help:"Search for the highest rate within the bounds, from --rate."`
+	MaxTransferP99       time.Duration `name:"max-transfer-p99" default:"20ms" help:"Bound of --find-rate on transfers."`
+	MaxReadP99           time.Duration `name:"max-read-p99" default:"5ms" help:"Bound of --find-rate on reads."`
+	ProcessCount         int           `default:"1" help:"Client processes, which share --rate and --concurrency."`
 	Concurrency          int           `placeholder:"COUNT" help:"Clients (256), or in-flight limit (rate/5, up to 16384)."`
 	Duration             time.Duration `default:"30s" help:"Measured time."`
 	Warmup               time.Duration `default:"0s" help:"Unmeasured time before it."`
@@ -52,19 +44,44 @@ type benchWalletCommand struct {
 
 func (c *benchWalletCommand) Run(ctx context.Context) error {
 	config := workload.Config{
-		WalletCount: c.WalletCount, InitialBalance: c.InitialBalance, RangeCount: c.RangeCount,
+		WalletCount: c.WalletCount, InitialBalance: c.InitialBalance, HistoryDepth: c.HistoryDepth, RangeCount: c.RangeCount,
 		Rate: c.Rate, Concurrency: c.Concurrency, StartTime: c.StartTime, Warmup: c.Warmup, Duration: c.Duration,
 		Timeout: c.Timeout, Skew: c.Skew, API: c.API, CrashRate: c.CoordinatorCrashRate, Seed: c.Seed,
 		InstanceIndex: c.InstanceIndex, InstanceCount: c.InstanceCount,
 	}
-	if err := config.Validate(); err != nil {
+	if err := c.checkConfig(config); err != nil {
 		return err
 	}
+	search := workload.RateSearch{MaxTransferP99: c.MaxTransferP99, MaxReadP99: c.MaxReadP99, OnStep: func(workload.RateStep) {}}
 	if !c.Quiet {
 		progress := newProgressPrinter()
 		config.OnPhaseProgress, config.OnSample = progress.printPhase, progress.printSample
+		search.OnStep = func(step workload.RateStep) {
+			progress.printEvent("%s", formatStep(step))
+			progress.resetPhase()
+		}
 	}
-	result, err := runWorkload(ctx, &c.connectionFlags, config)
+	var result *workload.Result
+	err := runBenchSession(ctx, &c.connectionFlags, c.ProcessCount, func(session *benchSession) (err error) {
+		search.RunStep = session.runMix
+		if c.ProcessCount > 1 {
+			pool, err := startWorkerPool(ctx, session, c.ProcessCount)
+			if err != nil {
+				return err
+			}
+			defer pool.stopWorkers()
+			search.RunStep = pool.runMix
+		}
+		if c.FindRate {
+			result, err = search.FindRate(ctx, config)
+		} else {
+			result, err = search.RunStep(ctx, config)
+		}
+		return err
+	})
+	if errors.Is(err, workload.ErrNoRate) {
+		return negativeAnswerError{err}
+	}
 	if result == nil {
 		return err
 	}
@@ -75,115 +92,18 @@ func (c *benchWalletCommand) Run(ctx context.Context) error {
 	return errors.Join(reportResult(c.outputFlags, result), err)
 }
 
-// runWorkload completes config from the cluster's status and runs it.
-func runWorkload(ctx context.Context, flags *connectionFlags, config workload.Config) (*workload.Result, error) {
-	tlsConfig, err := flags.loadTLS()
-	if err != nil {
-		return nil, err
+func (c *benchWalletCommand) checkConfig(config workload.Config) error {
+	switch {
+	case c.FindRate && c.InstanceCount > 1:
+		return fmt.Errorf("--find-rate has --instance-count %d: instances cannot search together, so use --process-count",
+			c.InstanceCount)
+	case c.MaxTransferP99 <= 0 || c.MaxReadP99 <= 0:
+		return fmt.Errorf("--max-transfer-p99 is %s and --max-read-p99 is %s: expected positive durations",
+			c.MaxTransferP99, c.MaxReadP99)
 	}
-	if memorySize, err := process.GetMemorySize(); err == nil {
-		headroom := min(memorySize/16, maxClientHeapHeadroom)
-		process.AdviseHugePages(headroom)
-		process.SetHeapHeadroom(headroom)
-	}
-	if config.Rate > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minClientProcs, int(config.Rate/transferRatePerProc))))
-	}
-	var result *workload.Result
-	err = flags.runSession(ctx, func(session *admin.Session) (err error) {
-		statusContext, cancel := flags.limitTime(ctx)
-		defer cancel()
-		status, err := session.GetStatus(statusContext)
-		if err != nil {
-			return err
-		}
-		var httpAddresses []string
-		for _, node := range status.ListNodes() {
-			if node.State != admin.StateReplaced && node.HTTPAddress != "" {
-				httpAddresses = append(httpAddresses, node.HTTPAddress)
-			}
-		}
-		config.RangeCount = cmp.Or(config.RangeCount,
-			workload.ChooseRangeCount(config.WalletCount, len(status.Stores), status.Settings.RangeSizeBytes))
-		config.ReadClientCPU = process.GetCPUTime
-		config.ReadServerCPU = func(ctx context.Context) map[string]time.Duration {
-			return nodehttp.NewClient(tlsConfig).FetchCPUTimes(ctx, httpAddresses)
-		}
-		result, err = workload.Run(ctx, session.Client, config)
-		return err
-	})
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	return result, err
-}
-
-// reportResult prints result, and fails if it has a violation.
-func reportResult(output outputFlags, result *workload.Result) error {
-	if err := output.printReport(result, func(writer io.Writer) { printResult(writer, result) }); err != nil {
+	if err := config.Validate(); err != nil {
 		return err
 	}
-	if result.ViolationCount > 0 {
-		examples := result.Violations[:min(len(result.Violations), 1)]
-		return negativeAnswerError{fmt.Errorf("found %d violations, such as %q", result.ViolationCount, examples)}
-	}
-	return nil
-}
-
-func printResult(writer io.Writer, r *workload.Result) {
-	fmt.Fprintf(writer, "Wallet mix: %d wallets, %s skew, %s API, %.0f s\n\n",
-		r.WalletCount, r.Skew, r.API, r.DurationSeconds)
-	const rowFormat = "%s\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\n"
-	fmt.Fprintln(writer, "\tPER SECOND\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS")
-	fmt.Fprintf(writer, rowFormat, "Transfers",
-		r.TransfersPerSecond, r.TransferP50MS, r.TransferP99MS, r.TransferP999MS, r.TransferMaxMS)
-	fmt.Fprintf(writer, rowFormat+"\n", "Reads", r.ReadsPerSecond, r.ReadP50MS, r.ReadP99MS, r.ReadP999MS, r.ReadMaxMS)
-	if r.Skew != workload.SkewUniform {
-		fmt.Fprintf(writer, "Busiest merchant's p99:\t%.2f ms\n", r.MerchantP99MS)
-	}
-	fmt.Fprintf(writer, "Longest time without a commit:\t%.1f ms\n", r.LongestCommitGapMS)
-	serverCPU := fmt.Sprintf("%.0f us", r.ServerCPUPerTransfer)
-	if r.ServerCoreCount == 0 {
-		serverCPU = "not measured"
-	} else if !r.IsServerCPUComplete {
-		serverCPU = "at least " + serverCPU + " (a node stopped or restarted)"
-	}
-	fmt.Fprintf(writer, "Client CPU per transfer:\t%.0f us\nServer CPU per transfer:\t%s\n",
-		r.ClientCPUPerTransfer, serverCPU)
-	fmt.Fprintf(writer, "Declined, abandoned transfers:\t%d, %d\n", r.DeclinedCount, r.CrashedCount)
-	fmt.Fprintf(writer, "Reports:\t%d\nErrors:\t%d\nViolations:\t%d\n", r.ReportCount, r.ErrorCount, r.ViolationCount)
-	for _, message := range r.Errors {
-		fmt.Fprintln(writer, "  error: "+message)
-	}
-	for _, message := range r.Violations {
-		fmt.Fprintln(writer, "  violation: "+message)
-	}
-}
-
-type benchMergeCommand struct {
-	Files []string `arg:"" help:"Files written by 'perkv bench wallet --result-file'."`
-	outputFlags
-}
-
-func (c *benchMergeCommand) Run() error {
-	results := make([]*workload.Result, len(c.Files))
-	pathsByContent := map[string]string{}
-	for index, path := range c.Files {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		if other, isRepeated := pathsByContent[string(content)]; isRepeated {
-			return fmt.Errorf("%s and %s hold the same result: expected each result once", other, path)
-		}
-		pathsByContent[string(content)] = path
-		if results[index], err = workload.DecodeResult(content); err != nil {
-			return fmt.Errorf("%s was not written by --result-file: %w", path, err)
-		}
-	}
-	merged, err := workload.MergeResults(results)
-	if err != nil {
-		return err
-	}
-	return reportResult(c.outputFlags, merged)
+	_, err := config.Divide(c.ProcessCount)
+	return err
 }

@@ -100,9 +100,11 @@ func (d *demoRun) runWorkloadWithFault(ctx context.Context, config workload.Conf
 	}
 	var result *workload.Result
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		result, err = runWorkload(ctx, &d.connection, config)
-		return err
+	group.Go(func() error {
+		return runBenchSession(ctx, &d.connection, 1, func(session *benchSession) (err error) {
+			result, err = session.runMix(ctx, config)
+			return err
+		})
 	})
 	group.Go(func() error {
 		select {

@@ -51,6 +51,13 @@ func (p *progressPrinter) printPhase(phase workload.Phase, completedCount, total
 	}
 }
 
+// resetPhase lets the latest phase start again.
+func (p *progressPrinter) resetPhase() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.phase = ""
+}
+
 func (p *progressPrinter) printSample(sample workload.Sample) {
 	p.printText(!p.isTerminal, fmt.Sprintf("%4d s %6d transfers/s p99 %6.1f ms %7d reads/s p99 %6.1f ms %d errors",
 		sample.Second, sample.TransferCount, sample.TransferP99MS, sample.ReadCount, sample.ReadP99MS, sample.ErrorCount))

@@ -13,7 +13,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"github.com/perkv/perkv/internal/admission"
@@ -118,7 +117,7 @@ func runServer[Server server](
 	config.HTTPAddress = getAdvertisedAddress(httpListener.Addr().(*net.TCPAddr), config.AdvertiseAddress)
 	registry := nodehttp.NewRegistry()
 	registry.MustRegister(newLogCollector(), newExpiryCollector(config.ServerTLS, flags.CertsDirectory))
-	config.FS, config.Network, config.GetWallTime = vfs.Default, transport.TCPNetwork{}, time.Now
+	config.FS, config.Network, config.GetWallTime = registerIOMetrics(registry), transport.TCPNetwork{}, time.Now
 	config.DataDirectory, config.Zone, config.Metrics = flags.DataDirectory, flags.Zone, registry
 	config.Logger = startServerLog(flags.LogLevel)
 	if config.ServerTLS != nil {

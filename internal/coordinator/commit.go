@@ -51,7 +51,7 @@ func (c *Coordinator) Commit(ctx context.Context, transaction *Transaction) (kv.
 			return 0, removeUnknownCode(err)
 		}
 	}
-	crashPoint := getCrashPoint(ctx)
+	crashPoint := GetCrashPoint(ctx)
 	c.startKeepAlive(&state.keepAlive)
 	defer c.stopKeepAlive(&state.keepAlive)
 

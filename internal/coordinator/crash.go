@@ -18,16 +18,19 @@ const (
 	CrashAfterPrimaryCommit
 )
 
+// CrashAfterReservation stops a batch that has reserved its keys and locked none. It does not apply to Commit.
+const CrashAfterReservation = CrashAfterPrimaryCommit + 1
+
 type crashPointKey struct{}
 
-// WithCrashPoint makes a Commit under the returned context stop at point, as if its process had died: it sends nothing
-// more for the transaction and returns CODE_OUTCOME_UNKNOWN.
+// WithCrashPoint makes a Commit or a batch under the returned context stop at point, as if its process had died: it
+// sends nothing more for the transaction and returns CODE_OUTCOME_UNKNOWN.
 func WithCrashPoint(ctx context.Context, point CrashPoint) context.Context {
 	return context.WithValue(ctx, crashPointKey{}, point)
 }
 
-// getCrashPoint returns the point of WithCrashPoint, or 0.
-func getCrashPoint(ctx context.Context) CrashPoint {
+// GetCrashPoint returns the point of WithCrashPoint, or 0.
+func GetCrashPoint(ctx context.Context) CrashPoint {
 	point, _ := ctx.Value(crashPointKey{}).(CrashPoint)
 	return point
 }

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	replicaCount, leaderCount, logSize                    prometheus.Gauge
 	electionCount, entryCount, commandCount, snapshotSize prometheus.Counter
-	electionTimeoutCount                                  prometheus.Counter
+	electionTimeoutCount, messageCount                    prometheus.Counter
 	snapshotCount                                         *prometheus.CounterVec
 	syncLatency                                           prometheus.Histogram
 }
@@ -30,6 +30,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Times that a replica tried to campaign for lack of a leader, and not after a transfer or a split."),
 		entryCount:   newCounter("proposed_entries_total", "Entries that local leaders proposed."),
 		commandCount: newCounter("proposed_commands_total", "Commands in the entries that local leaders proposed."),
+		messageCount: newCounter("sent_messages_total",
+			"Messages of single groups, such as appends, their responses and commit index updates. A frame holds many."),
 		snapshotSize: newCounter("snapshot_sent_bytes_total", "Bytes of snapshot data sent."),
 		snapshotCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "perkv_raft_snapshots_total", Help: "Snapshots by result: sent, failed to send, or installed.",

@@ -23,6 +23,7 @@ type output struct {
 	activeOutboxes     []*outbox
 	syncedActions      []syncedAction
 	requestedSyncCount uint64
+	messageCount       int // Queued since flushOutput last added them to the metric.
 	noticeTimer        *time.Timer
 	noticeDeadline     time.Time // When noticeTimer fires.
 }
@@ -58,6 +59,7 @@ func (l *loop) activateOutbox(replicaID kv.ReplicaID) *outbox {
 }
 
 func (l *loop) sendMessage(m *message) {
+	l.messageCount++
 	box := l.activateOutbox(m.to)
 	if box.body = appendMessage(box.body, m); len(box.body) >= maxFrameSize {
 		box.sendBody()
@@ -65,6 +67,7 @@ func (l *loop) sendMessage(m *message) {
 }
 
 func (l *loop) sendAfterSync(m *message) {
+	l.messageCount++
 	box := l.activateOutbox(m.to)
 	box.syncedBody = appendMessage(box.syncedBody, m)
 }
@@ -93,18 +96,20 @@ func (box *outbox) sendBody() {
 }
 
 // appendDueNotices moves the commit notices into the frame if they are old enough.
-func (box *outbox) appendDueNotices(now time.Time) {
+func (box *outbox) appendDueNotices(now time.Time) (messageCount int) {
 	age := now.Sub(box.noticesTime)
 	if age < minNoticeDelay || age < maxNoticeDelay && len(box.body) == 0 {
-		return
+		return 0
 	}
 	for _, f := range box.notices {
 		f.isNoticeQueued = false
 		if g := f.group; g.isLeader() && f.sentCommit < g.appliedIndex {
 			box.body = appendMessage(box.body, new(g.newCommitNotice(f)))
+			messageCount++
 		}
 	}
 	box.notices = resetSlice(box.notices)
+	return messageCount
 }
 
 // flushOutput requests one sync and sends one frame to each peer.
@@ -113,7 +118,7 @@ func (l *loop) flushOutput() {
 	remaining := l.activeOutboxes[:0]
 	for _, box := range l.activeOutboxes {
 		if len(box.notices) > 0 {
-			box.appendDueNotices(l.now)
+			l.messageCount += box.appendDueNotices(l.now)
 		}
 		if len(box.body) > 0 {
 			box.sendBody()
@@ -128,6 +133,10 @@ func (l *loop) flushOutput() {
 		}
 	}
 	l.activeOutboxes = remaining
+	if l.messageCount > 0 {
+		l.host.metrics.messageCount.Add(float64(l.messageCount))
+		l.messageCount = 0
+	}
 }
 
 // requestSync sends acknowledgements from the log's callback, so that a follower's loop wakes once for each append.

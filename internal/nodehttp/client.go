@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -60,37 +59,50 @@ func (c *Client) FetchHealth(ctx context.Context, address string) (health Health
 	return health, err
 }
 
-// FetchCPUTimes returns the CPU time that each node has used since it started. A node that does not answer is omitted.
-func (c *Client) FetchCPUTimes(ctx context.Context, addresses []string) map[string]time.Duration {
-	cpuTimes := map[string]time.Duration{}
+// FetchCounters returns the values of the selected series, by address. A selector is a metric name, which sums the metric's
+// series, or one series with its labels, as /metrics prints it. A node that does not answer is omitted, as is a series
+// that a node lacks.
+func (c *Client) FetchCounters(ctx context.Context, addresses, selectors []string) map[string]map[string]float64 {
+	counters := map[string]map[string]float64{}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(maxRequestCount)
 	for _, address := range addresses {
 		group.Go(func() error {
-			cpuTime, err := c.fetchCPUTime(ctx, address)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				cpuTimes[address] = cpuTime
-			}
-			return err
+			return c.fetchPath(ctx, address, "/metrics", func(body io.Reader) error {
+				values, err := parseCounters(body, selectors)
+				if err == nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					counters[address] = values
+				}
+				return err
+			})
 		})
 	}
 	_ = group.Wait() // The result shows which nodes failed.
-	return cpuTimes
+	return counters
 }
 
-func (c *Client) fetchCPUTime(ctx context.Context, address string) (cpuTime time.Duration, err error) {
-	err = c.fetchPath(ctx, address, "/metrics", func(body io.Reader) error {
-		for scanner := bufio.NewScanner(body); scanner.Scan(); {
-			if text, isFound := strings.CutPrefix(scanner.Text(), "process_cpu_seconds_total "); isFound {
-				seconds, err := strconv.ParseFloat(text, 64)
-				cpuTime = time.Duration(seconds * float64(time.Second))
-				return err
+func parseCounters(body io.Reader, selectors []string) (map[string]float64, error) {
+	values := map[string]float64{}
+	scanner := bufio.NewScanner(body)
+	for scanner.Scan() {
+		series, text, _ := strings.Cut(scanner.Text(), " ")
+		name, _, _ := strings.Cut(series, "{")
+		for _, selector := range selectors {
+			if selector != series && selector != name {
+				continue
 			}
+			value, err := strconv.ParseFloat(text, 64)
+			if err != nil {
+				return nil, fmt.Errorf("series %s: %w", series, err)
+			}
+			values[selector] += value
 		}
-		return errors.New("metric process_cpu_seconds_total is absent")
-	})
-	return cpuTime, err
+	}
+	if scanner.Err() == nil && len(values) == 0 {
+		return nil, fmt.Errorf("the series %q are absent", selectors)
+	}
+	return values, scanner.Err()
 }

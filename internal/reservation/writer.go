@@ -110,6 +110,9 @@ func (w *Writer) ReleaseKeys(committed []*pb.Mutation) {
 	w.heldKeys = nil
 }
 
+// AbandonKeys makes ReleaseKeys leave the reservations to expire, as a crash of their owner does.
+func (w *Writer) AbandonKeys() { w.heldKeys = nil }
+
 func containsKey(keys [][]byte, key []byte) bool {
 	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
 }

@@ -13,6 +13,13 @@ import (
 // add their frames. See journal/transport.md.
 const yieldBelowBytes = 16 << 10
 
+// socketWriteCount is incremented once for each write, which costs far more than the increment.
+var socketWriteCount atomic.Uint64
+
+// GetSocketWriteCount returns how often this process has written queued frames to a socket. TLS makes one system call
+// for each record of such a write.
+func GetSocketWriteCount() uint64 { return socketWriteCount.Load() }
+
 // sendQueue collects the frames of one connection. Senders encode into one buffer while the writer goroutine writes
 // the other. The owner's mutex guards it, and every method except runWriter requires that mutex.
 type sendQueue struct {
@@ -83,6 +90,7 @@ func (q *sendQueue) close() {
 func (q *sendQueue) runWriter(connection net.Conn, writeInterval time.Duration) error {
 	var batch []byte
 	var deadline, nextWriteTime time.Time
+	isSocket := connection.LocalAddr().Network() != "pipe" // A node calls itself through a net.Pipe.
 	for {
 		if batch = q.swapBuffer(batch, nextWriteTime); batch == nil {
 			return nil
@@ -94,6 +102,9 @@ func (q *sendQueue) runWriter(connection net.Conn, writeInterval time.Duration) 
 			if time.Until(deadline) < writeTimeout/2 {
 				deadline = time.Now().Add(writeTimeout)
 				_ = connection.SetWriteDeadline(deadline) // It fails only on a closed connection, as Write does.
+			}
+			if isSocket {
+				socketWriteCount.Add(1)
 			}
 			if _, err := connection.Write(chunk); err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -47,6 +48,12 @@ var (
 func alignToBlock(size int64) int64 { return (size + blockSize - 1) &^ (blockSize - 1) }
 
 func formatSegmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
+
+// IsSegmentFile reports whether the file at path is a segment of a log, or is being prepared as one.
+func IsSegmentFile(path string) bool {
+	_, isSegment := parseSegmentName(filepath.Base(path))
+	return isSegment || filepath.Base(path) == temporaryName
+}
 
 func parseSegmentName(name string) (number uint32, isSegment bool) {
 	parsed, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32)

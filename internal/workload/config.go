@@ -1,7 +1,7 @@
 // Package workload runs the wallet mix against a cluster, measures it and checks every answer that it can decide.
 //
 // Invariants of the data set, which every run checks and preserves:
-//  1. The balances of the loaded wallets sum to the wallet count times the initial balance.
+//  1. The balances of the loaded wallets sum to the wallet count times the initial balance (dataset.getTotalBalance).
 //  2. No balance is negative.
 //  3. A balance is the initial balance plus the amounts of the wallet's ledger entries.
 //  4. A committed transfer has one entry in the payer's ledger and one in the payee's. Any other transfer has none.
@@ -37,7 +37,10 @@ const (
 type Config struct {
 	WalletCount    int64
 	InitialBalance int64 // Ignored if the cluster already has a data set.
-	RangeCount     int   // Ranges to create before loading. See ChooseRangeCount.
+	HistoryDepth   int64 // Ledger entries that each wallet is loaded with. 0 selects the depth of an existing data set.
+	RangeCount     int   // Ranges to create before loading. 0 selects ChooseRangeCount for StoreCount and RangeSize.
+	StoreCount     int
+	RangeSize      uint64
 
 	Rate        float64 // Transfers per second. 0 selects a closed loop.
 	Concurrency int     // Clients of a closed loop, or the limit on an open loop's transfers in flight.
@@ -49,28 +52,39 @@ type Config struct {
 	API         string
 	CrashRate   float64 // Fraction of the transfers whose coordinator stops in mid-commit.
 	Seed        uint64
+	// ArrivalOffset delays every arrival of an open loop by this fraction of their interval, so that the arrivals of several
+	// processes interleave.
+	ArrivalOffset float64
 
 	// Instances that set InstanceCount divide the work that does not grow with their number: instance 0 runs the
-	// report and reads the servers' CPU time, and each instance scans one share of the wallets at the end.
+	// report and reads the servers' counters, and each instance scans one share of the wallets at the end.
 	InstanceIndex, InstanceCount int
 
+	Hooks `json:"-"`
+}
+
+// Hooks holds the optional functions of a Config.
+type Hooks struct {
+	// AwaitStartTime is called once the data set is ready. Its result replaces Config.StartTime.
+	AwaitStartTime func(ctx context.Context) (time.Time, error)
 	// OnPhaseProgress receives the progress of a Phase, possibly from several goroutines at once.
 	OnPhaseProgress func(phase Phase, completedCount, totalCount int64)
 	// OnSample receives the figures of each second, those of the warm-up included.
 	OnSample func(Sample)
-	// ReadClientCPU returns the CPU time of this process.
-	ReadClientCPU func() time.Duration
-	// ReadServerCPU returns the CPU time of each node that answers, by address.
-	ReadServerCPU func(ctx context.Context) map[string]time.Duration
+	// ReadClientCounters returns the totals of this process.
+	ReadClientCounters func() (cpuTime time.Duration, socketWriteCount uint64)
+	// ReadServerCounters returns the values of ListServerSeries on each node that answers, by address.
+	ReadServerCounters func(ctx context.Context) map[string]map[string]float64
 }
 
 // Phase is a step of a run that has a known amount of work.
 type Phase string
 
-// The phases. Both count wallets.
+// The phases. PhaseLoadHistory counts ledger entries, and the others count wallets.
 const (
-	PhaseLoad   Phase = "loading wallets"
-	PhaseVerify Phase = "verifying ledgers"
+	PhaseLoadHistory Phase = "loading ledger entries"
+	PhaseLoad        Phase = "loading wallets"
+	PhaseVerify      Phase = "verifying ledgers"
 )
 
 // Validate returns an error that names the first invalid field by its command-line flag.
@@ -80,6 +94,10 @@ func (c Config) Validate() error {
 		return fmt.Errorf("--wallet-count is %d: expected 2 to %d", c.WalletCount, int64(maxWalletCount))
 	case c.InitialBalance < 0:
 		return fmt.Errorf("--initial-balance is %d: expected a positive amount", c.InitialBalance)
+	case c.HistoryDepth < 0 || c.HistoryDepth > maxHistoryDepth:
+		return fmt.Errorf("--history-depth is %d: expected 0 to %d", c.HistoryDepth, maxHistoryDepth)
+	case c.HistoryDepth > 0 && c.InitialBalance > 0 && c.InitialBalance < maxHistorySum:
+		return fmt.Errorf("--initial-balance is %d: expected at least %d with --history-depth", c.InitialBalance, maxHistorySum)
 	case c.RangeCount < 0 || int64(c.RangeCount) > c.WalletCount:
 		return fmt.Errorf("--range-count is %d: expected 0 to the wallet count, %d", c.RangeCount, c.WalletCount)
 	case c.Rate != 0 && !(c.Rate >= 0.001 && c.Rate <= maxRate):
@@ -119,12 +137,14 @@ func (c Config) applyDefaults() Config {
 
 // ChooseRangeCount returns the number of ranges that spreads walletCount wallets over storeCount stores and leaves
 // each range at most half of rangeSize bytes. A small data set is not split.
-func ChooseRangeCount(walletCount int64, storeCount int, rangeSize uint64) int {
+func ChooseRangeCount(walletCount, historyDepth int64, storeCount int, rangeSize uint64) int {
 	const (
-		storedWalletSize   = 48 // Key, version suffix and commit record of a balance.
+		storedWalletSize   = 48  // Key, version suffix and commit record of a balance.
+		storedEntrySize    = 150 // Key, version suffix, commit record and value of a ledger entry.
 		rangeCountPerStore = 4
-		minWalletsPerRange = 2500
+		minRowsPerRange    = 2500
 	)
-	rangeCount := max(int64(storeCount)*rangeCountPerStore, walletCount*storedWalletSize/int64(max(rangeSize/2, 1)))
-	return int(max(min(rangeCount, walletCount/minWalletsPerRange), 1))
+	size := walletCount * (storedWalletSize + historyDepth*storedEntrySize)
+	rangeCount := max(int64(storeCount)*rangeCountPerStore, size/int64(max(rangeSize/2, 1)))
+	return int(max(min(rangeCount, walletCount*(1+historyDepth)/minRowsPerRange, walletCount), 1))
 }

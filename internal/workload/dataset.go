@@ -19,6 +19,7 @@ import (
 const (
 	datasetKey           = "bench/wallet"
 	datasetVersion       = 1
+	deepDatasetVersion   = 2 // A data set with a history, which a benchmark that ignores HistoryDepth must reject.
 	walletsPerLoadChunk  = 100_000
 	bulkWorkerCount      = 16
 	bulkTimeout          = time.Minute // Limit on a time without progress while loading or verifying.
@@ -30,6 +31,8 @@ const (
 type dataset struct {
 	Version        int   `json:"version"`
 	InitialBalance int64 `json:"initial_balance"`
+	// HistoryDepth is set before the first row is loaded, and never changes.
+	HistoryDepth int64 `json:"history_depth,omitempty"`
 	// WalletCount rises only after the added wallets are loaded, and before any transfer uses them. At any snapshot,
 	// the wallets below it therefore hold all the money that was ever moved.
 	WalletCount int64  `json:"wallet_count"`
@@ -42,9 +45,9 @@ func readDataset(ctx context.Context, reader client.Reader) (record dataset, err
 	if err != nil || !isFound {
 		return dataset{}, err
 	}
-	if json.Unmarshal(value, &record) != nil || record.Version != datasetVersion {
-		return dataset{}, fmt.Errorf("key %q holds %q: expected a data set record of version %d",
-			datasetKey, value, datasetVersion)
+	if json.Unmarshal(value, &record) != nil || record.Version != datasetVersion && record.Version != deepDatasetVersion {
+		return dataset{}, fmt.Errorf("key %q holds %q: expected a data set record of version %d or %d",
+			datasetKey, value, datasetVersion, deepDatasetVersion)
 	}
 	return record, nil
 }
@@ -86,6 +89,9 @@ func updateDataset(ctx context.Context, database database, config Config, update
 			}
 			if record.Version == 0 {
 				record = dataset{Version: datasetVersion, InitialBalance: config.InitialBalance}
+				if config.HistoryDepth > 0 {
+					record.Version, record.HistoryDepth = deepDatasetVersion, config.HistoryDepth
+				}
 				startKey, endKey := newWalletSpan(0, maxWalletCount)
 				for row, err := range transaction.ScanRange(ctx, startKey, endKey, client.ScanOptions{Limit: 1}) {
 					if err == nil {
@@ -93,6 +99,10 @@ func updateDataset(ctx context.Context, database database, config Config, update
 					}
 					return err
 				}
+			}
+			if config.HistoryDepth != 0 && config.HistoryDepth != record.HistoryDepth {
+				return fmt.Errorf("--history-depth is %d, but the data set of this cluster has depth %d, and its balances depend "+
+					"on that: omit the flag, or use a cluster without wallets", config.HistoryDepth, record.HistoryDepth)
 			}
 			update(&record)
 			value, err := json.Marshal(record)
@@ -106,15 +116,36 @@ func updateDataset(ctx context.Context, database database, config Config, update
 	return record, err
 }
 
+// LoadDataset loads the wallets of config that are absent, as Run does first.
+func LoadDataset(ctx context.Context, database *client.Client, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	if _, err := prepareDataset(ctx, clientDatabase{database}, config.applyDefaults()); err != nil {
+		return fmt.Errorf("load wallets: %w", err)
+	}
+	return nil
+}
+
 // prepareDataset allocates a run id, which is the RunCount of the result, and loads the wallets that are absent.
 func prepareDataset(ctx context.Context, database database, config Config) (dataset, error) {
 	record, err := updateDataset(ctx, database, config, func(record *dataset) { record.RunCount++ })
 	if err != nil || record.WalletCount >= config.WalletCount {
 		return record, err
 	}
-	config.OnPhaseProgress(PhaseLoad, 0, config.WalletCount)
+	if config.RangeCount == 0 && config.StoreCount > 0 {
+		config.RangeCount = ChooseRangeCount(config.WalletCount, record.HistoryDepth, config.StoreCount, config.RangeSize)
+	}
+	if record.HistoryDepth == 0 {
+		config.OnPhaseProgress(PhaseLoad, 0, config.WalletCount) // The splits may take a while.
+	} else {
+		config.OnPhaseProgress(PhaseLoadHistory, 0, (config.WalletCount-record.WalletCount)*record.HistoryDepth)
+	}
 	if err := splitWalletRanges(ctx, database, config); err != nil {
 		return record, fmt.Errorf("split into %d ranges: %w", config.RangeCount, err)
+	}
+	if err := loadHistory(ctx, database, config, record); err != nil {
+		return record, fmt.Errorf("load ledger entries: %w", err)
 	}
 	// A random order spreads the workers over the ranges, and concurrent runs over the chunks.
 	chunkCount := int((config.WalletCount + walletsPerLoadChunk - 1) / walletsPerLoadChunk)
@@ -124,7 +155,7 @@ func prepareDataset(ctx context.Context, database database, config Config) (data
 		startID := int64(chunkIndexes[index]) * walletsPerLoadChunk
 		endID := min(startID+walletsPerLoadChunk, config.WalletCount)
 		err := retryBulkStep(ctx, bulkTimeout, func(ctx context.Context) error {
-			return loadChunk(ctx, database, max(startID, record.WalletCount), endID, record.InitialBalance)
+			return loadChunk(ctx, database, max(startID, record.WalletCount), endID, record)
 		})
 		if err == nil {
 			config.OnPhaseProgress(PhaseLoad, loadedCount.Add(endID-startID), config.WalletCount)
@@ -153,21 +184,26 @@ func splitWalletRanges(ctx context.Context, database database, config Config) er
 
 // loadChunk creates the absent wallets of [startID, endID), which lies within one chunk. The present wallets of a
 // chunk are always a prefix of it, so the last one shows whether a concurrent run has loaded them all.
-func loadChunk(ctx context.Context, database database, startID, endID, initialBalance int64) error {
+func loadChunk(ctx context.Context, database database, startID, endID int64, record dataset) error {
 	if startID >= endID {
 		return nil
 	}
-	var isLoaded bool
-	_, err := database.RunTransaction(ctx, func(transaction transaction) (err error) {
-		_, isLoaded, err = transaction.GetValue(ctx, newBalanceKey(endID-1))
-		return err
-	})
+	isLoaded, err := hasKey(ctx, database, newBalanceKey(endID-1))
 	if isLoaded || err != nil {
 		return err
 	}
-	rows, balance := make([]client.KeyValue, endID-startID), encodeBalance(initialBalance)
+	rows := make([]client.KeyValue, endID-startID)
 	for index, key := range newBalanceKeys(startID, endID) {
-		rows[index] = client.KeyValue{Key: key, Value: balance}
+		balance := record.InitialBalance + sumHistoryAmounts(startID+int64(index), record.HistoryDepth)
+		rows[index] = client.KeyValue{Key: key, Value: encodeBalance(balance)}
 	}
 	return database.LoadRows(ctx, rows, client.LoadOptions{FillCache: true})
+}
+
+func hasKey(ctx context.Context, database database, key []byte) (isFound bool, err error) {
+	_, err = database.RunTransaction(ctx, func(transaction transaction) (err error) {
+		_, isFound, err = transaction.GetValue(ctx, key)
+		return err
+	})
+	return isFound, err
 }

@@ -86,14 +86,6 @@ func (e ledgerEntry) appendValue(buffer []byte) []byte {
 	return buffer
 }
 
-// AppendEmptyEntry appends the key and value of the ledger entry number index of walletID, which moves no money,
-// belongs to no run and sorts after the entries of transfers. Such entries enlarge a data set and preserve its
-// invariants.
-func AppendEmptyEntry(keyBuffer, valueBuffer []byte, walletID int64, index int) (key, value []byte) {
-	entry := ledgerEntry{walletID: walletID, transferID: 0xffff_ffff<<32 | uint64(index)}
-	return appendLedgerKey(keyBuffer, walletID, entry.transferID), entry.appendValue(valueBuffer)
-}
-
 // decodeLedgerEntry accepts only a row that appendLedgerKey and appendValue produce.
 func decodeLedgerEntry(key, value []byte) (entry ledgerEntry, isValid bool) {
 	if len(key) != ledgerKeySize || len(value) != ledgerValueSize {

@@ -76,7 +76,7 @@ func (z zipfSampler) drawRank(stream *randomStream) int64 {
 type generator struct {
 	seed           uint64
 	runID          uint32
-	skew           string
+	skew, api      string
 	crashRate      float64
 	walletCount    int64
 	cashbackID     int64 // Odd, and therefore not a merchant.
@@ -93,7 +93,7 @@ func newGenerator(config Config, runID uint32) generator {
 		stride++
 	}
 	return generator{
-		seed: uint64(newRandomStream(config.Seed, uint64(runID))), runID: runID, skew: config.Skew,
+		seed: uint64(newRandomStream(config.Seed, uint64(runID))), runID: runID, skew: config.Skew, api: config.API,
 		crashRate: config.CrashRate, walletCount: config.WalletCount, cashbackID: config.WalletCount/2 | 1,
 		merchantCount: merchantCount, merchantStride: stride, zipf: newZipfSampler(merchantCount),
 	}
@@ -117,7 +117,7 @@ func (g *generator) generateTransfer(sequence, transferID uint64) transfer {
 		t.payerID = (t.payeeID + 1 + stream.drawIndex(g.walletCount-1)) % g.walletCount
 	}
 	if stream.drawFraction() < g.crashRate {
-		t.crashPoint = drawCrashPoint(&stream)
+		t.crashPoint = drawCrashPoint(&stream, g.api)
 	}
 	return t
 }

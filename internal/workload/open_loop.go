@@ -23,7 +23,7 @@ const (
 // openLoop starts evenly spaced arrivals. An arrival time depends only on the arrival's index, so a backlog needs no
 // memory and hides no latency.
 type openLoop struct {
-	rate           float64
+	rate, offset   float64
 	maxWorkerCount int
 	hasRefusal     atomic.Bool // Since the last tick.
 
@@ -36,7 +36,7 @@ type openLoop struct {
 }
 
 func (l *openLoop) getArrival(index int) time.Duration {
-	return time.Duration(float64(index) / l.rate * float64(time.Second))
+	return time.Duration((float64(index) + l.offset) / l.rate * float64(time.Second))
 }
 
 // runOpenLoop schedules rate arrivals per second. It starts a worker when an arrival finds none idle, up to
@@ -44,7 +44,7 @@ func (l *openLoop) getArrival(index int) time.Duration {
 func (r *runner) runOpenLoop(
 	ctx context.Context, rate float64, maxWorkerCount int, runOperation func(*worker, time.Duration) error,
 ) {
-	l := &openLoop{rate: rate, maxWorkerCount: maxWorkerCount}
+	l := &openLoop{rate: rate, offset: r.config.ArrivalOffset, maxWorkerCount: maxWorkerCount}
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer l.stopIdleWorkers()

@@ -83,6 +83,11 @@ func (r *runner) checkLedgerRow(reader client.Reader, walletID int64, row client
 			row.Key, reader.GetTimestamp(), walletID)
 		return ledgerEntry{}, false
 	}
+	if number := int64(entry.sequence); r.historyDepth > 0 && entry.runID == historyRunID &&
+		(number < 1 || number > r.historyDepth || entry != newHistoryEntry(walletID, number)) {
+		r.violations.addMessage("invalid row: key=%q read_ts=%d amount=%d is not a loaded history entry",
+			row.Key, reader.GetTimestamp(), entry.amount)
+	}
 	return entry, true
 }
 

@@ -108,7 +108,6 @@ func newRecorder(warmup, duration time.Duration) *recorder {
 		r.shards[index].run, r.shards[index].second = newRunTally(), newSecondTally()
 	}
 	r.lastCommitTime.Store(int64(warmup))
-	r.startTime = time.Now()
 	return r
 }
 

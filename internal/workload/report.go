@@ -55,7 +55,7 @@ func (r *runner) runReport(ctx context.Context) error {
 		}
 	}
 	r.reportCount.Add(1)
-	if expected := record.WalletCount * record.InitialBalance; balanceSum != expected {
+	if expected := record.getTotalBalance(); balanceSum != expected {
 		r.violations.addMessage("wrong report: read_ts=%d sum=%d: expected %d", snapshot.GetTimestamp(), balanceSum, expected)
 	}
 	return nil

@@ -13,9 +13,11 @@ import (
 
 // measurement is what the samplers of a run produce.
 type measurement struct {
-	timeline             []Sample
-	clientCPU, serverCPU time.Duration
-	isServerCPUComplete  bool
+	timeline               []Sample
+	clientCPU              time.Duration
+	clientSocketWriteCount uint64
+	serverRates            map[string]float64
+	areServerRatesComplete bool
 }
 
 // Result holds the figures of a run, or of several merged runs. Rates, latencies and CPU times exclude the warm-up.
@@ -39,6 +41,10 @@ type Result struct {
 	ServerCoreCount      float64 `json:"server_core_count"`      // Average busy cores of all nodes. 0 if unknown.
 	IsServerCPUComplete  bool    `json:"is_server_cpu_complete"` // False if a node is seen to have stopped or restarted.
 
+	Costs
+	ClientSocketWriteCount uint64             `json:"client_socket_write_count"`
+	ServerRates            map[string]float64 `json:"server_rates,omitempty"` // Per second, by series, of all nodes.
+
 	TransferCount            int64   `json:"transfer_count"`
 	ReadCount                int64   `json:"read_count"`
 	DeclinedCount            int64   `json:"declined_count"` // For insufficient funds.
@@ -51,13 +57,16 @@ type Result struct {
 	API             string    `json:"api"`
 	Skew            string    `json:"skew"`
 	WalletCount     int64     `json:"wallet_count"`
+	HistoryDepth    int64     `json:"history_depth"`
+	Rate            float64   `json:"rate"`           // Offered. 0 for a closed loop.
 	InstanceCount   int       `json:"instance_count"` // The runs that these figures cover.
 	StartTime       time.Time `json:"start_time"`
 	DurationSeconds float64   `json:"duration_seconds"`
 
-	Errors     []string `json:"errors,omitempty"` // The first few.
-	Violations []string `json:"violations,omitempty"`
-	Timeline   []Sample `json:"timeline,omitempty"`
+	Errors     []string   `json:"errors,omitempty"` // The first few.
+	Violations []string   `json:"violations,omitempty"`
+	Timeline   []Sample   `json:"timeline,omitempty"`
+	Steps      []RateStep `json:"steps,omitempty"` // Of a RateSearch.
 
 	total *tally
 }
@@ -68,7 +77,9 @@ func (r *runner) buildResult(m *measurement) *Result {
 	result := &Result{
 		LongestCommitGapMS: float64(r.recorder.longestCommitGap.Load()/1000) / 1000,
 		ClientCPUSeconds:   m.clientCPU.Seconds(),
-		ServerCoreCount:    m.serverCPU.Seconds() / seconds, IsServerCPUComplete: m.isServerCPUComplete,
+		ServerCoreCount:    m.serverRates[seriesCPUSeconds], IsServerCPUComplete: m.areServerRatesComplete,
+		ServerRates: m.serverRates, ClientSocketWriteCount: m.clientSocketWriteCount,
+		HistoryDepth: r.historyDepth, Rate: r.config.Rate,
 		TransferCount: total.successCounts[operationTransfer], ReadCount: total.successCounts[operationRead],
 		DeclinedCount: r.declinedCount.Load(), CrashedCount: r.crashedCount.Load(), ReportCount: r.reportCount.Load(),
 		ReportWalletsPerTransfer: computeRatio(float64(r.reportWalletCount.Load()), startedCount),
@@ -79,8 +90,7 @@ func (r *runner) buildResult(m *measurement) *Result {
 		Timeline: m.timeline, total: total,
 	}
 	result.deriveFigures()
-	// The servers also work for the other instances, which are presumed to run at the same rate.
-	result.ServerCPUPerTransfer = computeRatio(result.ServerCPUPerTransfer, float64(r.config.InstanceCount))
+	result.deriveCosts(r.config.InstanceCount)
 	return result
 }
 
@@ -103,8 +113,6 @@ func (r *Result) deriveFigures() {
 	r.TransferP50MS, r.TransferP99MS, r.TransferP999MS, r.TransferMaxMS = getPercentiles(operationTransfer)
 	r.ReadP50MS, r.ReadP99MS, r.ReadP999MS, r.ReadMaxMS = getPercentiles(operationRead)
 	r.MerchantP99MS = r.total.getPercentileMS(operationMerchantTransfer, 99)
-	r.ClientCPUPerTransfer = computeRatio(r.ClientCPUSeconds*1e6, float64(r.TransferCount))
-	r.ServerCPUPerTransfer = computeRatio(r.ServerCoreCount*r.DurationSeconds*1e6, float64(r.TransferCount))
 }
 
 const resultFormatVersion = 1
@@ -157,7 +165,7 @@ func MergeResults(results []*Result) (*Result, error) {
 	results = slices.SortedFunc(slices.Values(results), func(a, b *Result) int { return a.StartTime.Compare(b.StartTime) })
 	first := results[0]
 	merged := &Result{API: first.API, Skew: first.Skew, StartTime: first.StartTime, total: newRunTally()}
-	var coveredUntil, serverCoreSeconds, serverSampleSeconds float64
+	var coveredUntil, offeredCount, serverCoreSeconds, serverSampleSeconds float64
 	samples := map[int]Sample{}
 	for _, result := range results {
 		if result.API != first.API || result.Skew != first.Skew {
@@ -172,6 +180,7 @@ func MergeResults(results []*Result) (*Result, error) {
 			serverCoreSeconds += result.ServerCoreCount * result.DurationSeconds
 			serverSampleSeconds += result.DurationSeconds
 		}
+		offeredCount += result.Rate * result.DurationSeconds
 		merged.addResult(result)
 		for _, sample := range result.Timeline {
 			sample.Second += int(math.Round(offset))
@@ -183,7 +192,9 @@ func MergeResults(results []*Result) (*Result, error) {
 	}
 	slices.SortFunc(merged.Timeline, func(a, b Sample) int { return a.Second - b.Second })
 	merged.ServerCoreCount = computeRatio(serverCoreSeconds, serverSampleSeconds)
+	merged.ServerRates, merged.Rate = mergeServerRates(results), computeRatio(offeredCount, merged.DurationSeconds)
 	merged.deriveFigures()
+	merged.deriveCosts(1)
 	return merged, nil
 }
 
@@ -192,6 +203,8 @@ func (r *Result) addResult(other *Result) {
 	r.LongestCommitGapMS = max(r.LongestCommitGapMS, other.LongestCommitGapMS)
 	r.ReportWalletsPerTransfer = max(r.ReportWalletsPerTransfer, other.ReportWalletsPerTransfer)
 	r.WalletCount = max(r.WalletCount, other.WalletCount)
+	r.HistoryDepth = max(r.HistoryDepth, other.HistoryDepth)
+	r.ClientSocketWriteCount += other.ClientSocketWriteCount
 	r.ClientCPUSeconds += other.ClientCPUSeconds
 	r.TransferCount += other.TransferCount
 	r.ReadCount += other.ReadCount

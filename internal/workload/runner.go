@@ -19,6 +19,7 @@ type runner struct {
 	database        database
 	executeTransfer transferAPI
 	initialBalance  int64
+	historyDepth    int64
 	generator       generator
 	history         *history
 	recent          recentTransfers
@@ -58,13 +59,13 @@ func runOnDatabase(ctx context.Context, database database, config Config) (*Resu
 	if err != nil {
 		return nil, fmt.Errorf("load wallets: %w", err)
 	}
-	if retry.Sleep(ctx, time.Until(config.StartTime)) != nil {
-		return nil, ctx.Err()
-	}
 	r := &runner{
 		config: config, database: database, executeTransfer: executeTransfer, initialBalance: record.InitialBalance,
 		generator: newGenerator(config, record.RunCount), history: newHistory(record.RunCount),
-		recorder: newRecorder(config.Warmup, config.Duration),
+		recorder: newRecorder(config.Warmup, config.Duration), historyDepth: record.HistoryDepth,
+	}
+	if err := r.waitForStart(ctx); err != nil {
+		return nil, err
 	}
 	measurement := r.runMix(ctx)
 	if ctx.Err() != nil {
@@ -76,12 +77,31 @@ func runOnDatabase(ctx context.Context, database database, config Config) (*Resu
 	return r.buildResult(measurement), err
 }
 
+// waitForStart sets the recorder's start time and sleeps until then. Processes with the same start time therefore measure
+// the same interval, however late each of them wakes.
+func (r *runner) waitForStart(ctx context.Context) (err error) {
+	startTime := r.config.StartTime
+	if r.config.AwaitStartTime != nil {
+		startTime, err = r.config.AwaitStartTime(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	delay := max(startTime.Sub(now), 0)
+	r.recorder.startTime = now.Add(delay)
+	if retry.Sleep(ctx, delay) != nil {
+		return ctx.Err()
+	}
+	return nil
+}
+
 // runMix returns when every operation and the last report have ended.
 func (r *runner) runMix(ctx context.Context) *measurement {
 	m := &measurement{}
 	var group sync.WaitGroup
 	group.Go(func() { m.timeline = r.recorder.sampleTimeline(ctx, r.config.OnSample) })
-	group.Go(func() { r.measureCPU(ctx, m) })
+	group.Go(func() { r.measureCosts(ctx, m) })
 	if r.config.InstanceIndex == 0 {
 		group.Go(func() { r.runReports(ctx) })
 	}
@@ -137,32 +157,6 @@ func (w *worker) runTransfer(arrival time.Duration) error {
 
 func (r *runner) getTransfer(sequence uint64) transfer {
 	return r.generator.generateTransfer(sequence, r.history.getTransferID(sequence))
-}
-
-// measureCPU reads the CPU times at both ends of the measured interval.
-func (r *runner) measureCPU(ctx context.Context, m *measurement) {
-	var clientTimes [2]time.Duration
-	var serverTimes [2]map[string]time.Duration
-	for index, offset := range []time.Duration{r.recorder.measureStart, r.recorder.measureEnd} {
-		if retry.Sleep(ctx, offset-r.recorder.getElapsed()) != nil {
-			return
-		}
-		if r.config.ReadClientCPU != nil {
-			clientTimes[index] = r.config.ReadClientCPU()
-		}
-		if r.config.ReadServerCPU != nil && r.config.InstanceIndex == 0 {
-			serverTimes[index] = r.config.ReadServerCPU(ctx)
-		}
-	}
-	m.clientCPU = clientTimes[1] - clientTimes[0]
-	m.isServerCPUComplete = len(serverTimes[0]) > 0 && len(serverTimes[0]) == len(serverTimes[1])
-	for address, endTime := range serverTimes[1] {
-		startTime, isFound := serverTimes[0][address]
-		if !isFound || startTime > endTime { // The node started or restarted during the run.
-			startTime, m.isServerCPUComplete = 0, false
-		}
-		m.serverCPU += endTime - startTime
-	}
 }
 
 const maxMessageCount = 20

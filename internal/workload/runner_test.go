@@ -39,9 +39,15 @@ func TestMixHasItsDefinedProportions(t *testing.T) {
 			// 19 closed-loop clients that spend 4.75 * 2 ms on a transfer and its reads also make 2,000 a second.
 			config.Rate, config.Concurrency, config.Warmup, config.Duration = rate, 19, time.Second, 4*time.Second
 			startTime := time.Now()
-			config.ReadClientCPU = func() time.Duration { return time.Since(startTime) / 10 }
-			config.ReadServerCPU = func(context.Context) map[string]time.Duration {
-				return map[string]time.Duration{"a": time.Since(startTime), "b": time.Since(startTime)}
+			config.ReadClientCounters = func() (time.Duration, uint64) {
+				return time.Since(startTime) / 10, uint64(time.Since(startTime).Milliseconds())
+			}
+			config.ReadServerCounters = func(context.Context) map[string]map[string]float64 {
+				seconds := time.Since(startTime).Seconds()
+				return map[string]map[string]float64{
+					"new": {seriesCPUSeconds: seconds, seriesSyncs: 100 * seconds, seriesLogBytes: seconds},
+					"old": {seriesCPUSeconds: seconds, seriesSyncs: 300 * seconds},
+				}
 			}
 			result := runTestWorkload(t, database, config)
 			requireNoViolation(t, result)
@@ -54,6 +60,11 @@ func TestMixHasItsDefinedProportions(t *testing.T) {
 			requireNear(t, "busiest_merchant_p99_ms", result.MerchantP99MS, 2, 0.1)
 			requireNear(t, "client_cpu_us_per_transfer", result.ClientCPUPerTransfer, 50, 0.01)
 			requireNear(t, "server_cpu_us_per_transfer", result.ServerCPUPerTransfer, 1000, 0.01)
+			requireNear(t, "client_socket_writes_per_transfer", *result.ClientSocketWrites, 0.5, 0.01)
+			requireNear(t, "syncs_per_transfer", *result.Syncs, 0.2, 0.01)
+			if result.LogBytes != nil {
+				t.Errorf("log_bytes_per_transfer is %g: expected null, because one node lacks the series", *result.LogBytes)
+			}
 			requireNear(t, "timeline length", float64(len(result.Timeline)), 4, 0)
 			requireNear(t, "transfer_count of second 1", float64(result.Timeline[0].TransferCount), 2000, 0.02)
 		})

@@ -144,8 +144,11 @@ func executeBatchTransfer(ctx context.Context, database database, t *transfer) (
 	return outcome, err
 }
 
-func drawCrashPoint(stream *randomStream) coordinator.CrashPoint {
-	const first, last = coordinator.CrashAfterSecondaryPrewrite, coordinator.CrashAfterPrimaryCommit
+func drawCrashPoint(stream *randomStream, api string) coordinator.CrashPoint {
+	first, last := coordinator.CrashAfterSecondaryPrewrite, coordinator.CrashAfterPrimaryCommit
+	if api == APIBatch {
+		last = coordinator.CrashAfterReservation
+	}
 	return first + coordinator.CrashPoint(stream.drawIndex(int64(last-first+1)))
 }
 
@@ -153,7 +156,7 @@ func drawCrashPoint(stream *randomStream) coordinator.CrashPoint {
 // or if t has a crash point: such a transfer leaves its locks to the readers and the sweep.
 func (r *runner) commitTransfer(ctx context.Context, t *transfer) (receipt, error) {
 	if t.crashPoint != 0 {
-		return executeInteractiveTransfer(coordinator.WithCrashPoint(ctx, t.crashPoint), r.database, t)
+		return r.executeTransfer(coordinator.WithCrashPoint(ctx, t.crashPoint), r.database, t)
 	}
 	for {
 		result, err := r.executeTransfer(ctx, r.database, t)

@@ -29,7 +29,11 @@ func (r *runner) verifyLedgers(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	if err := r.scanWalletShare(ctx, snapshot, record); err != nil {
+	scanWallets := r.scanWalletShare
+	if record.HistoryDepth > 0 {
+		scanWallets = r.scanActiveWallets
+	}
+	if err := scanWallets(ctx, snapshot, record); err != nil {
 		return err
 	}
 	transferCount := r.history.transferCount.Load()
@@ -64,10 +68,15 @@ func (r *runner) resolveUnknownCommit(ctx context.Context, index int) error {
 	})
 }
 
-func (r *runner) scanWalletShare(ctx context.Context, reader client.Reader, record dataset) error {
+// getWalletShare returns the wallets [startID, endID) that this instance verifies for all.
+func (r *runner) getWalletShare(record dataset) (startID, endID int64) {
 	instanceIndex, instanceCount := int64(r.config.InstanceIndex), int64(r.config.InstanceCount)
-	shareStartID := record.WalletCount * instanceIndex / instanceCount
-	shareSize := record.WalletCount*(instanceIndex+1)/instanceCount - shareStartID
+	return record.WalletCount * instanceIndex / instanceCount, record.WalletCount * (instanceIndex + 1) / instanceCount
+}
+
+func (r *runner) scanWalletShare(ctx context.Context, reader client.Reader, record dataset) error {
+	shareStartID, shareEndID := r.getWalletShare(record)
+	shareSize := shareEndID - shareStartID
 	chunkSize := min(shareSize/(4*bulkWorkerCount)+1, maxWalletsPerScan)
 	// Consecutive indexes select distant chunks, so that the workers read from different ranges.
 	chunkCountPerWorker := shareSize/chunkSize/bulkWorkerCount + 1
@@ -80,14 +89,15 @@ func (r *runner) scanWalletShare(ctx context.Context, reader client.Reader, reco
 		}
 		walletCount := min(chunkSize, shareSize-offset)
 		scan := walletScan{runner: r, reader: reader, walletID: shareStartID + offset}
-		if err := scan.scanWallets(ctx, scan.walletID+walletCount); err != nil {
+		endID := scan.walletID + walletCount
+		if err := scan.scanWallets(ctx, endID, appendWalletPrefix(nil, endID)); err != nil {
 			return err
 		}
 		balanceSum.Add(scan.balanceSum)
 		r.config.OnPhaseProgress(PhaseVerify, scannedCount.Add(walletCount), shareSize)
 		return nil
 	})
-	if expected := shareSize * r.initialBalance; err == nil && instanceCount == 1 && balanceSum.Load() != expected {
+	if expected := shareSize * r.initialBalance; err == nil && r.config.InstanceCount == 1 && balanceSum.Load() != expected {
 		r.violations.addMessage("wrong final sum: read_ts=%d sum=%d: expected %d",
 			reader.GetTimestamp(), balanceSum.Load(), expected)
 	}
@@ -104,8 +114,9 @@ type walletScan struct {
 	balanceSum   int64 // Of the finished wallets.
 }
 
-func (s *walletScan) scanWallets(ctx context.Context, endID int64) error {
-	startKey, endKey := newWalletSpan(s.walletID, endID)
+// scanWallets checks the wallets below endID, from their rows below endKey.
+func (s *walletScan) scanWallets(ctx context.Context, endID int64, endKey []byte) error {
+	startKey := appendWalletPrefix(nil, s.walletID)
 	for rowCount := rowsPerScanPage; rowCount == rowsPerScanPage; {
 		err := retryBulkStep(ctx, bulkTimeout, func(ctx context.Context) error {
 			rowCount = 0

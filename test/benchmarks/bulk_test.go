@@ -22,7 +22,7 @@ func BenchmarkBulkLoad(b *testing.B) {
 		b.Run(fmt.Sprint(rowCount), func(b *testing.B) {
 			c, t := startCluster(b, clusterConfig{}), table{"bulk0", 8}
 			c.runCase(b, "Load", "row", rowCount, func(b *testing.B) {
-				c.loadTable(b, t, rowCount, workload.ChooseRangeCount(int64(rowCount), 3, 256<<20))
+				c.loadTable(b, t, rowCount, workload.ChooseRangeCount(int64(rowCount), 0, 3, 256<<20))
 			})
 			c.measureRestart(b, func() (key, value []byte) {
 				index := rand.IntN(rowCount)

@@ -93,12 +93,20 @@ func (c *cluster) listStores() (stores []*localcluster.Node) {
 	return stores
 }
 
-func (c *cluster) fetchServerCPU(ctx context.Context) map[string]time.Duration {
+func (c *cluster) fetchServerCounters(ctx context.Context) map[string]map[string]float64 {
 	var addresses []string
 	for _, node := range c.processes.Nodes {
 		addresses = append(addresses, node.HTTPAddress)
 	}
-	return nodehttp.NewClient(nil).FetchCPUTimes(ctx, addresses)
+	return nodehttp.NewClient(nil).FetchCounters(ctx, addresses, workload.ListServerSeries())
+}
+
+func (c *cluster) fetchServerCPU(ctx context.Context) map[string]time.Duration {
+	cpuTimes := map[string]time.Duration{}
+	for address, counters := range c.fetchServerCounters(ctx) {
+		cpuTimes[address] = time.Duration(counters["process_cpu_seconds_total"] * float64(time.Second))
+	}
+	return cpuTimes
 }
 
 func (c *cluster) sumServerCPU(b *testing.B) (total time.Duration) {

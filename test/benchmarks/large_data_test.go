@@ -3,7 +3,6 @@
 package benchmarks
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,8 +16,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/workload"
 )
 
@@ -43,11 +40,11 @@ func BenchmarkLargeData(b *testing.B) {
 	entriesPerWallet := int(dataSize/storedEntrySize/storeWalletCount) + 1
 	config := workload.Config{
 		WalletCount: storeWalletCount, RangeCount: int(dataSize>>27) + 1, Rate: storeTransferRate, Duration: time.Second,
-		ReadClientCPU: process.GetCPUTime, ReadServerCPU: c.fetchServerCPU,
+		HistoryDepth: int64(entriesPerWallet),
 	}
-	c.runWalletMix(b, config)
+	config.ReadServerCounters = c.fetchServerCounters
 	c.runCase(b, "Load", "row", storeWalletCount*entriesPerWallet, func(b *testing.B) {
-		c.loadLedgers(b, entriesPerWallet)
+		requireNoError(b, workload.LoadDataset(b.Context(), c.Client, config))
 		c.reportSizes(b)
 	})
 	b.Run("WalletMix", func(b *testing.B) {
@@ -64,7 +61,7 @@ func BenchmarkLargeData(b *testing.B) {
 		c.reportSizes(b)
 	})
 	c.measureRestart(b, func() (key, value []byte) {
-		return workload.AppendEmptyEntry(nil, nil, rand.Int64N(storeWalletCount), rand.IntN(entriesPerWallet))
+		return workload.EncodeHistoryRow(rand.Int64N(storeWalletCount), 1+rand.Int64N(config.HistoryDepth))
 	})
 }
 
@@ -75,27 +72,6 @@ func (c *cluster) runWalletMix(b *testing.B, config workload.Config) *workload.R
 		b.Fatalf("wallet mix had errors %q and violations %q: expected none", result.Errors, result.Violations)
 	}
 	return result
-}
-
-func (c *cluster) loadLedgers(b *testing.B, entriesPerWallet int) {
-	const partCount = 64
-	walletsPerChunk := max(loadChunkSize/entriesPerWallet, 1)
-	runInParallel(b, loadWorkerCount, partCount, func(ctx context.Context, partIndex int) (err error) {
-		var key, value []byte
-		startID, endID := partIndex*storeWalletCount/partCount, (partIndex+1)*storeWalletCount/partCount
-		for ; startID < endID && err == nil; startID += walletsPerChunk {
-			err = c.runTransaction(ctx, func(transaction *client.Transaction) (err error) {
-				entryCount := min(walletsPerChunk, endID-startID) * entriesPerWallet
-				for index := 0; index < entryCount && err == nil; index++ {
-					walletID := int64(startID + index/entriesPerWallet)
-					key, value = workload.AppendEmptyEntry(key[:0], value[:0], walletID, index%entriesPerWallet)
-					err = transaction.SetValue(key, value)
-				}
-				return err
-			})
-		}
-		return err
-	})
 }
 
 // reportSizes reports the size of the first store's tables, and its highest resident memory so far.

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+
+	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// executeCrashingBatch runs a batch until the injected crashPoint. This client coordinates it, as it does a large batch:
+// a store coordinates a group of several callers' batches, and no caller may stop that.
+func (c *Client) executeCrashingBatch(
+	ctx context.Context, operations []*pb.BatchOperation, crashPoint coordinator.CrashPoint,
+) (BatchResult, error) {
+	if crashPoint != coordinator.CrashAfterReservation {
+		return c.executeBatchLocally(ctx, operations)
+	}
+	plan, err := batch.NewPlan(operations)
+	if err != nil {
+		return BatchResult{}, convertError(err)
+	}
+	transaction, err := c.beginTransaction(ctx, true)
+	if err != nil {
+		return BatchResult{}, err
+	}
+	defer transaction.Rollback()
+	startTS := transaction.snapshot.hold.ts
+	writer := reservation.Writer{Router: c.connection.Router, Owner: startTS}
+	for _, key := range plan.Keys {
+		if err := writer.ReserveKeys(ctx, key.Key, nil, minReservationTTL); err != nil {
+			writer.ReleaseKeys(nil)
+			return BatchResult{}, convertError(err)
+		}
+	}
+	c.holder.holdToken(startTS)
+	return BatchResult{}, &CommitUnknownError{
+		Token: c.newCommitToken(tokenKindTransaction, plan.Keys[0].Key, startTS),
+		cause: kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the coordinator stopped after it had reserved %d keys", len(plan.Keys)),
+	}
+}

@@ -32,7 +32,8 @@ func TestCrashedBatchLeavesLocksThatResolveToOneOutcome(t *testing.T) {
 				}
 				_, err := f.client.ExecuteBatch(coordinator.WithCrashPoint(f.ctx, point), operations...)
 				token := f.requireUnknown(err)
-				time.Sleep(300 * time.Millisecond) // One heartbeat of each store, in virtual time.
+				// In virtual time, this exceeds the heartbeat interval, and is below the lock TTL plus the delay of the sweep.
+				time.Sleep(270 * time.Millisecond)
 				if lockCount := f.countLocks(); lockCount != expectedLockCount {
 					f.Fatalf("lock_count=%d after the crash: expected %d", lockCount, expectedLockCount)
 				}

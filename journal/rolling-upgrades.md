@@ -56,7 +56,7 @@ Running the old binary finds only what the workload reaches, and cannot run in v
 description of the release. With every gate forced open, 10 of 10 seeds fail. Its first version exempted the administrator's host, which also hid the only gated method of that time, so the same
 experiment passed 10 of 10. It does not read the engine's tables: the test on real processes covers those, by returning a store to the old binary.
 
-`TestRollingUpgradeUnderTheWalletMix` takes about 25 s on 4 cores, after it has built both binaries. It also passed once each with 64 KiB ranges, a GC retention of 3 s and every store returned to the
+`TestRollingUpgradeUnderTheWalletMix` takes about 25 s on 4 cores, after it has built both binaries, and passed 20 of 20 runs with two at a time on 2 cores. It also passed once each with 64 KiB ranges, a GC retention of 3 s and every store returned to the
 old binary, with 3 and with 5 replicas. Those settings are not in the test, because a busy machine could outlast such a retention.
 
 ## Advice for an incompatible member

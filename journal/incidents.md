@@ -63,3 +63,5 @@ Each row removes one part, and gives the tests that then failed in 3 of 3 runs.
 | The record of a discard | `TestCommitThatBothHoldersLostIsReported`, `TestDeclaringADamagedStoreLostGivesUpItsLostCommit` |
 
 A simulation seed fails on an incident of a role that had no faulty or removed disk, and on any `oracle_behind` or `log_conflict`.
+A planted off-by-one in the oracle check failed 6 of 6 seeds. Seeds 30001 to 30300 passed. 42 of them had `peer_lost` incidents, 77 in all, each
+in a seed with a faulty or removed disk of that role, and none had another kind. So one faulty disk beside a simultaneous crash does alert.

@@ -35,3 +35,10 @@ signature, field or format version are omitted.
 | `TestTokenResolvesAfterTheRetention`, and the tests that use `runWithTokenRetention` | The first is no longer an expected failure. The others set the [outcome retention](commit-outcomes.md) to their GC retention | Under the default of 24 hours, their tokens would resolve without the fixes that they test. |
 | `TestOlderEngineOpensAndTakesTheCurrentVersion` | Expects `baseFormatVersion` | It is still 3. Format 4 waits for the finalization. |
 | `TestEngineMatchesModel` | Five more actions, and 185 steps instead of 150 | Stricter: its checksums cover outcomes too. |
+
+## Two races in the setup of a test
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestReadAheadOfTheOracleHidesNoCommitFromOtherReads/absent_primary` | About 1% of runs: the primary's probe reached the oracle before the reader's status request arrived. It then rejected the future timestamp until the lock expired. | The primary stays cut off from the oracle until its reply is held. 1,200 of 1,200 runs pass where it had failed. |
+| `TestInitNeedsEveryMemberAndValidSettings` | Under 1% of runs: a member still had the restarted one marked as down. | It repeats `init` for up to 1 s. 1,000 of 1,000 runs pass. |

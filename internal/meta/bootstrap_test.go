@@ -74,7 +74,10 @@ func TestInitNeedsEveryMemberAndValidSettings(t *testing.T) {
 			pb.Code_CODE_INVALID_ARGUMENT,
 		)
 		c.members[1].startProcess()
-		c.initializeCluster(nil)
+		// A member whose probe was refused fails its calls to that address until it has dialed again.
+		c.waitUntil("init succeeds", time.Second, func() bool {
+			return c.members[2].callMethod(transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{}) == nil
+		})
 	})
 }
 

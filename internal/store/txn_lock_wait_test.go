@@ -91,7 +91,7 @@ func TestReadAheadOfTheOracleHidesNoCommitFromOtherReads(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 				writer := newLeaderTimedWriter(s)
-				separateLeaders(s)
+				primaryLeader, _ := separateLeaders(s)
 				futureTS := uint64(math.MaxUint64 - 1)
 				if writer.LockKeys("z"); isPrimaryLocked {
 					writer.LockKeys("a")
@@ -103,7 +103,10 @@ func TestReadAheadOfTheOracleHidesNoCommitFromOtherReads(t *testing.T) {
 					s.Require(s.CallNode(s.Context, s.FindLeader("a"), transport.MethodCheckStatus, request, new(pb.CheckStatusResponse)))
 				}
 				var isHeld atomic.Bool
-				s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+				s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+					if !isPrimaryLocked && !isHeld.Load() && from == primaryLeader.Name && frame.Method == transport.MethodGetTimestamps {
+						return simnet.Action{Drop: true} // A successful probe of the oracle would make it reject futureTS.
+					}
 					isStatus := frame.Kind == transport.FrameReply && frame.Method == transport.MethodCheckStatus
 					return simnet.Action{Hold: isStatus && !isHeld.Swap(true)}
 				})

@@ -70,7 +70,22 @@ func (l *leader) describePendingStep(ctx context.Context, current state.State, n
 	if err := l.checkMaintenance(ctx, current, node); err != nil {
 		return kv.ConvertError(err).Message
 	}
+	if missingIDs := l.listWitnessesNeededDuringMaintenance(current); slices.Contains(missingIDs, node.NodeId) {
+		return fmt.Sprintf("meta would issue no timestamps without its witnesses %v, which are down or in maintenance", missingIDs)
+	}
 	return ""
+}
+
+// listWitnessesNeededDuringMaintenance returns the witnesses that are down or in maintenance, unless the others are a write
+// quorum. That quorum can exceed the majority of every range until selectWitnesses has replaced those witnesses or lowered it.
+func (l *leader) listWitnessesNeededDuringMaintenance(current state.State) []kv.NodeID {
+	var remainingIDs []kv.NodeID
+	for _, store := range l.listStores(current) {
+		if store.IsUp && !store.IsInMaintenance {
+			remainingIDs = append(remainingIDs, store.NodeID)
+		}
+	}
+	return current.ListMissingWitnesses(remainingIDs)
 }
 
 // voterFaults says why a node does not count towards a majority. A node without an entry counts.

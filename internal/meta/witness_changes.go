@@ -54,7 +54,7 @@ func (l *leader) selectWitnesses(current state.State) state.Committee {
 		return current.SelectCommittee(slices.DeleteFunc(slices.Clone(candidateIDs), isUnstarted), func(nodeID kv.NodeID) bool {
 			statistics := l.stores.getActivity(nodeID).statistics
 			return isRunning(nodeID) && current.GetNode(nodeID).Phase == pb.NodePhase_NODE_PHASE_ACTIVE &&
-				!statistics.GetIsDiskSlow() && !statistics.GetIsStalled() && !statistics.GetIsStopping()
+				!statistics.GetIsDiskSlow() && !statistics.GetIsStalled() && !statistics.GetIsStopping() && !current.IsInMaintenance(nodeID)
 		})
 	}
 	// A silent store that is no witness cannot make up for the loss of one when it returns. It therefore stays a candidate unless

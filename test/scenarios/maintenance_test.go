@@ -184,3 +184,26 @@ func TestStoreInMaintenanceLeadsARangeThatHasNoOtherLeader(t *testing.T) {
 		s.Require(leader.Start())
 	})
 }
+
+// The only range has three of nine stores, so it permits the maintenance of the six others. The witnesses' quorum starts at five.
+func TestTimestampsContinueWithoutEveryStoreThatMayStop(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{StoreCount: 9}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		status, err := s.GetStatus(s.Context)
+		s.Require(err)
+		emptyStores := slices.DeleteFunc(s.ListStores(), func(n *testcluster.Node) bool { return getNodeStatus(status, n).Statistics.GetReplicaCount() > 0 })
+		if len(emptyStores) < 5 {
+			s.T.Fatalf("%d stores have no replica: expected at least 5", len(emptyStores))
+		}
+		for _, store := range emptyStores {
+			s.Require(maintainNode(s, store, time.Hour))
+		}
+		for _, store := range emptyStores {
+			store.Kill()
+		}
+		time.Sleep(5 * time.Second) // The bound of the oracle from before the kills has passed, in virtual time.
+		s.Require(s.WriteValues(s.WithTimeout(5*time.Second), "new", "a"))
+	})
+}

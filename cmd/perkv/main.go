@@ -86,7 +86,7 @@ func runCommandLine(ctx context.Context, arguments []string) error {
 		kong.Name("perkv"), kong.Description("A distributed transactional key-value database."),
 		kong.DefaultEnvars("PERKV"), kong.WithHyphenPrefixedParameters(true),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)), newDurationMapper(),
 		kong.Vars{"default_api": workload.DefaultAPI}, kong.BindFor(ctx))
 	if err != nil {
 		return err

@@ -89,7 +89,7 @@ func findSetting(name string) (int, error) {
 // parseSetting returns settings in which only the flag name has a value.
 func parseSetting(name, text string) (*pb.ClusterSettings, error) {
 	flags := &settingsFlags{}
-	parser, err := kong.New(flags)
+	parser, err := kong.New(flags, newDurationMapper())
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/perkv/perkv/internal/gateway"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -68,11 +70,23 @@ func (h *harness) listCompressingSenders(compressor streamCompressor) map[string
 }
 
 func TestCommitAfterACompressedRequestWritesNothing(t *testing.T) {
+	checkCommitAfterCompressedRequests(t, strings.Repeat("v", 1000))
+}
+
+// The value is incompressible, so the gateway refuses each request while its sender still waits for flow control.
+func TestCommitAfterALargeCompressedRequestWritesNothing(t *testing.T) {
+	testtier.RequireIntegration(t)
+	value := make([]byte, 3<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+	checkCommitAfterCompressedRequests(t, string(value))
+}
+
+func checkCommitAfterCompressedRequests(t *testing.T, value string) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
 		for _, compressor := range listCompressors() {
 			for protocol, sendRequest := range h.listCompressingSenders(compressor) {
 				unrelated, begun := h.beginWithMutations(), h.beginWithMutations(newSetMutation("debit", "1"))
-				mutations := []*pb.Mutation{newSetMutation("credit", strings.Repeat("v", 1000))}
+				mutations := []*pb.Mutation{newSetMutation("credit", value)}
 				h.countMutations(begun.TransactionId, mutations)
 				err := sendRequest(&pb.BufferMutationsRequest{TransactionId: begun.TransactionId, Mutations: mutations})
 				if connect.CodeOf(err) != connect.CodeUnimplemented && status.Code(err) != codes.Unimplemented {
@@ -85,19 +99,27 @@ func TestCommitAfterACompressedRequestWritesNothing(t *testing.T) {
 	})
 }
 
-// The gateway cannot read the transaction id in an encoding that it does not know.
+// The gateway cannot read the transaction id in an encoding that it does not know. A wrong name of an encoding is refused too.
 func TestCommitAfterARequestInAPrivateEncodingWritesNothing(t *testing.T) {
 	runGateway(t, gateway.Config{}, func(t *testing.T, h *harness) {
-		begun := h.beginWithMutations(newSetMutation("debit", "1"))
-		h.countMutations(begun.TransactionId, []*pb.Mutation{newSetMutation("credit", "1")})
-		body := fmt.Appendf(nil, `{"transactionId": %q, "mutations": [{"key": "Y3JlZGl0", "setValue": "MQ=="}]}`, begun.TransactionId)
-		request, err := http.NewRequest(http.MethodPost, "http://"+gatewayAddress+pb.GatewayBufferMutationsProcedure,
-			strings.NewReader(hex.EncodeToString(body)))
-		requireSuccess(t, err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {"hex"}}
-		response, err := h.httpClient.Do(request)
-		requireSuccess(t, err)
-		response.Body.Close()
-		h.requireNoCommit(begun, h.commitWithMutations(begun.TransactionId))
+		for _, encoding := range []string{"hex", "gzip", "GZIP", "UTF-8", "br"} {
+			unrelated, begun := h.beginWithMutations(), h.beginWithMutations(newSetMutation("debit", "1"))
+			h.countMutations(begun.TransactionId, []*pb.Mutation{newSetMutation("credit", "1")})
+			body := fmt.Sprintf(`{"transactionId": %q, "mutations": [{"key": "Y3JlZGl0", "setValue": "MQ=="}]}`, begun.TransactionId)
+			if encoding == "hex" {
+				body = hex.EncodeToString([]byte(body))
+			}
+			request, err := http.NewRequest(http.MethodPost, "http://"+gatewayAddress+pb.GatewayBufferMutationsProcedure, strings.NewReader(body))
+			requireSuccess(t, err)
+			request.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {encoding}}
+			response, err := h.httpClient.Do(request)
+			requireSuccess(t, err)
+			response.Body.Close()
+			if response.StatusCode != http.StatusNotImplemented {
+				t.Errorf("encoding=%s gave status=%d: expected %d", encoding, response.StatusCode, http.StatusNotImplemented)
+			}
+			h.requireNoCommit(begun, h.commitWithMutations(begun.TransactionId))
+			requireSuccess(t, h.commitWithMutations(unrelated.TransactionId))
+		}
 	})
 }

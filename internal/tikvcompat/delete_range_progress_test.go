@@ -146,14 +146,23 @@ func TestDeletionFailsIfNoStorePausesSteadyWrites(t *testing.T) {
 
 // Each request may be the first of a new call, which has cached the epoch of an abandoned one.
 func TestDeletionWithACachedEpochNeverKeepsAnEarlierRow(t *testing.T) {
+	const limit = maxSuccessiveRefusalCount
 	runDeletionTest(t, testcluster.Config{}, func(f *deletionFixture) {
-		for requestIndex := range 2 * maxSuccessiveRefusalCount {
-			request := newFullDeletion(f.T, f.service)
-			f.requireSuccess(f.setValues("a"))
-			if response := f.service.deleteRange(f.Context(), request); response.Size() == 0 {
-				f.Fatalf("request %d succeeded beside a row that follows its epoch: expected a refusal or an error", requestIndex)
+		for _, staleRequestCount := range []int{1, minPausingRefusalCount, limit, limit + 1, 2 * limit} {
+			for requestIndex := range staleRequestCount {
+				request := newFullDeletion(f.T, f.service)
+				f.requireSuccess(f.setValues("a"))
+				response, expectsError := f.service.deleteRange(f.Context(), request), requestIndex == limit
+				if strings.Contains(response.Error, "rows remain") != expectsError || (response.RegionError.GetEpochNotMatch() == nil) != expectsError {
+					f.Fatalf("request %d gave {%v} beside a row that follows its epoch: expected an error at request %d, and otherwise a refusal",
+						requestIndex, response, limit)
+				}
+				f.requireSuccess(getError(f.database.ExecuteBatch(f.Context(), client.RequireKey([]byte("a")))))
 			}
-			f.requireSuccess(getError(f.database.ExecuteBatch(f.Context(), client.RequireKey([]byte("a")))))
+			if errorText, attemptCount := f.callDeleteRange(0); errorText != "" || attemptCount != 1 {
+				f.Fatalf("after %d stale requests, attempt %d with a current epoch gave %q: expected a success at the first",
+					staleRequestCount, attemptCount, errorText)
+			}
 		}
 	})
 }

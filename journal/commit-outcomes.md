@@ -24,6 +24,8 @@ Only the chosen design was built. The other verdicts are from reading and arithm
 
 - **The flag marks secondaries, not primaries.** A record of an older format, or of a leader that had not heard of the finalization, then counts
   as a primary. A missing flag costs bytes, and never an answer.
+- **A TiKV transaction has no flagged records.** Its caller names the key of `CheckTxnStatus`, and after GC a secondary key reported a commit as rolled back
+  (`TestStatusCheckResolvesBelowTheGCSafePoint`, 3 of 3 runs). An error below the read safe point would also be safe, but no abort would resolve after 10 minutes. The cost is an outcome for each key.
 - **The leader replicates the flag.** If each replica set it by its own gate, equal logs would give different records and different outcomes.
 - **Each engine knows what it has lost.** Meta's outcome safe point alone would make safety depend on when a store hears of it. The engine's own
   bound starts at its safe point, and travels with snapshots and checkpoints. Meta's value bounds it, which table repair uses if the engine's record is lost.

@@ -114,7 +114,9 @@ func (r *Range) applyKeyEffect(effect *keyEffect, current, prewritten *Lock) (ne
 				return current, err
 			}
 		}
-		r.addCommit(current, header.timestamp, header.marksSecondaries && !bytes.Equal(current.Key, current.PrimaryKey))
+		// An external coordinator, whose locks are not leader-timed, may ask for the status at any of its keys.
+		isSecondary := header.marksSecondaries && current.IsLeaderTimed && !bytes.Equal(current.Key, current.PrimaryKey)
+		r.addCommit(current, header.timestamp, isSecondary)
 		return nil, nil
 	case header.operation == operationPush && header.timestamp > current.MinCommitTS:
 		next = current.clone()

@@ -38,7 +38,7 @@ type effectHeader struct {
 	startTS   kv.Timestamp
 	timestamp kv.Timestamp // The commit timestamp or MinCommitTS. Equal to startTS in a rollback.
 
-	marksSecondaries bool // Only in a commit: the records of the keys other than the primary get flagSecondary.
+	marksSecondaries bool // Only in a commit: the records of leader-timed locks other than the primary get flagSecondary.
 
 	// Only in a prewrite.
 	isLeaderTimed bool

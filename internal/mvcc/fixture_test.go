@@ -139,7 +139,9 @@ func (f *fixture) commit(keys [][]byte, startTS, commitTS kv.Timestamp) {
 // write commits mutations at commitTS, in a transaction that starts just before.
 func (f *fixture) write(commitTS kv.Timestamp, mutations ...*pb.Mutation) {
 	f.t.Helper()
-	f.prewrite(newPrewrite(commitTS-1, mutations...))
+	request := newPrewrite(commitTS-1, mutations...)
+	request.IsLeaderTimed = true
+	f.prewrite(request)
 	f.commit(listKeys(mutations), commitTS-1, commitTS)
 }
 

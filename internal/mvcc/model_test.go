@@ -228,6 +228,8 @@ func expectOutcome(t *rapid.T, actual string, expected ...string) {
 
 func (m *modelMachine) prewriteRange(t *rapid.T, request *pb.PrewriteRequest, key []byte) {
 	replica, part := m.selectMutations(request, key)
+	// Only leader-timed locks get flagSecondary. The primary's lock is never leader-timed, so no read ignores a lock.
+	part.IsLeaderTimed = !kv.ContainsKey(replica.state.Range, request.PrimaryKey)
 	var outcomes []string
 	var unlocked []*pb.Mutation
 	for _, mutation := range part.Mutations {

@@ -35,7 +35,7 @@ func (f *fixture) writeTransfers(transferCount, groupSize int) (now kv.Timestamp
 	}
 	now = bucketInterval
 	for range transferCount / max(groupSize, 1) {
-		request, isWritten := &pb.PrewriteRequest{LockTtlMs: testTTLMS}, map[int]bool{}
+		request, isWritten := &pb.PrewriteRequest{LockTtlMs: testTTLMS, IsLeaderTimed: true}, map[int]bool{}
 		if groupSize > 0 {
 			request.Mutations = []*pb.Mutation{{Kind: pb.MutationKind_MUTATION_KIND_LOCK, Key: []byte("wallet/\x00perkv-shared-home-0")}}
 		}

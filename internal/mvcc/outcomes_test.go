@@ -96,6 +96,17 @@ func TestGCSavesOutcomesOfPrimariesOnly(t *testing.T) {
 	f.expectOutcomeCount(9)
 }
 
+func TestGCSavesOutcomesOfEveryKeyOfAnExternalTransaction(t *testing.T) {
+	f := newOutcomeFixture(t)
+	request := newPrewrite(9, newPut("a", "primary"), newPut("b", "secondary"))
+	f.prewrite(request)
+	f.commit(listKeys(request.Mutations), 9, 10)
+	f.write(20, newPut("a", "newer"), newPut("b", "newer"))
+	f.deleteGarbageAt(100)
+	f.expectOutcome("a", 9, Outcome{CommitTS: 10})
+	f.expectOutcome("b", 9, Outcome{CommitTS: 10})
+}
+
 func TestPowerLossDuringAPassLosesNoOutcome(t *testing.T) {
 	const versionCount = 100
 	f, key := newOutcomeFixture(t), strings.Repeat("k", 500)

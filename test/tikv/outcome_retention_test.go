@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tikv/client-go/v2/txnkv/txnlock"
+
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -15,8 +17,8 @@ func TestStatusCheckResolvesBelowTheGCSafePoint(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Config{Settings: &pb.ClusterSettings{GcRetentionMs: 1000}})
-	committed, abortedTS := f.beginTransaction("1", "a"), f.getTimestamp()
-	f.requireSuccess(errors.Join(committed.Commit(f.ctx), f.beginTransaction("2", "a").Commit(f.ctx)))
+	committed, abortedTS := f.beginTransaction("1", "a", "b"), f.getTimestamp()
+	f.requireSuccess(errors.Join(committed.Commit(f.ctx), f.beginTransaction("2", "a", "b").Commit(f.ctx)))
 	for range 2 { // The passes of the first GC round run during the second.
 		ts := f.getTimestamp()
 		f.requireSuccess(retry.WaitUntil(f.ctx, func() error {
@@ -28,9 +30,12 @@ func TestStatusCheckResolvesBelowTheGCSafePoint(t *testing.T) {
 		}))
 	}
 	for startTS, expectedTS := range map[uint64]uint64{committed.StartTS(): getCommitTS(committed), abortedTS: 0} {
-		status, err := f.tikv.GetLockResolver().GetTxnStatus(startTS, 0, []byte("a"))
-		if err != nil || status.TTL() != 0 || status.CommitTS() != expectedTS {
-			t.Errorf("start_ts=%d has status=%v error=%v: expected commit_ts=%d", startTS, status, err, expectedTS)
+		for _, key := range []string{"a", "b"} { // The caller may take the secondary key b for the primary.
+			resolver := txnlock.NewLockResolver(f.tikv) // A resolver caches the status by start_ts.
+			status, err := resolver.GetTxnStatus(startTS, 0, []byte(key))
+			if resolver.Close(); err != nil || status.TTL() != 0 || status.CommitTS() != expectedTS {
+				t.Errorf("key=%s start_ts=%d has status=%v error=%v: expected commit_ts=%d", key, startTS, status, err, expectedTS)
+			}
 		}
 	}
 }

@@ -186,6 +186,11 @@ func (s *Server) initCluster(ctx context.Context, request *pb.InitRequest, respo
 
 // listFounders returns this node and the members of its join list, by address, and their probes, if all of them are empty.
 func (s *Server) listFounders(ctx context.Context) ([]*pb.NodeRecord, []probe, error) {
+	if s.config.ClusterID != 0 && s.directory.GetIdentity().ClusterID == 0 {
+		return nil, nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta member %s waits for the existing cluster_id=%016x: start that "+
+			"cluster's other members; only for a new cluster, whose id `perkv init` selects, restart it without --cluster-id",
+			s.config.AdvertiseAddress, s.config.ClusterID)
+	}
 	if s.wasInCluster.Load() {
 		return nil, nil, newInitializedError(s.config.AdvertiseAddress)
 	}

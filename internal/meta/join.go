@@ -42,9 +42,13 @@ func (s *Server) registerWithLeader(
 // An empty member confirms it too, so that a group can grow from one member to three. That requires a join list with
 // most members of cluster. Otherwise the founders of a new cluster would follow one wrong address together.
 func checkJoinAddresses(cluster *pb.GetClusterResponse, answers []probe, ownToken uint64) error {
-	// --join may name this node by an alias.
+	// --join may name this node by an alias, or another one by several.
+	isCounted := map[uint64]bool{ownToken: true}
 	answers = slices.DeleteFunc(slices.Clone(answers), func(answer probe) bool {
-		return answer.GetMember().GetRegistrationToken() == ownToken
+		token := answer.GetMember().GetRegistrationToken()
+		wasCounted := isCounted[token]
+		isCounted[token] = token != 0
+		return wasCounted
 	})
 	memberAddresses, listedMemberCount := slices.Clone(cluster.FormerMemberAddresses), 0
 	for _, member := range cluster.Members {

@@ -11,6 +11,9 @@
   - Counting every empty member let two founders of a new cluster follow one wrong address together. Empty members now count only if `--join` names most of the cluster's members.
   - The request to join went to the leader's address without a cluster id. Another cluster that had taken that address accepted it. It now presents the id.
   - `init` of a new cluster could make a waiting member its first founder. That member now checks its own `--join` first.
+  - Two addresses of one foreign member, such as `localhost` and `127.0.0.1`, outvoted a silent address. A model-run review found that on real processes. An empty meta member now counts
+    each member once (`TestAliasesOfOneMemberConfirmItsClusterOnce`). Stores and clients still count addresses, because their answers do not identify the member.
+  - `init` at an empty member with `--cluster-id` said that the cluster was already initialized. It now names the flag.
 - **Stores and clients** present the id before they follow any address, and an empty store already waited. The test of the reused address passes for both without a change.
 - **Remaining, without a cluster id:** two empty members whose third address is another cluster's only member look like its growth. A list that mostly names another cluster
   selects it. A new client that reaches only a foreign endpoint [uses it](client-stays-in-another-cluster.md), because one reachable endpoint must suffice.

@@ -43,6 +43,11 @@ func TestClusterIDSelectsTheClusterOfEveryCommand(t *testing.T) {
 	requireSuccess(t, member.Cancel())
 	s.waitForExit(member, 0)
 
+	address := findFreeAddress(t)
+	s.startCommand("meta", "--data-directory", t.TempDir(), "--listen", address, "--memory-limit", "256MiB", "--cluster-id", otherID)
+	waitUntil(t, "the member with an unknown cluster id listens", func() bool { return isListening(address) })
+	s.requireFailure("restart it without --cluster-id", "init", "--endpoints", address)
+
 	s.setVariable("PERKV_CLUSTER_ID", cluster.ClusterID)
 	s.startCommand(arguments...)
 	waitUntil(t, "the member has joined", func() bool { return len(new(s.getStatus()).ListNodes()) == 3 })

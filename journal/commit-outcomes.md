@@ -77,3 +77,13 @@ No test reaches the second lookup in `serveResolveBatch`, for a batch that commi
 
 On real processes, a cluster of the release was upgraded, returned to the release, upgraded again and finalized. All 60 later tokens resolved correctly, after GC, a split and a
 restart, and also through the release's gateway. The 120 collected before the finalization got the error.
+
+## Review
+
+A model-run review read the paths of GC, snapshots, restarts, finalization and restore, and found no wrong answer other than that at a TiKV secondary key. On five real stores with a GC retention of 1 to 20 s,
+it compared each resolution with a unique row of the same transaction or batch. The primaries were hot keys that were set, deleted or locked, and short deadlines left the outcomes unknown.
+
+| Run | Tokens | Wrong | Expired |
+| --- | --- | --- | --- |
+| 170 s: splits, replica counts of 3, 4 and 5, a kill of each node | 87,693 | 0 | 0 |
+| 100 s: outcome retentions of 8 s, 1 ms and 7 days, an empty disk, a kill of all nodes | 48,623 | 0 | 19,939 |

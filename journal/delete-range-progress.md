@@ -35,3 +35,6 @@ A caller with a timestamp from within its call needs none of this: it gives `spa
 the wrong answer, four remaining rows after eight refusals. It now demands none.
 
 Each simulated seed pauses a span once. At first that missed a planted pause without an end in 8 of 8 seeds, because the final commits only lock keys. With a final write, 2 of 8 seeds find it.
+
+**Review.** A model-run reading found no path to a success with an earlier row left. `TestDeletionWithACachedEpochNeverKeepsAnEarlierRow` was weaker than its predecessors: it accepted any
+error, and never required a later success. It now requires a refusal for each request up to the limit, then the error, and a complete deletion at the first attempt with a current epoch.

@@ -28,3 +28,8 @@ transactions of refused commits. The choice of a server by `User-Agent` has noth
 | --- | --- |
 | `TestCompressedRequestRollsBackItsTransaction`, `TestCompressedRequestIsSearchedAfterDecompression`, `TestZstandardRequestWithALargeWindowRollsBackItsTransaction`, `TestUnreadableRequestKeepsOtherTransactionsOpen` | `TestCommitAfterACompressedRequestWritesNothing`: the request is refused, the commit writes nothing, and other transactions commit. No code depends on the format any more, so it sends gzip and an unknown one. |
 | `TestRequestInAPrivateEncodingRollsBackItsTransaction` (an expected failure), `TestReadableRequestWithAnEncodingRollsBackOnlyItsTransaction` | `TestCommitAfterARequestInAPrivateEncodingWritesNothing` |
+
+**Review.** A model-run review that wrote no part of the fix sent a real gateway counts that were null, 0, negative, above 32 bits, strings or misspelled, mutations without an action, and a commit
+before its `BufferMutations` in one `ExecuteCalls`. Nothing partial committed. The replacements had lost three cases, which are back: large requests
+(`TestCommitAfterALargeCompressedRequestWritesNothing`), wrong names of an encoding, and the check of the refusal and of an unrelated transaction in the private-encoding test.
+They no longer require that the refusal itself ends the transaction: it stays open until its commit fails, or until the idle timeout.

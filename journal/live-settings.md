@@ -83,3 +83,15 @@ Each removal failed its test in 3 of 3 runs.
 The simulation changes the settings and maintains nodes under faults. It never lowers the replica count below the initial one, so its
 damaged disks stay a minority. Its check that no range has too few voters compares with that count, and no longer with the setting.
 With a planted bug, in which a change reverted the other settings, 3 of 30 seeds failed its comparison of the settings.
+
+## Review
+
+A model-run review changed the replica count on real processes between 3, 4 and 5, with kills of a store and of the meta leader during the changes, and restarted each node in maintenance.
+The wallet mix at 200 transfers/s had no error and no violation in 170 s (one run). Growth from 1 to 2 to 3 replicas also completed. It found two defects:
+
+- Maintenance checked only the majorities of ranges. With one range on nine stores it approved six, and their stop ended all timestamps, because five witnesses are a quorum
+  (`TestTimestampsContinueWithoutEveryStoreThatMayStop`, 5 of 5 runs). The selection of witnesses now counts a store in maintenance as unhealthy, and the command waits for the new committee.
+- `7d`, `48 h` and `48H` failed without naming the valid units. Every duration flag now accepts them. `1M` stays an error, because it may mean a month.
+
+The simulation's check of too few voters equals the former one until a seed raises the count. After that, the former check would fail on every range that is still growing. The new one misses a
+temporary fall from a raised count, but the final check of health uses the setting, and `TestReplicaCountGoesFromThreeToFiveAndBackUnderLoad` requires that the stores refuse such a fall.

@@ -51,7 +51,7 @@ func parseDuration(text string) (time.Duration, error) {
 		return number + unit
 	}))
 	if err != nil {
-		return 0, fmt.Errorf("got %q: expected a duration with the units ms, s, m, h or d, such as 90s, 1h30m or 7d", text)
+		return 0, fmt.Errorf("got %q: expected a duration with the units ms, s, m, h or d, such as 90s, 1h30m or 7d: %w", text, err)
 	}
 	return duration, nil
 }

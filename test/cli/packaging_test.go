@@ -55,8 +55,12 @@ func TestReadmeExampleRuns(t *testing.T) {
 func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
+	s := newShell(t)
+	cluster := s.startCluster("--store-count", "3", "--meta-count", "1")
+	// One metric has series only during a maintenance.
+	s.runCommand("node", "maintain", cluster.Nodes[1].Address, "--timeout", "2m")
 	var exposition string
-	for _, node := range newShell(t).startCluster("--store-count", "1", "--meta-count", "1").Nodes {
+	for _, node := range cluster.Nodes {
 		_, body, err := fetchURL(nil, "http://"+node.HTTPAddress+"/metrics")
 		if err != nil {
 			t.Fatal(err)

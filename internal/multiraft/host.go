@@ -102,6 +102,7 @@ type Host struct {
 	goroutineMutex sync.Mutex // Orders goroutines.Go before goroutines.Wait.
 	goroutines     sync.WaitGroup
 	failOnce       sync.Once
+	failure        atomic.Pointer[error] // The argument of OnFailure. It is set before ctx ends.
 	closeLog       func() error
 
 	isStarted, isRecovered, isResigning, isDiskSlow, isStalled atomic.Bool
@@ -188,9 +189,18 @@ func OpenHost(config Config) (*Host, error) {
 // Start compares the disk with the recorded positions and with what the peers remember. It returns ErrStaleDisk, or
 // raises the incarnation and starts the groups. A replica that needs the answer of an absent peer stays suspended.
 func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
-	if err := h.verifyDisk(ctx, recorded); err != nil {
-		return err
+	err := h.verifyDisk(ctx, recorded)
+	if err == nil && h.ctx.Err() == nil {
+		err = h.startGroups()
 	}
+	// A peer may prove the disk stale at any step, and the caller needs that cause to recover.
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	return cmp.Or(err, context.Cause(h.ctx))
+}
+
+func (h *Host) startGroups() error {
 	if err := h.log.StartIncarnation(); err != nil {
 		return err
 	}
@@ -212,7 +222,7 @@ func (h *Host) Start(ctx context.Context, recorded ...*pb.LogPosition) error {
 	h.startGoroutine(h.runMonitor)
 	h.startGoroutine(h.runTruncation)
 	h.startGoroutine(func() { h.confirmer.runTimer(h.ctx) })
-	return context.Cause(h.ctx)
+	return nil
 }
 
 // Close stops the groups, fails pending callbacks and waits for the host's goroutines.
@@ -245,6 +255,7 @@ func (h *Host) stopWithError(err error) {
 			return
 		}
 		err = classifyFailure(err)
+		h.failure.Store(&err)
 		h.cancel(ErrClosed)
 		h.logger.Error("raft host failed", "error", err)
 		if h.config.OnFailure != nil {

@@ -29,9 +29,8 @@ const (
 
 // peerCheck is the comparison that follows a restart.
 type peerCheck struct {
-	mutex   sync.Mutex                 // Serializes the writers of state.
-	state   atomic.Pointer[checkState] // Never nil.
-	failure atomic.Pointer[error]      // An answer proved that the disk is stale.
+	mutex sync.Mutex                 // Serializes the writers of state.
+	state atomic.Pointer[checkState] // Never nil.
 }
 
 // checkState is immutable.
@@ -131,15 +130,11 @@ func (h *Host) startPeerCheck(
 		h.startGoroutine(h.getPeer(nodeID).compareLogs)
 	}
 	deadline := time.Now().Add(absentPeerTimeout)
-	err := h.pollUntil(ctx, time.Millisecond, func() (bool, error) {
+	return h.pollUntil(ctx, time.Millisecond, func() (bool, error) {
 		state := h.peerCheck.state.Load()
 		isAwaited := func(nodeID kv.NodeID) bool { return state.peers[nodeID].isAwaited() }
 		return !slices.ContainsFunc(state.pendingNodeIDs, isAwaited) || !time.Now().Before(deadline), nil
 	})
-	if failure := h.peerCheck.failure.Load(); failure != nil {
-		return *failure
-	}
-	return err
 }
 
 // compareLogs queries the peer until the local log has reached its floors, or its answer is no longer needed. It
@@ -156,7 +151,6 @@ func (p *peer) compareLogs() {
 		// A node that cannot finish its recovery still answers, and may be declared lost.
 		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
-				check.failure.Store(&err)
 				h.stopWithError(err)
 				return
 			}

@@ -85,6 +85,6 @@ These tests demanded the former rule, or depended on it:
 | `TestDeclaringAMetaMemberLostNeedsNoLeader` | **Weaker on availability:** the declaration yields a leader within the same 5 s, but timestamps need 3 of its 4 stores. |
 | `TestUnreadableDirectoryRetiresNoNode` | It starts each store again before the next, and now also compares the node ids. |
 | `TestHandshakeThatEveryReplicaDeniesFailsTheCall` | It opens its snapshot before the stores stop. |
-| `TestRangeWithoutAMajorityServesNothing`, `TestStoreWithALostDiskNeitherVotesNorLosesACommit`, `TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote`, `TestConcurrentRegistrationsOfAReplacedStoreAllSucceed`, `TestCallsToAnUnavailableRangeDoNotFillTheLimit`, `TestCallsOnAnUnavailableRangeFail` | Five stores, so that the oracle outlives the range. The first two still passed with three, but their write or registration then ended at meta. |
+| `TestRangeWithoutAMajorityServesNothing`, `TestStoreWithALostDiskNeitherVotesNorLosesACommit`, `TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote`, `TestConcurrentRegistrationsOfAReplacedStoreAllSucceed`, `TestCallsToAnUnavailableRangeDoNotFillTheLimit`, `TestCallsOnAnUnavailableRangeFail`, `TestCommandsForUnavailableRangeDoNotBlockTheirStream`, `TestFewCommandsWaitForAFailingRange` | Five stores, so that the oracle outlives the range. The first two still passed with three, but their write or registration then ended at meta. |
 | `TestSuccessorsOfThreeLostDisksDoNotBlockEachOther` | It waits until two successors are witnesses before it restarts meta and empties the third disk. |
 | `TestAdvancedOracleAndRangeIDsSurviveFailover`, `TestEveryMemberCanBeReplacedByEmptyDisk` | They have stores. |

@@ -20,19 +20,25 @@ import (
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
 
+// killReplicas kills replicaCount stores of the range of key. The oracle stays available only if two other stores run.
+func (f *fixture) killReplicas(key string, replicaCount int) {
+	f.Helper()
+	route, err := f.cluster.LocateKey(f.ctx, []byte(key))
+	f.requireSuccess(err)
+	for _, replica := range route.Nodes[:replicaCount] {
+		f.cluster.FindNode(replica.Address).Kill()
+	}
+}
+
 func TestCallsOnAnUnavailableRangeFail(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	f := newClusterFixture(t, testcluster.Config{StoreCount: 5}) // The other stores keep the oracle available.
+	f := newClusterFixture(t, testcluster.Config{StoreCount: 5})
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: 500 * time.Millisecond})
 	f.tikv = f.newClient()
-	route, err := f.cluster.LocateKey(f.ctx, []byte("a"))
-	f.requireSuccess(err)
-	for _, replica := range route.Nodes[:2] {
-		f.cluster.FindNode(replica.Address).Kill()
-	}
+	f.killReplicas("a", 2)
 	snapshot := f.tikv.GetSnapshot(f.getTimestamp())
-	_, err = snapshot.Get(f.ctx, []byte("a"))
+	_, err := snapshot.Get(f.ctx, []byte("a"))
 	f.requireError(err, "is unavailable")
 	_, err = snapshot.Iter([]byte("a"), nil) // It takes no context.
 	f.requireError(err, "is unavailable")
@@ -97,11 +103,9 @@ func TestCommandsForUnavailableRangeDoNotBlockTheirStream(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	const blockedCount = 4500
-	f := newClusterFixture(t, testcluster.Config{})
+	f := newClusterFixture(t, testcluster.Config{StoreCount: 5})
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: time.Hour})
-	for _, store := range f.cluster.ListStores() {
-		store.Kill()
-	}
+	f.killReplicas("a", 3)
 	get := &tikvpb.BatchCommandsRequest_Request_Get{Get: &kvrpcpb.GetRequest{Key: []byte("a"), Version: math.MaxUint64}}
 	empty := &tikvpb.BatchCommandsRequest_Request_Empty{Empty: &tikvpb.BatchCommandsEmptyRequest{}}
 	stream, err := f.connectStore().BatchCommands(f.ctx)
@@ -193,11 +197,9 @@ func TestGetOfTheNewestValueDoesNotPushACommit(t *testing.T) {
 func TestFewCommandsWaitForAFailingRange(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	f := newClusterFixture(t, testcluster.Config{})
+	f := newClusterFixture(t, testcluster.Config{StoreCount: 5})
 	f.startFrontEnd(tikvcompat.Config{RequestTimeout: time.Hour})
-	for _, store := range f.cluster.ListStores() {
-		store.Kill()
-	}
+	f.killReplicas("a", 3)
 	store, answers := f.connectStore(), make(chan error, 1000)
 	for range cap(answers) {
 		go func() {

@@ -130,6 +130,9 @@ func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
 		s.WaitForStatus(func(status *pb.GetStatusResponse) bool { return len(status.Stores) == 6 })
 		restoreStoreDisks()
 		s.RestartNodes(s.ListStores()...)
+		// The new stores may have become the only witnesses, and have now lost their disks. The status then names the command.
+		defer testcluster.StartDeclaringLostStores(s.Admin.Meta)()
+		s.Require(s.WaitUntilHealthy(s.Context))
 	})
 }
 

@@ -68,7 +68,7 @@ func (p *peer) recordSkippedLog(result peerResult) error {
 	if !result.hasBindingFloors() {
 		result.floors = nil
 	}
-	return h.recordLostPeer(p.nodeID, unansweredIDs, result.floors)
+	return h.recordLostPeer(p.nodeID, unansweredIDs, nil, result.floors)
 }
 
 // recordPeersLostBeforeStart is recordSkippedLog for the lost peers with which loadRecord would otherwise begin a comparison.
@@ -85,8 +85,16 @@ func (f *fencer) recordPeersLostBeforeStart(isLogComplete bool) error {
 			unansweredIDs = append(unansweredIDs, lost.NodeId)
 		}
 	}
+	// A peer that has fenced this node has outlived it, and has recorded a position that its disk must reach. That proves nothing if
+	// both had restarted before, and were still waiting for the lost peer.
+	var verifiedIDs []kv.NodeID
+	for _, other := range response.Peers {
+		if other.Fence.GetPeerPosition() != nil && len(response.Record.GetPendingNodeIds()) == 0 {
+			verifiedIDs = append(verifiedIDs, other.NodeId)
+		}
+	}
 	for _, lost := range response.LostPeers {
-		if err := h.recordLostPeer(lost.NodeId, unansweredIDs, floors[lost.NodeId]); err != nil {
+		if err := h.recordLostPeer(lost.NodeId, unansweredIDs, verifiedIDs, floors[lost.NodeId]); err != nil {
 			return err
 		}
 	}
@@ -95,23 +103,25 @@ func (f *fencer) recordPeersLostBeforeStart(isLogComplete bool) error {
 
 // recordLostPeer records the leaderless groups in which lostID may have a commit that the local log lacks. That holds if the log is
 // behind the group's entry in floors, or if lostID is in unansweredIDs and those nodes are a majority with this one. In a large
-// group, voters that have not verified their own logs count toward that majority as they do for a suspension.
-func (h *Host) recordLostPeer(lostID kv.NodeID, unansweredIDs []kv.NodeID, floors map[uint64]*pb.RaftLogEnd) error {
+// group, voters that have not verified their own logs count toward that majority as they do for a suspension, unless they are in
+// verifiedIDs.
+func (h *Host) recordLostPeer(lostID kv.NodeID, unansweredIDs, verifiedIDs []kv.NodeID, floors map[uint64]*pb.RaftLogEnd) error {
 	discard, state := Discard{Cause: DiscardLostPeer, PeerID: lostID}, h.peerCheck.state.Load()
 	for _, end := range h.listLogEnds() {
 		voters := h.getLeaderlessVoters(end.GroupId)
 		if voters.isUnknown() || !voters.isSharedWith(h.getPeer(lostID)) {
 			continue
 		}
-		unknownMask := voters.selfMask
+		unknownMask, verifiedMask := voters.selfMask, state.selectVoters(voters, func(result peerResult) bool {
+			return result.ends != nil && result.provisionalEnds[end.GroupId] == nil
+		})
 		for index, replicaID := range voters.replicaIDs {
 			if slices.Contains(unansweredIDs, kv.GetNodeID(replicaID)) {
 				unknownMask |= 1 << index
+			} else if slices.Contains(verifiedIDs, kv.GetNodeID(replicaID)) {
+				verifiedMask |= 1 << index
 			}
 		}
-		verifiedMask := state.selectVoters(voters, func(result peerResult) bool {
-			return result.ends != nil && result.provisionalEnds[end.GroupId] == nil
-		})
 		entries := DiscardedEntries{GroupID: end.GroupId, Membership: voters.membership, Term: end.Term, FirstIndex: end.Index + 1}
 		if floor := floors[end.GroupId]; floor != nil && isLogEndAfter(floor, end.Term, end.Index) {
 			entries.Term, entries.FirstIndex, entries.LastIndex = floor.Term, min(entries.FirstIndex, floor.Index), floor.Index

@@ -67,6 +67,16 @@ func (g *Group) lacksPromises(state *checkState, voters *voterSet) bool {
 	return false
 }
 
+// WaivePromises follows the AddGroup of a split of g, in ApplyCommands. If the split is from the terms that g has skipped to, it
+// is later than the restart, so the disk has lost nothing of the group childID.
+func (g *Group) WaivePromises(childID uint64) {
+	g.host.groupMutex.RLock()
+	defer g.host.groupMutex.RUnlock()
+	if child, skippedTerm := g.host.groups[childID], g.skippedTerm.Load(); child != nil && skippedTerm != 0 && g.appliedTerm >= skippedTerm {
+		child.hasPromises.Store(true)
+	}
+}
+
 // getUnpromisedMask returns the queried voters that have not promised the skipped term.
 func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 	skippedTerm := g.skippedTerm.Load()

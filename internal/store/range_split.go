@@ -101,7 +101,13 @@ func (r *replica) applySplit(command *pb.SplitCommand) error {
 		if err != nil {
 			return err
 		}
-		return r.store.addReplicas(ranges, view.leadership.IsServing)
+		if err := r.store.addReplicas(ranges, view.leadership.IsServing); err != nil {
+			return err
+		}
+		for _, rangeID := range command.RangeIds {
+			r.group.WaivePromises(rangeID)
+		}
+		return nil
 	})
 }
 

@@ -38,15 +38,16 @@ type fakeRange struct {
 
 type fakeStore struct {
 	*fakeRanges
-	host, address string
-	nodeID        kv.NodeID
-	formerIDs     []kv.NodeID
-	stopRunning   func() // Nil while the store is stopped.
-	sequence      uint64
-	metaPositions map[kv.NodeID]*pb.LogPosition
-	reported      map[kv.RangeID]*pb.RangeReport
-	response      *pb.StoreHeartbeatResponse
-	lastError     error
+	host, address  string
+	nodeID         kv.NodeID
+	formerIDs      []kv.NodeID
+	stopRunning    func() // Nil while the store is stopped.
+	sequence       uint64
+	metaPositions  map[kv.NodeID]*pb.LogPosition
+	witnessedEntry *pb.EntryId
+	reported       map[kv.RangeID]*pb.RangeReport
+	response       *pb.StoreHeartbeatResponse
+	lastError      error
 }
 
 func newFakeRanges(c *testCluster) *fakeRanges {
@@ -85,11 +86,12 @@ func (c *testCluster) addStore(host, zone string, formerIDs ...kv.NodeID) *fakeS
 		transport.Handler[pb.ChangeReplicasRequest, pb.Empty]{Serve: s.changeReplicas})
 	transport.Handle(server, transport.MethodTransferLeader,
 		transport.Handler[pb.TransferLeaderRequest, pb.Empty]{Serve: s.transferLeader})
-	transport.Handle(server, transport.MethodGetMetaPositions, transport.Handler[pb.Empty, pb.LogPositions]{
-		Serve: func(_ context.Context, _ *pb.Empty, response *pb.LogPositions) error {
+	transport.Handle(server, transport.MethodGetMetaPositions, transport.Handler[pb.MetaPositionsRequest, pb.LogPositions]{
+		Serve: func(_ context.Context, request *pb.MetaPositionsRequest, response *pb.LogPositions) error {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			response.Positions = slices.Collect(maps.Values(s.metaPositions))
+			s.witnessedEntry = slices.MaxFunc([]*pb.EntryId{s.witnessedEntry, request.WitnessedEntry.CloneVT()}, kv.CompareEntries)
+			response.Positions, response.WitnessedEntry = slices.Collect(maps.Values(s.metaPositions)), s.witnessedEntry
 			return nil
 		},
 	})

@@ -37,6 +37,19 @@ func (m *member) recordLostMember(lostID kv.NodeID) error {
 	return m.outbox.AddReport(&pb.IncidentReport{Incident: record})
 }
 
+// recordLostWitnesses precedes the confirmation of a start. It records an incident if the witnesses that were declared lost are a
+// write quorum, because no other store may have a position that reveals old disks.
+func (l *leader) recordLostWitnesses() error {
+	lostIDs := l.getState().ListLostWriteQuorum(l.isConfirmedByStore)
+	if l.diskCheck.isHistoryWitnessed.Load() || lostIDs == nil {
+		return nil
+	}
+	record := incident.NewIncident(pb.IncidentKind_INCIDENT_KIND_PEER_LOST, l.nodeID, l.server.config.GetWallTime(), l.term)
+	record.Summary = fmt.Sprintf("the restarted meta member %d continued without the records of the lost witnesses %v, which lost "+
+		"oracle bounds, holds or ids if the running members' disks lost their last syncs", l.nodeID, lostIDs)
+	return l.outbox.AddReport(&pb.IncidentReport{Incident: record})
+}
+
 func (l *leader) receiveIncidentReport(ctx context.Context, report *pb.IncidentReport, _ *pb.Empty) error {
 	switch {
 	case report.Incident == nil:

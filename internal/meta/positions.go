@@ -33,6 +33,9 @@ type diskCheck struct {
 	isNewDisk                             bool // The member has created its log in this run.
 	// isHistoryWitnessed is set once the log is known to be no second history, whichever stores are the witnesses later.
 	isHistoryWitnessed atomic.Bool
+	// startRecordIndex is an applied index at which the state has a position of this incarnation, or 0. Only the goroutine of
+	// serveRequests uses it.
+	startRecordIndex uint64
 	// hasQuorumState is set once newestState is the newest of a quorum of the voters.
 	hasQuorumState atomic.Bool
 	// unverifiedStarts holds the position of the log at each start since the witnesses last found it current, oldest first.
@@ -274,6 +277,7 @@ func (m *member) receiveStorePositions(storeID kv.NodeID, answer *pb.LogPosition
 	}
 	m.positionMutex.Lock()
 	defer m.positionMutex.Unlock()
+	m.witnessedTerm = max(m.witnessedTerm, answer.WitnessedEntry.GetTerm())
 	for _, position := range answer.Positions {
 		if current.GetNode(position.NodeId).GetIsMeta() &&
 			state.IsPositionAhead(position, m.storePositions[position.NodeId]) {

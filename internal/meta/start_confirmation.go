@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,7 +17,7 @@ import (
 // Members that answer each other start without the stores, although all their disks may be old. A leader therefore
 // acknowledges nothing, and sends the stores no log position, until its own start and those of a quorum of the voters are
 // confirmed. A start is confirmed once a read quorum of the witnesses has found the member's log current, or once the member has
-// applied what a leader with such a quorum has had witnessed.
+// applied what a leader with such a quorum has had witnessed since that start.
 //
 // The leader's own confirmation is not enough. Let A and B acknowledge an entry while C is down, and then return on old disks. C
 // wins the election, and the witnesses find its log current. They expose only A and B, one of which is in every quorum.
@@ -24,6 +25,7 @@ import (
 // startConfirmation is the progress of a leader's waitForConfirmedQuorum.
 type startConfirmation struct {
 	isComplete atomic.Bool
+	isRepeated bool // See confirmAfterLaterTerm. Only runWitnessRounds uses it.
 	// unconfirmedPeer is the last response of a voter that waits for stores, or nil.
 	unconfirmedPeer atomic.Pointer[pb.ProbeMemberResponse]
 }
@@ -55,9 +57,15 @@ func (m *member) describeStartConfirmation(request *pb.ProbeMemberRequest, respo
 	response.IsStartUnconfirmed = isBehind || len(response.UnconfirmingStoreIds) > 0
 }
 
-// followWitnessedEntry confirms the member's start if it has applied the entry that the leader reports, which may be nil.
+// followWitnessedEntry confirms the member's start if it has applied the entry that the leader reports, which may be nil. The entry
+// must follow the record of this incarnation. An earlier one may come from a paused leader, whose successor an old disk has lost.
 func (m *member) followWitnessedEntry(witnessed *pb.EntryId) {
-	if applied := m.machine.getState(); witnessed != nil && applied.AppliedTerm == witnessed.Term && applied.AppliedIndex >= witnessed.Index {
+	applied := m.machine.getState()
+	if applied.GetPosition(m.nodeID).GetNonce() != m.host.GetPosition().GetNonce() {
+		return
+	}
+	m.diskCheck.startRecordIndex = cmp.Or(m.diskCheck.startRecordIndex, applied.AppliedIndex)
+	if applied.AppliedTerm == witnessed.GetTerm() && m.diskCheck.startRecordIndex <= witnessed.Index && witnessed.Index <= applied.AppliedIndex {
 		m.diskCheck.isHistoryWitnessed.Store(true)
 	}
 }
@@ -86,7 +94,7 @@ func (l *leader) waitForConfirmedQuorum(ctx context.Context) {
 		}
 		if len(l.listUnconfirmingStores()) > 0 {
 			l.askStores()
-		} else if hasVoterQuorum(current.Membership, isConfirmed) {
+		} else if hasVoterQuorum(current.Membership, isConfirmed) && l.recordLostWitnesses() == nil {
 			l.diskCheck.isHistoryWitnessed.Store(true)
 			l.confirmation.isComplete.Store(true)
 			return
@@ -95,6 +103,21 @@ func (l *leader) waitForConfirmedQuorum(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// confirmAfterLaterTerm repeats waitForConfirmedQuorum, once, if a witness has saved an entry of a later term. The leader is then
+// deposed, and only voters that have restarted on old disks can still follow it. It may continue after the confirmation, because
+// the entry may also be from a history that was lost for good.
+func (l *leader) confirmAfterLaterTerm(ctx context.Context) error {
+	l.positionMutex.Lock()
+	hasLaterTerm := l.witnessedTerm > l.term
+	l.positionMutex.Unlock()
+	if hasLaterTerm && !l.confirmation.isRepeated {
+		l.confirmation.isRepeated = true
+		l.confirmation.isComplete.Store(false)
+		l.waitForConfirmedQuorum(ctx)
+	}
+	return ctx.Err()
 }
 
 // waitForConfirmedMember probes the member of record until its start is confirmed.

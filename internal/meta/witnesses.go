@@ -128,7 +128,7 @@ func (l *leader) runWitnessRounds(ctx context.Context) {
 		}
 		// A voter may have restarted on an old disk, and asked the stores, before they saved positions. The barrier proves that a
 		// quorum still holds the entries.
-		if l.savePositionsOnQuorum(ctx, current, positions) && l.commitBarrier(ctx) == nil {
+		if l.savePositionsOnQuorum(ctx, current, positions) && l.confirmAfterLaterTerm(ctx) == nil && l.commitBarrier(ctx) == nil {
 			close(l.witnesses.witnessed.Swap(&witnessedVersion{current, make(chan struct{})}).superseded)
 		}
 		_ = retry.Sleep(ctx, minRoundInterval-time.Since(startTime))

@@ -150,6 +150,16 @@ func (s State) ListUnconfirmingWitnesses(startedIDs []kv.NodeID, hasAnswered, is
 	return nil
 }
 
+// ListLostWriteQuorum returns the lost witnesses that have not answered if they are a write quorum of a committee, and otherwise nil.
+func (s State) ListLostWriteQuorum(hasAnswered func(kv.NodeID) bool) []kv.NodeID {
+	for _, quorums := range s.listQuorums() {
+		if lostIDs := slices.DeleteFunc(quorums.lostIDs, hasAnswered); len(lostIDs) >= quorums.quorum {
+			return lostIDs
+		}
+	}
+	return nil
+}
+
 // CanConfirmStart reports whether the running witnesses of committee suffice for ListUnconfirmingWitnesses, even after a restart.
 func (s State) CanConfirmStart(committee Committee, isRunning func(kv.NodeID) bool) bool {
 	return s.getQuorums(committee).hasReadQuorum(isRunning, func(kv.NodeID) bool { return false }, committee.getSpareAnswerCount())

@@ -65,3 +65,15 @@ Each row removes one part, and gives the tests that then failed in 3 of 3 runs.
 A simulation seed fails on an incident of a role that had no faulty or removed disk, and on any `oracle_behind` or `log_conflict`.
 A planted off-by-one in the oracle check failed 6 of 6 seeds. Seeds 30001 to 30300 passed. 42 of them had `peer_lost` incidents, 77 in all, each
 in a seed with a faulty or removed disk of that role, and none had another kind. So one faulty disk beside a simultaneous crash does alert.
+
+## Independent review
+
+A model-run review that wrote none of this found one false report and one missing. Each test fails in 5 of 5 runs without its fix.
+
+- **False**, also on real processes. Two stores of five crash, one is declared lost, and the other returns. The three that had kept running counted as possible
+  old disks, because none has responded before the start. A peer that has fenced the restarted store now counts as verified
+  (`TestLostStoreBesideOneRestartOfFiveIsNoIncident`).
+- **Missing.** Declaring a whole write quorum of the witnesses lost ended the wait of a restarted meta without a record, although no other store may be able to
+  reveal old disks (`TestStartWithoutAWriteQuorumOfLostWitnessesIsReported`).
+
+The two expected failures that became tests of a report now require the incident and its contents.

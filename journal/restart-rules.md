@@ -26,7 +26,7 @@ Each test failed in 10 of 10 runs with its rule removed.
 | In a large group, a fenced voter's floor always binds | The floor lapsed once the doubt ended, while the leader relied on it | A test that failed in 1 of 150 runs | `TestFloorOfAFencedHolderOutlastsTheDoubt` |
 
 Joint memberships apply each rule to both halves. A voter uses the newest membership that any response names. A group that a split creates after
-the restart asks for its own promises, since the disk may have lost it. Attestations for reads and timestamps pass the same check as appends. One by a
+the restart asks for its own promises, since the disk may have lost it, unless the split is from the skipped terms. Attestations for reads and timestamps pass the same check as appends. One by a
 former process needs no rule: it was true when it was made. Relayed responses count as responses, but never as promises.
 
 ## Options
@@ -99,3 +99,18 @@ fences and the lowering of floors.
 `TestPendingCandidateInSkippedTermsSharesItsTermWithNoLeader` restarted four of five voters, only to erase their record of the old disk's position, and demanded
 a leader without the fifth. That is the state that must now wait. They erase the record directly, and keep their names and assertions. The third also isolates
 its absent voter instead of crashing it, and drops promises, which would spread the term. It still fails in 10 of 10 runs without `syncSkippedTerms`.
+
+## Independent review
+
+A model-run review that wrote none of these rules read them, and ran schedules against them. It found no lost commit in a range.
+
+| Schedule, with five replicas | Result |
+| --- | --- |
+| Two stores crash together, one returns, a third fails, and the range splits | **Fixed.** The new range waited for a promise of the third store, also on real processes. A split from the skipped terms is later than the restart, so nothing of its ranges can be lost. `TestRangesThatSplitBesideTwoAbsentStoresOfFiveServe` fails in 5 of 5 runs without that rule. |
+| The same two crash, one returns, and later crashes with a third | [Open](bugs/absent-voter-of-five-stays-awaited.md): the range waits. |
+| The same, with a rolling restart, a graceful stop of all four, or an empty disk on the absent store | Serves. |
+| Two old disks beside the absent third holder, on real processes | Waits, and returns the commit once the holder runs. |
+| A crash within 1.5 s of a change between 3 and 5 replicas | Commits within 2 s. |
+
+The three changed tests are as strict as before. Each of these removals fails the same ones in 10 of 10 runs, on a125263 and now: the term skip (both
+`TestPendingCandidate…` tests), the skip and the reported terms (all three), and `syncSkippedTerms` (the third).

@@ -88,3 +88,29 @@ These tests demanded the former rule, or depended on it:
 | `TestRangeWithoutAMajorityServesNothing`, `TestStoreWithALostDiskNeitherVotesNorLosesACommit`, `TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote`, `TestConcurrentRegistrationsOfAReplacedStoreAllSucceed`, `TestCallsToAnUnavailableRangeDoNotFillTheLimit`, `TestCallsOnAnUnavailableRangeFail`, `TestCommandsForUnavailableRangeDoNotBlockTheirStream`, `TestFewCommandsWaitForAFailingRange` | Five stores, so that the oracle outlives the range. The first two still passed with three, but their write or registration then ended at meta. |
 | `TestSuccessorsOfThreeLostDisksDoNotBlockEachOther` | It waits until two successors are witnesses before it restarts meta and empties the third disk. |
 | `TestAdvancedOracleAndRangeIDsSurviveFailover`, `TestEveryMemberCanBeReplacedByEmptyDisk` | They have stores. |
+
+## Independent review
+
+A model-run review that wrote none of this found two ways for a paused leader to hide old disks. Its followers elect a successor, acknowledge a change,
+and return on images from the time of the pause.
+
+| Defect | Fix | Test, which fails in 10 of 10 runs without it |
+| --- | --- | --- |
+| The paused leader's last witnessed entry confirmed those images without any store. Among six members, two old disks then vouched for each other, and elected a leader without the holders. That is inside the fault model. | The witnessed entry must follow the record of the member's new incarnation. A confirmation by catching up takes a second longer. | `TestDeposedLeaderConfirmsNoOldDisk` |
+| Among three members, the resumed leader kept its term beside two old disks, and the witnesses saved its positions. On real processes it acknowledged a hold, without the one of the later term. | A leader that finds a later term on a witness repeats the confirmation. Refusing that witness instead could block it for good after a lost history. | `TestDeposedLeaderBesideOldDisksAcknowledgesNothing` |
+
+The second case is a lost majority, and the fix covers only part of it. The leader's write quorum may miss the later one if w is no majority of n. If its clock
+was paused too, it can also issue the rest of its last bound, at most 0.6 s with fast disks, before it calls a witness.
+
+These schedules found nothing:
+
+- 60 seeds of six events each, with 1, 3, 5 or 6 members, 3 to 12 stores, and 3 or 5 replicas: a lost zone or machine, a power loss with starts in any order or
+  without a dead store, rolling restarts beside it, growth, removals down to the replica count, and empty disks. Every failover took under 2 s, and none caused an incident.
+- Graceful stops of 3 and 6 stores, in sequence, together and 100 ms apart, and a start without each replica of a range.
+- Syncs of 10 to 100 ms on every node: no timestamp took over 41 ms, and no failover over 1.5 s. At 200 ms they took 2.0 and 2.9 s.
+- On real processes, old disks on all of 1, 5 or 6 members: no read, and the hold is there with the newest disks.
+
+Six members need not wait when a zone is lost just before another returns, since two majorities share two members; they no longer do.
+
+The changed tests are as strict as the table says, except that the replacement of `TestRestartedMetaServesBesideTheQuorumOfOneRange` required no commit and no
+graceful stop. `TestRestartedMetaCommitsBesideAReadQuorumAndTheQuorumOfOneRange` restores both, with the same 5 s.

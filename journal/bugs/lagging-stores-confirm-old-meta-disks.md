@@ -10,8 +10,8 @@ without an acknowledged hold. In virtual time, the store also took a safe point 
 **Fix.** The [start is confirmed](empty-store-confirms-old-meta-disks.md) only by as many stores as a range's quorum: two, with three replicas. Among three
 stores, those include one of every pair that could commit. Until then, heartbeat replies carry no safe point and no position.
 
-**Cost.** After a restart of meta, timestamps need two stores instead of one, as every range does. `TestRestartedMetaServesBesideTheQuorumOfOneRange` shows that
-two of five suffice.
+**Cost.** After a restart of meta, timestamps need two stores instead of one, as every range does. `TestRestartedMetaServesBesideTheQuorumOfOneRange` showed that
+two of five sufficed.
 
 **Later case: a whole quorum of lagging stores.** The [witness committee](../witness-committee.md) has fixed it, and replaced the rule above. The
 reasoning that had left it open:

@@ -164,6 +164,21 @@ func TestRestartedMetaServesExactlyBesideAReadQuorum(t *testing.T) {
 	}
 }
 
+// The read quorum is four of the five stores, and includes only two replicas of the range.
+func TestRestartedMetaCommitsBesideAReadQuorumAndTheQuorumOfOneRange(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) {
+		s.SetValues("old", "a")
+		absent := s.ListReplicaStores("a")[2]
+		for _, store := range s.ListStores() {
+			s.Require(store.Stop())
+		}
+		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), absent)...)
+		s.RequireDuration(5*time.Second, func() { s.SetValues("new", "a") })
+		s.Require(absent.Start())
+	})
+}
+
 func TestOpenSnapshotOutlivesAWaitOfMetaForTheStores(t *testing.T) {
 	t.Parallel()
 	for name, disturbMembers := range map[string]func(*scenario.Scenario){

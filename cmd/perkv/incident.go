@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
+	clusterversion "github.com/perkv/perkv/internal/version"
 )
 
 type incidentCommand struct {
@@ -75,6 +76,13 @@ type incidentAcknowledgeCommand struct {
 
 func (c *incidentAcknowledgeCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
+		status, err := session.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := status.Upgrade.RequireFeature(clusterversion.Incidents, "the incident log"); err != nil {
+			return err
+		}
 		if err := session.AcknowledgeIncidents(ctx, c.IDs...); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
+	clusterversion "github.com/perkv/perkv/internal/version"
 )
 
 type nodeMaintainCommand struct {
@@ -26,6 +27,9 @@ func (c *nodeMaintainCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
 		status, err := session.GetStatus(ctx)
 		if err != nil {
+			return err
+		}
+		if err := status.Upgrade.RequireFeature(clusterversion.LiveAdministration, "maintenance"); err != nil {
 			return err
 		}
 		node, err := admin.FindCurrentNode(status.ListNodes(), c.Node)

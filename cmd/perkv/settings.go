@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/perkv/perkv/internal/admin"
+	clusterversion "github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -153,6 +154,13 @@ func (c *settingsSetCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
+		status, err := session.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := status.Upgrade.RequireFeature(clusterversion.LiveAdministration, "a change of a setting"); err != nil {
+			return err
+		}
 		settings, err := session.ChangeSetting(ctx, change)
 		if err != nil {
 			return err

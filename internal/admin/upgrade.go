@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
@@ -36,6 +37,16 @@ type Upgrade struct {
 	Summary             string          `json:"summary"`  // The state and the next action, as a sentence.
 	Blockers            []string        `json:"blockers"` // Each names a node and the remedy.
 	InactiveSafetyFixes []string        `json:"inactive_safety_fixes"`
+}
+
+// RequireFeature returns an error that names operation unless feature is active. A meta leader of the previous release answers
+// an unknown method with a transient error, so the caller would otherwise retry until its timeout.
+func (u Upgrade) RequireFeature(feature version.Feature, operation string) error {
+	if u.ClusterVersion.Includes(feature) {
+		return nil
+	}
+	return fmt.Errorf("%s needs a finalized upgrade, but the cluster has cluster version %d: upgrade every node, and then run "+
+		"`perkv upgrade finalize`", operation, u.ClusterVersion)
 }
 
 // NodeVersion is what a node has reported. Every field is zero for a node that is down or starting.
@@ -116,8 +127,12 @@ func (s *Session) FinalizeUpgrade(ctx context.Context) (*Status, error) {
 		return nil, version.NewBlockedError(version.NewProgress(response))
 	}
 	accepted := &pb.ClusterVersion{}
-	if err := s.Meta.Call(ctx, transport.MethodFinalizeUpgrade, &pb.Empty{}, accepted); err != nil {
+	err = s.Meta.Call(ctx, transport.MethodFinalizeUpgrade, &pb.Empty{}, accepted)
+	if kv.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) || kv.HasCode(err, pb.Code_CODE_PERMISSION_DENIED) {
 		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("the finalization may have begun, so return no node to the old binary until `perkv upgrade status` "+
+			"shows that it has not: %w", err)
 	}
 	return s.waitForClusterVersion(ctx, version.DecodePair(accepted).Required)
 }

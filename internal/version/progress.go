@@ -63,6 +63,8 @@ func (p Progress) describeBlocker(node *pb.NodeStatus) string {
 	switch reported := GetReportedVersion(node); {
 	case node.State == "replaced": // Its process may still run with an old binary, in ranges that include it.
 		return "was replaced: wait until `perkv status` no longer lists it"
+	case !node.IsLive && node.State == "draining":
+		return "is down and being removed: wait until `perkv status` no longer lists it, and follow the advice there"
 	case !node.IsLive:
 		return fmt.Sprintf("is down: start it with the new binary, or run `perkv node remove %d`", node.NodeId)
 	case reported == nil:

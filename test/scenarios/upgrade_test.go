@@ -159,6 +159,19 @@ func TestFinalizationNamesOldAndDownNodesAndChangesNothing(t *testing.T) {
 	})
 }
 
+func TestFinalizationWithALostReplyWarnsAgainstTheOldBinary(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, unfinalizedConfig, func(s *scenario.Scenario) {
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: frame.IsReply() && frame.Method == transport.MethodFinalizeUpgrade}
+		})
+		if err := s.FinalizeUpgrade(s.WithTimeout(3 * time.Second)); !strings.Contains(fmt.Sprint(err), "may have begun") {
+			s.T.Fatalf("error=%v: expected an unknown outcome", err)
+		}
+		waitForUpgradeState(s, admin.UpgradeFinalized)
+	})
+}
+
 func TestNodeThatReturnsToTheOldBinaryDuringAFinalizationIsRejected(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()

@@ -28,6 +28,7 @@ import (
 
 const (
 	previousFormatVersion = 2
+	rangeChangeTimeout    = 15 * time.Second
 	// A store saves the meta members' log positions, as their witness, even before it registers.
 	witnessFiles  = "meta-positions$"
 	noFiles       = "^$"
@@ -49,6 +50,7 @@ func TestRollingUpgradeUnderTheWalletMix(t *testing.T) {
 		c.checkAllRanges()
 	}
 
+	c.requireRejectedNewCommands()
 	runStep("remove a store under the old release", func() { c.removeStore(removedStore) })
 	runStep("send snapshots from old nodes to new ones, which then lead and split beside old followers", func() {
 		newStore := c.createNode("store")
@@ -169,6 +171,9 @@ func (c *processCluster) moveLeaderTo(n *processNode) {
 	c.t.Helper()
 	nodeID, key := c.findNodeID(n), []byte{1}
 	c.waitUntil("move a replica and its leadership", func(ctx context.Context) error {
+		// Balancing or an election can cancel an accepted change, for which the attempt would wait until ctx ends.
+		ctx, cancel := context.WithTimeout(ctx, rangeChangeTimeout)
+		defer cancel()
 		session, err := admin.OpenSession(ctx, strings.Split(c.endpoints, ","), nil) // Balancing outdates cached routes.
 		if err != nil {
 			return err
@@ -235,6 +240,16 @@ func (c *processCluster) requireRejectedFinalization(downNodes ...*processNode) 
 	}
 	if len(downNodes) == 0 {
 		c.requireUpgradeState(admin.UpgradeBlocked)
+	}
+}
+
+// requireRejectedNewCommands requires that each command that the previous release lacks names the finalization as its remedy.
+func (c *processCluster) requireRejectedNewCommands() {
+	c.t.Helper()
+	for _, command := range []string{"settings set gc-retention 1h", "node maintain " + c.nodes[0].address, "incident acknowledge 1"} {
+		if _, err := c.runCommand(c.t.Context(), c.newBinary, strings.Fields(command)...); !strings.Contains(fmt.Sprint(err), "upgrade finalize") {
+			c.t.Fatalf("%s has error=%v: expected the advice to finalize the upgrade", command, err)
+		}
 	}
 }
 

@@ -6,24 +6,30 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
+
+const maxWalletMixDuration = 8 * time.Second
 
 // startWalletLoad runs `perkv bench wallet` without a pause, in three concurrent series: both APIs of the old client, and the
 // new client. A run fails the test if a call fails or a result is wrong. stopLoad waits until each series has completed a run
-// that started after stopLoad was called.
+// with transfers that started after stopLoad was called.
 func (c *processCluster) startWalletLoad() (stopLoad func()) {
-	requireSuccess(c.t, c.runWalletMix(c.t.Context(), c.oldBinary, "batch", "1s")) // It loads the wallets.
+	requireSuccess(c.t, c.runWalletMix(c.t.Context(), c.oldBinary, "batch", time.Second)) // It loads the wallets.
 	var isStopping atomic.Bool
 	var series sync.WaitGroup
 	c.t.Cleanup(series.Wait)
 	// The durations differ, so that some client is always connected across each step.
-	for _, run := range []struct{ binary, api, duration string }{
-		{c.oldBinary, "batch", "7s"}, {c.oldBinary, "interactive", "5s"}, {c.newBinary, "batch", "6s"},
+	for _, run := range []struct {
+		binary, api string
+		duration    time.Duration
+	}{
+		{c.oldBinary, "batch", 7 * time.Second}, {c.oldBinary, "interactive", 5 * time.Second}, {c.newBinary, "batch", 6 * time.Second},
 	} {
 		series.Go(func() {
 			for isLast := false; !isLast; {
 				if isLast = isStopping.Load(); isLast {
-					run.duration = "1s"
+					run.duration = time.Second
 				}
 				if err := c.runWalletMix(c.t.Context(), run.binary, run.api, run.duration); c.t.Context().Err() != nil {
 					return
@@ -40,19 +46,27 @@ func (c *processCluster) startWalletLoad() (stopLoad func()) {
 	}
 }
 
-func (c *processCluster) runWalletMix(ctx context.Context, binary, api, duration string) error {
-	output, err := c.runCommand(ctx, binary, "bench", "wallet", "--json", "--quiet", "--wallet-count", "2000", "--range-count", "4",
-		"--rate", "50", "--concurrency", "1024", "--api", api, "--duration", duration)
-	if err != nil {
-		return fmt.Errorf("%w: %s", err, output)
+// runWalletMix requires transfers, and no error or violation. transfer_count omits the transfers that succeed after the duration,
+// as all do if the machine stalls, so a run without transfers is repeated for twice the duration, up to maxWalletMixDuration.
+func (c *processCluster) runWalletMix(ctx context.Context, binary, api string, duration time.Duration) error {
+	for ; ; duration *= 2 {
+		output, err := c.runCommand(ctx, binary, "bench", "wallet", "--json", "--quiet", "--wallet-count", "2000", "--range-count", "4",
+			"--rate", "50", "--concurrency", "1024", "--api", api, "--duration", duration.String())
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		var result struct {
+			ErrorCount     int `json:"error_count"`
+			ViolationCount int `json:"violation_count"`
+			TransferCount  int `json:"transfer_count"`
+		}
+		switch err := json.Unmarshal(output, &result); {
+		case err != nil || result.ErrorCount > 0 || result.ViolationCount > 0:
+			return fmt.Errorf("expected no error or violation: %s", output)
+		case result.TransferCount > 0:
+			return nil
+		case 2*duration > maxWalletMixDuration:
+			return fmt.Errorf("expected transfers within duration=%s: %s", duration, output)
+		}
 	}
-	var result struct {
-		ErrorCount     int `json:"error_count"`
-		ViolationCount int `json:"violation_count"`
-		TransferCount  int `json:"transfer_count"`
-	}
-	if err := json.Unmarshal(output, &result); err != nil || result.ErrorCount > 0 || result.ViolationCount > 0 || result.TransferCount == 0 {
-		return fmt.Errorf("expected transfers, and no error or violation: %s", output)
-	}
-	return nil
 }

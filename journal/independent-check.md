@@ -6,7 +6,8 @@ from the documentation: a new list of promises, a new recorder and checker (`tes
 ## Promises
 
 A is checked by the audit on every run; A* was added for the [final check](#final-check), and A** for the
-[check of `0fb6364`](#check-of-0fb6364). R has no check in the audit: it was
+[check of `0fb6364`](#check-of-0fb6364). A*** was added for the [check of the fault model](#check-of-the-fault-model), and F is checked there on the
+record of the history driver. R has no check in the audit: it was
 checked by reading the code in the reviews below, and has directed tests elsewhere. N has neither here. For the final check, a model
 that had written none of the code made the list again from the design and the documentation, before it read the earlier one.
 
@@ -16,6 +17,10 @@ that had written none of the code made the list again from the design and the do
 | | It survives power loss on one, two or all nodes, a slow disk and a destroyed node | A, on separate machines |
 | | A version that nothing overwrites survives flushes, GC and moves; only a committed batch leaves its inserted key | A** |
 | | A store that ran on an empty directory may return with its own | A**, on one machine |
+| | A commit survives old or empty disks on two of five replicas, and on two of five or six meta members, also beside blocked or delayed links | A***, F |
+| | The replica count can change under faults, and no commit is lost | A***, F |
+| | Crashes, pauses and partitions cause no incident; faulty disks on a minority cause at most `peer_lost`, which names such a disk | A***, F |
+| | A loss after faulty disks on a majority is reported, where evidence survives | N; directed tests |
 | | A commit survives a failed sync and a corrupt disk | R |
 | | A follower with deferred effects serves all of them once it leads, and has the same checksum | A |
 | | No lock or record is lost in a split, move or leader change; replicas hold the same data | A |
@@ -36,6 +41,7 @@ that had written none of the code made the list again from the design and the do
 | | Any error but an unknown outcome means that the write never commits | A |
 | | An unknown outcome resolves to one result, in any client | A |
 | | A token that is resolved during its commit gives the final result; below the safe point a commit is never "aborted" | A* |
+| | A token resolves to the same result after version GC, and does not expire within the outcome retention | A***, F; for TiKV only the result |
 | | `RunTransaction` repeats its function only after an abort | A |
 | Batches | All or none, in order, at most once, with the reported values, ordered by `CommitTS` and `Sequence` | A |
 | | A failed condition held during the call, with the reported value; no batch fails with a conflict | A, for each key by itself |
@@ -48,9 +54,11 @@ that had written none of the code made the list again from the design and the do
 | Overload | A call that the client or a store refuses has no effect | A |
 | Timestamps | Unique, and above every one that was returned before the call, through failovers | A |
 | | The same under clock jumps; through relays | A, on separate machines; R |
+| | Old disks on all meta members repeat no timestamp and lose no hold: meta issues nothing until the newest disks return | A***, F |
 | Majority | Without one, no read, commit or timestamp succeeds | A, on one machine |
 | Gateway | An error detail means no commit; a token or a cancellation record settles a lost reply | A |
 | | Each call of `ExecuteCalls` has its own result or error, with the same promises | A |
+| | A commit that lacks a counted mutation has no effect | A*** |
 | | The pages of `ScanPage` add up to the scan; a read after `BufferMutations` shows them | A* |
 | | The same through grpc-go's server, and with JSON over HTTP/1.1 | A** |
 | TiKV | The same data and isolation; commits at the client's timestamp; `GetTxnStatus` settles an unknown outcome | A |
@@ -60,6 +68,7 @@ that had written none of the code made the list again from the design and the do
 | | A restored cluster refuses the backup's timestamp, and issues later ones | A*, which found a violation |
 | | A damaged backup changes nothing; an interrupted restore continues; the old cluster's tokens are refused | R; R; N |
 | Full disk | Reads, deletes, commits and GC continue | R, finding 5 |
+| Upgrade | No call fails in a rolling upgrade; a node in maintenance loses no replica; `--cluster-id` excludes other clusters | N; directed tests on real processes |
 | Other | Failover within 2 s, refusal of a duplicate address or a second backup to one directory, queue limits and order, memory limit, TLS roles, size limits, format upgrade, CLI output | N |
 
 ## Findings

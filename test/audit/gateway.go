@@ -153,6 +153,15 @@ func (g *gatewayTransaction) readRows(ctx context.Context, read *readRecord) err
 	return g.readFrom(ctx, g.begun.TransactionId, read)
 }
 
+// dropMutation counts the last unsent mutation as sent, as after the loss of a BufferMutations request.
+func (g *gatewayTransaction) dropMutation() (isDropped bool) {
+	if len(g.mutations) == 0 {
+		return false
+	}
+	g.sentCount, g.mutations = g.sentCount+1, g.mutations[:len(g.mutations)-1]
+	return true
+}
+
 func (g *gatewayTransaction) getResolver() (resolveFunc, error) {
 	return g.newResolver(g.begun.CommitToken), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/gateway"
 )
 
 // maxResolutionDelay exceeds the time until GC has collected a commit record, at a retention of some seconds.
@@ -70,7 +71,8 @@ func (w *worker) resolveWrite(write *writeRecord, unknown *unknownOutcome) error
 }
 
 // startLateResolution asks for the outcome of a write once more: during its commit, or up to maxResolutionDelay later,
-// when no hold keeps its records. That call may fail, but an answer must equal the argument of setOutcome.
+// when no hold keeps its records. That call may fail, but an answer must equal the argument of setOutcome, and the
+// token must not expire: the outcome retention has to exceed the run.
 func (w *worker) startLateResolution(name string, resolveOutcome resolveFunc) (setOutcome func(commitTS uint64)) {
 	delay := time.Duration(w.random.Int64N(int64(maxResolutionDelay >> (w.random.IntN(2) * 12))))
 	outcome := make(chan uint64, 1)
@@ -80,7 +82,10 @@ func (w *worker) startLateResolution(name string, resolveOutcome resolveFunc) (s
 		}
 		ctx, cancel := context.WithTimeout(w.lifetime, callTimeout)
 		defer cancel()
-		if commitTS, err := resolveOutcome(ctx); err != nil {
+		commitTS, err := resolveOutcome(ctx)
+		if errors.Is(err, client.ErrSnapshotTooOld) || findErrorDetail(err).GetReason() == pb.Reason_REASON_SNAPSHOT_TOO_OLD {
+			w.recordFailure(fmt.Sprintf("the token of a write of %s expired after %v: %v", name, delay, err))
+		} else if err != nil {
 			w.incrementCount("late_resolutions.errors")
 		} else if expected := <-outcome; commitTS != expected {
 			w.recordFailure(fmt.Sprintf("a write of %s resolved to commit_ts=%d after %v: expected %d",

@@ -82,7 +82,13 @@ func (w *worker) commitAfterRead(read *readRecord, drawMutations func(*readRecor
 		setOutcome := w.startLateResolution(write.Interface, resolveOutcome)
 		defer func() { setOutcome(write.CommitTS) }()
 	}
-	w.recordWrite(write, transaction.commitWrite)
+	gateway, isGateway := transaction.(*gatewayTransaction)
+	isIncomplete := isGateway && w.random.IntN(32) == 0 && gateway.dropMutation()
+	if w.recordWrite(write, transaction.commitWrite); isIncomplete {
+		if w.incrementCount("incomplete_transactions"); write.CommitTS != 0 {
+			w.recordFailure(fmt.Sprintf("the gateway committed a transaction without its last mutation: %+v", *write))
+		}
+	}
 	return write
 }
 

@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/history"
-	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
-	pb "github.com/perkv/perkv/proto/perkvpb"
 	"github.com/perkv/perkv/test/audit"
 )
 
@@ -29,10 +27,9 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	testtier.RequireIntegration(t)
 	seed := cmp.Or(*seedFlag, rand.Uint64N(1<<32))
 	t.Logf("-seed %d", seed)
-	c := startCluster(t, clusterConfig{
-		storeCount: *storeCount, memoryLimit: 256 << 20, maxProcs: 2, hasProxies: true,
-		settings: &pb.ClusterSettings{RangeSizeBytes: *rangeSize, GcRetentionMs: 6000, StoreRepairDelayMs: 3000},
-	})
+	config := newFaultyClusterConfig(*replicaCount, *metaCount)
+	config.memoryLimit, config.settings.GcRetentionMs = 256<<20, 6000
+	c := startCluster(t, config)
 	var burstInterval time.Duration
 	if *hasAuditFaults {
 		burstInterval = 20 * time.Second
@@ -43,14 +40,10 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	})
 	requireNoError(t, "open the audit", err)
 	defer run.Close()
-	defer testcluster.StartDeclaringLostStores(c.session.Meta)()
-	faults := &injector{
-		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, hadOldDisk: map[*node]bool{},
-		recorder: history.NewRecorder(io.Discard, "test"), beginOutage: run.BeginOutage, waitForLoad: run.WaitForLoad,
-		extraKinds: []faultKind{{"start without the disk", (*injector).detachDisk}},
-	}
+	faults := newInjector(c, seed, append(listFaultKinds(), faultKind{"start without the disk", (*injector).detachDisk}))
+	faults.recorder, faults.beginOutage, faults.waitForLoad = history.NewRecorder(io.Discard, "test"), run.BeginOutage, run.WaitForLoad
 	changeRandom := rand.New(rand.NewPCG(seed, 1))
-	for remaining := *faultDuration; remaining > 0 && !t.Failed(); remaining -= *roundDuration {
+	for index, remaining := 0, *faultDuration; remaining > 0 && !t.Failed(); index, remaining = index+1, remaining-*roundDuration {
 		err := run.RunRound(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), min(remaining, *roundDuration))
 			var group sync.WaitGroup
@@ -58,12 +51,14 @@ func TestAuditFindsNoViolation(t *testing.T) {
 			defer group.Wait()
 			group.Go(func() { faults.changeRanges(ctx, changeRandom, run.DrawKey) })
 			if *hasAuditFaults {
+				awaitChange := faults.startReplicaCountChange(ctx, index, min(remaining, *roundDuration))
 				faults.injectFaults(ctx)
+				awaitChange()
 			}
 		})
 		t.Logf("%s; %s", run.FormatCounts(), faults.formatCounts())
 		requireNoError(t, "check the round", err)
-		c.waitUntilHealthy()
+		faults.checkIncidents(c.waitUntilHealthy())
 		c.checkReplicas()
 	}
 	requireNoError(t, "check the run", run.CheckRun())

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -19,12 +20,13 @@ import (
 )
 
 const (
-	metaCount = 3
+	defaultMetaCount = 3
 	// recoveryTimeout bounds the return to full replication after the last fault, on a busy machine.
 	recoveryTimeout = 3 * time.Minute
 )
 
 type clusterConfig struct {
+	metaCount   int // Default defaultMetaCount.
 	storeCount  int
 	settings    *pb.ClusterSettings
 	memoryLimit int64
@@ -49,12 +51,13 @@ type cluster struct {
 func startCluster(t *testing.T, config clusterConfig) *cluster {
 	directory, err := os.MkdirTemp(*outputDirectory, "perkv-faults-") //nolint:usetesting // A failure keeps it.
 	requireNoError(t, "create the cluster directory", err)
+	config.metaCount = cmp.Or(config.metaCount, defaultMetaCount)
 	c := &cluster{t: t, config: config, directory: directory}
 	t.Cleanup(c.closeCluster)
 	if config.hasProxies {
 		c.network = &proxyNetwork{cluster: c, ctx: t.Context()}
 	}
-	for index := range metaCount {
+	for index := range config.metaCount {
 		c.nodes = append(c.nodes, &node{cluster: c, role: roleMeta, name: fmt.Sprint(roleMeta, index)})
 	}
 	for index := range config.storeCount {
@@ -100,9 +103,16 @@ func (c *cluster) closeCluster() {
 	}
 }
 
-func (c *cluster) listMetaMembers() []*node { return c.nodes[:metaCount] }
+func (c *cluster) listMetaMembers() []*node { return c.nodes[:c.config.metaCount] }
 
-func (c *cluster) listStores() []*node { return c.nodes[metaCount:] }
+func (c *cluster) listStores() []*node { return c.nodes[c.config.metaCount:] }
+
+func (c *cluster) listNodes(role string) []*node {
+	if role == roleMeta {
+		return c.listMetaMembers()
+	}
+	return c.listStores()
+}
 
 func (c *cluster) findNode(address string) *node {
 	if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.address == address }); index >= 0 {
@@ -133,7 +143,7 @@ func (c *cluster) waitUntilHealthy() (status *admin.Status) {
 			return err
 		}
 		if !status.IsDirectoryComplete || status.UnavailableRangeCount+status.UnderReplicatedRangeCount > 0 ||
-			len(status.ListNodes()) != len(c.nodes) {
+			status.GrowingRangeCount+status.ShrinkingRangeCount > 0 || len(status.ListNodes()) != len(c.nodes) {
 			return fmt.Errorf("status is %+v", status)
 		}
 		for _, member := range status.ListNodes() {

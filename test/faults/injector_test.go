@@ -5,42 +5,38 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/history"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
 
 const (
 	maxFaultDuration = 3 * time.Second
 	maxFaultInterval = 1500 * time.Millisecond
-	// oldDiskAge is far above the interval at which log positions are reported.
-	oldDiskAge = 2 * time.Second
-	// registrationDelay is the time after which a store on an empty directory replaces the silent one at its address.
-	registrationDelay = 3 * time.Second
-	adminTimeout      = 2 * time.Second
-	maxChangeDelay    = 300 * time.Millisecond
+	adminTimeout     = 2 * time.Second
+	maxChangeDelay   = 300 * time.Millisecond
+	maxLinkDelay     = 400 * time.Millisecond
 )
 
 // injector draws and applies faults. The seed fixes the draws, but not which node leads when a fault begins.
 type injector struct {
 	*cluster
 	random      *rand.Rand
+	database    *client.Client // For the writes on which a fault depends.
 	recorder    *history.Recorder
+	kinds       []faultKind
 	pending     []faultKind // Each kind runs once before any kind runs again.
-	extraKinds  []faultKind // Drawn besides faultKinds.
 	faultCounts map[string]int
-	// lostDiskRoles limits a round to one lost disk for each role, so that no group loses a majority.
-	lostDiskRoles map[string]bool
-	hadOldDisk    map[*node]bool
-	beginOutage   func(isOracle bool) (endOutage func()) // Optional: a second recorder of outages.
-	waitForLoad   func(context.Context)                  // Optional: runs before two of three faults.
+	disks       diskFaults
+	beginOutage func(isOracle bool) (endOutage func()) // Optional: a second recorder of outages.
+	waitForLoad func(context.Context)                  // Optional: runs before two of three faults.
 
 	splitCount, moveCount, transferCount atomic.Int64
 }
@@ -60,14 +56,28 @@ var faultKinds = []faultKind{
 	{"SIGKILL of a majority", (*injector).killMajority},
 	{"empty disk", (*injector).wipeDisk},
 	{"old disk", (*injector).restoreOldDisk},
+	recentStoreImages,
+	recentMetaImages,
 	{"isolation", func(i *injector, n *node) func() { i.network.isolateNode(n); return i.network.healPartition }},
 	{"one-way partition", (*injector).blockOneDirection},
 	{"two-sided partition", (*injector).splitNetwork},
 	{"random blocked links", (*injector).blockRandomLinks},
+	{"random delayed links", (*injector).delayRandomLinks},
 }
 
 // overlappingKinds may begin while another fault lasts. They start no node that they did not stop.
 var overlappingKinds = faultKinds[:2]
+
+// newInjector also starts an operator, who declares empty disks lost until the test ends.
+func newInjector(c *cluster, seed uint64, kinds []faultKind) *injector {
+	i := &injector{
+		cluster: c, random: rand.New(rand.NewPCG(seed, 0)), database: c.newClient(), kinds: kinds, faultCounts: map[string]int{},
+	}
+	i.disks.hadOldDisk, i.disks.oldCounts = map[*node]bool{}, map[string]int{}
+	c.t.Cleanup(testcluster.StartDeclaringLostStores(c.session.Meta))
+	c.tasks.Go(func() { i.declareWipedMembersLost(c.t.Context()) })
+	return i
+}
 
 func (i *injector) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(i.random.Int64N(int64(limit)))
@@ -75,12 +85,11 @@ func (i *injector) drawDuration(limit time.Duration) time.Duration {
 
 // injectFaults returns after ctx ends, with every node started and the network healed.
 func (i *injector) injectFaults(ctx context.Context) {
-	i.lostDiskRoles = map[string]bool{}
+	i.disks.roundCounts = map[string]int{}
 	for retry.Sleep(ctx, i.drawDuration(maxFaultInterval)) == nil && !i.t.Failed() {
 		if len(i.pending) == 0 {
-			kinds := slices.Concat(faultKinds, i.extraKinds)
-			for _, index := range i.random.Perm(len(kinds)) {
-				i.pending = append(i.pending, kinds[index])
+			for _, index := range i.random.Perm(len(i.kinds)) {
+				i.pending = append(i.pending, i.kinds[index])
 			}
 		}
 		if i.waitForLoad != nil && len(i.pending)%3 != 0 {
@@ -150,20 +159,24 @@ func (i *injector) killRepeatedly(n *node) func() {
 
 // killMajority leaves one node of target's role, so that no group of that role has a majority.
 func (i *injector) killMajority(target *node) func() {
-	nodes, outageKind := i.listStores(), history.KindRangeOutage
+	nodes, outageKind := i.listNodes(target.role), history.KindRangeOutage
 	if target.role == roleMeta {
-		nodes, outageKind = i.listMetaMembers(), history.KindOracleOutage
+		outageKind = history.KindOracleOutage
 	}
 	return i.killNodes(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == target }), outageKind)
 }
 
 // killNodes records an outage, during which the history checker accepts no successful call.
 func (i *injector) killNodes(nodes []*node, outageKind history.Kind) func() {
-	var group sync.WaitGroup
-	for _, n := range nodes {
-		group.Go(func() { n.stopProcess(syscall.SIGKILL) })
+	killProcesses(nodes)
+	endOutage := i.recordOutage(outageKind)
+	return func() {
+		endOutage()
+		startProcesses(nodes)
 	}
-	group.Wait()
+}
+
+func (i *injector) recordOutage(outageKind history.Kind) (end func()) {
 	outage := history.Record{Kind: outageKind, InvokeTime: i.recorder.GetTime(), Scan: &history.Scan{}}
 	endOutage := func() {}
 	if i.beginOutage != nil {
@@ -172,55 +185,6 @@ func (i *injector) killNodes(nodes []*node, outageKind history.Kind) func() {
 	return func() {
 		endOutage()
 		i.recorder.Append(outage)
-		for _, n := range nodes {
-			n.startProcess()
-		}
-	}
-}
-
-func (i *injector) wipeDisk(n *node) func() {
-	if i.lostDiskRoles[n.role] {
-		return nil
-	}
-	i.lostDiskRoles[n.role] = true
-	n.stopProcess(syscall.SIGKILL)
-	requireNoError(i.t, "remove the data directory", os.RemoveAll(n.getDataDirectory()))
-	return n.startProcess
-}
-
-// restoreOldDisk copies the data directory, lets the node run, and then replaces the directory with the copy.
-func (i *injector) restoreOldDisk(n *node) func() {
-	if i.lostDiskRoles[n.role] {
-		return nil
-	}
-	copyDirectory := n.getDataDirectory() + ".copy"
-	n.stopProcess(syscall.SIGKILL)
-	requireNoError(i.t, "copy the data directory", os.CopyFS(copyDirectory, os.DirFS(n.getDataDirectory())))
-	n.startProcess()
-	time.Sleep(oldDiskAge)
-	i.hadOldDisk[n] = true
-	endFault := i.wipeDisk(n)
-	requireNoError(i.t, "restore the data directory", os.Rename(copyDirectory, n.getDataDirectory()))
-	return endFault
-}
-
-// detachDisk runs a store on an empty directory, as after a failed mount, and then on its intact one. The store
-// discards that directory if its replicas have been rebuilt meanwhile.
-func (i *injector) detachDisk(n *node) func() {
-	if n.role != roleStore || i.lostDiskRoles[n.role] {
-		return nil
-	}
-	intactDirectory := n.getDataDirectory() + ".intact"
-	n.stopProcess(syscall.SIGKILL)
-	requireNoError(i.t, "detach the data directory", os.Rename(n.getDataDirectory(), intactDirectory))
-	n.startProcess()
-	time.Sleep(registrationDelay)
-	i.lostDiskRoles[n.role] = true // The temporary directory may have received replicas.
-	return func() {
-		n.stopProcess(syscall.SIGKILL)
-		requireNoError(i.t, "remove the temporary data directory", os.RemoveAll(n.getDataDirectory()))
-		requireNoError(i.t, "attach the data directory", os.Rename(intactDirectory, n.getDataDirectory()))
-		n.startProcess()
 	}
 }
 
@@ -252,6 +216,19 @@ func (i *injector) blockRandomLinks(*node) func() {
 		}
 	}
 	i.network.blockLinks(func(source, destination *node) bool { return isBlocked[[2]*node{source, destination}] })
+	return i.network.healPartition
+}
+
+func (i *injector) delayRandomLinks(*node) func() {
+	delays, hosts := map[[2]*node]time.Duration{}, slices.Concat(i.nodes, []*node{nil})
+	for _, source := range hosts {
+		for _, destination := range hosts {
+			if i.random.IntN(3) == 0 {
+				delays[[2]*node{source, destination}] = i.drawDuration(maxLinkDelay)
+			}
+		}
+	}
+	i.network.delayLinks(func(source, destination *node) time.Duration { return delays[[2]*node{source, destination}] })
 	return i.network.healPartition
 }
 
@@ -292,8 +269,9 @@ func (i *injector) changeRange(ctx context.Context, random *rand.Rand, key []byt
 }
 
 func (i *injector) formatCounts() string {
-	text := fmt.Sprintf("splits=%d moves=%d leader_transfers=%d blocked_deliveries=%d",
-		i.splitCount.Load(), i.moveCount.Load(), i.transferCount.Load(), i.network.blockedCount.Load())
+	text := fmt.Sprintf("splits=%d moves=%d leader_transfers=%d blocked_deliveries=%d delayed_deliveries=%d %s",
+		i.splitCount.Load(), i.moveCount.Load(), i.transferCount.Load(), i.network.blockedCount.Load(),
+		i.network.delayedCount.Load(), i.disks.formatCounts())
 	for _, name := range slices.Sorted(maps.Keys(i.faultCounts)) {
 		text += fmt.Sprintf(" %q=%d", name, i.faultCounts[name])
 	}

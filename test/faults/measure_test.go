@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"sync"
 	"testing"
@@ -23,6 +24,7 @@ var (
 
 const (
 	measuredRangeCount = 20
+	measuredStoreCount = 5
 	peakClientCount    = 3072 // Of the larger closed loop of measurePeak.
 )
 
@@ -35,7 +37,8 @@ func startMeasuredCluster(t *testing.T, config clusterConfig) *cluster {
 		t.Skip("set -measure to compare speeds with their targets")
 	}
 	setHeapHeadroom()
-	config.storeCount, config.memoryLimit, config.maxProcs, config.cpuList = *storeCount, *memoryLimit, *maxProcs, *serverCPUs
+	config.storeCount = cmp.Or(*storeCount, measuredStoreCount)
+	config.memoryLimit, config.maxProcs, config.cpuList = *memoryLimit, *maxProcs, *serverCPUs
 	return startCluster(t, config)
 }
 

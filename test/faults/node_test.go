@@ -174,3 +174,18 @@ func (n *node) stopProcess(signal syscall.Signal) {
 		n.cluster.t.Errorf("%s ended with %q after signal %q: see %s", n.name, p.exitErr, signal, n.getLogPath())
 	}
 }
+
+// killProcesses sends SIGKILL to all nodes at once, and waits for their exits.
+func killProcesses(nodes []*node) {
+	var group sync.WaitGroup
+	for _, n := range nodes {
+		group.Go(func() { n.stopProcess(syscall.SIGKILL) })
+	}
+	group.Wait()
+}
+
+func startProcesses(nodes []*node) {
+	for _, n := range nodes {
+		n.startProcess()
+	}
+}

@@ -15,8 +15,11 @@ const blockPollInterval = 5 * time.Millisecond
 type proxyNetwork struct {
 	cluster      *cluster
 	ctx          context.Context
-	isBlocked    atomic.Pointer[func(source, destination *node) bool] // Nil without a partition.
-	blockedCount atomic.Int64                                         // Deliveries that a partition delayed.
+	isBlocked    atomic.Pointer[func(source, destination *node) bool]          // Nil without a partition.
+	blockedCount atomic.Int64                                                  // Deliveries that a partition delayed.
+	getDelay     atomic.Pointer[func(source, destination *node) time.Duration] // Nil without delayed links.
+	delayedCount atomic.Int64
+	resetCount   atomic.Int64 // Calls of resetWaitingConnections.
 
 	callersMutex sync.Mutex
 	callers      map[portPair]*node
@@ -94,11 +97,21 @@ func (p *proxyNetwork) copyStream(reader, writer net.Conn, getSource, getDestina
 	buffer := make([]byte, 64<<10)
 	for {
 		byteCount, err := reader.Read(buffer)
+		resetCount := p.resetCount.Load()
+		if getDelay := p.getDelay.Load(); getDelay != nil {
+			if delay := (*getDelay)(getSource(), getDestination()); delay > 0 {
+				p.delayedCount.Add(1)
+				time.Sleep(delay)
+			}
+		}
 		if p.isLinkBlocked(getSource, getDestination) {
 			p.blockedCount.Add(1)
 			for p.isLinkBlocked(getSource, getDestination) && p.ctx.Err() == nil {
 				time.Sleep(blockPollInterval)
 			}
+		}
+		if p.resetCount.Load() != resetCount {
+			return
 		}
 		if _, writeErr := writer.Write(buffer[:byteCount]); err != nil || writeErr != nil {
 			return
@@ -116,8 +129,28 @@ func (p *proxyNetwork) blockLinks(isBlocked func(source, destination *node) bool
 	p.isBlocked.Store(&isBlocked)
 }
 
+// addBlockedLinks extends the partition.
+func (p *proxyNetwork) addBlockedLinks(isBlocked func(source, destination *node) bool) {
+	previous := p.isBlocked.Load()
+	p.blockLinks(func(source, destination *node) bool {
+		return isBlocked(source, destination) || previous != nil && (*previous)(source, destination)
+	})
+}
+
 func (p *proxyNetwork) isolateNode(n *node) {
 	p.blockLinks(func(source, destination *node) bool { return source == n || destination == n })
 }
 
-func (p *proxyNetwork) healPartition() { p.isBlocked.Store(nil) }
+// delayLinks delays each read of a link, which also limits its bandwidth.
+func (p *proxyNetwork) delayLinks(getDelay func(source, destination *node) time.Duration) {
+	p.getDelay.Store(&getDelay)
+}
+
+// resetWaitingConnections closes each connection whose bytes are blocked or delayed, instead of delivering them later.
+func (p *proxyNetwork) resetWaitingConnections() { p.resetCount.Add(1) }
+
+// healPartition ends blockLinks and delayLinks.
+func (p *proxyNetwork) healPartition() {
+	p.isBlocked.Store(nil)
+	p.getDelay.Store(nil)
+}

@@ -111,6 +111,7 @@ A model-run review that wrote none of these rules read them, and ran schedules a
 | The same, with a rolling restart, a graceful stop of all four, or an empty disk on the absent store | Serves. |
 | Two old disks beside the absent third holder, on real processes | Waits, and returns the commit once the holder runs. |
 | A crash within 1.5 s of a change between 3 and 5 replicas | Commits within 2 s. |
+| Within 2 s of such a change, one old disk, a partition and a crash of two to four stores | 40 seeds lost no commit. |
 
 The three changed tests are as strict as before. Each of these removals fails the same ones in 10 of 10 runs, on a125263 and now: the term skip (both
 `TestPendingCandidate…` tests), the skip and the reported terms (all three), and `syncSkippedTerms` (the third).

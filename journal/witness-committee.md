@@ -106,11 +106,17 @@ These schedules found nothing:
 
 - 60 seeds of six events each, with 1, 3, 5 or 6 members, 3 to 12 stores, and 3 or 5 replicas: a lost zone or machine, a power loss with starts in any order or
   without a dead store, rolling restarts beside it, growth, removals down to the replica count, and empty disks. Every failover took under 2 s, and none caused an incident.
+- Old disks on all members from before a change between 1, 3 and 5 members, a finalization, a change of the replica count, seven new stores or a replaced one,
+  beside one, two or all stores: no timestamp.
 - Graceful stops of 3 and 6 stores, in sequence, together and 100 ms apart, and a start without each replica of a range.
 - Syncs of 10 to 100 ms on every node: no timestamp took over 41 ms, and no failover over 1.5 s. At 200 ms they took 2.0 and 2.9 s.
-- On real processes, old disks on all of 1, 5 or 6 members: no read, and the hold is there with the newest disks.
+- On real processes, old disks on all of 1, 5 or 6 members: no read, and the hold is there with the newest disks. Disks from before a restore
+  are refused too, and a restore followed by a power loss causes no incident.
 
-Six members need not wait when a zone is lost just before another returns, since two majorities share two members; they no longer do.
+Six members need not wait when a zone is lost just before another returns, since two majorities share two members. They serve within 5 s with 3, 6, 9 and 12
+stores, as in the other orders of zone faults. After the repair delay, with 6 or more stores, they do wait, and must: the failed zone alone can then be a write
+quorum, and so have the only record that reveals old disks on all members.
 
 The changed tests are as strict as the table says, except that the replacement of `TestRestartedMetaServesBesideTheQuorumOfOneRange` required no commit and no
-graceful stop. `TestRestartedMetaCommitsBesideAReadQuorumAndTheQuorumOfOneRange` restores both, with the same 5 s.
+graceful stop. `TestRestartedMetaCommitsBesideAReadQuorumAndTheQuorumOfOneRange` restores both, with the same 5 s. The commands at the end of
+`TestRestartedMetaServesOnceItsLostStoresAreDeclared` follow its assertions and the loss of three disks, so they weaken nothing that it checks.

@@ -109,7 +109,7 @@ func (c *Client) checkClusterID(argumentName string, clusterID uint64) error {
 var errRefused = convertError(admission.ErrRefused)
 
 // startCall counts a call as in flight. New work may first wait or be refused. After a nil error the caller must call
-// limiter.FinishCall.
+// c.limiter.FinishCall.
 func (c *Client) startCall(ctx context.Context, isNewWork bool) error {
 	if !isNewWork {
 		c.limiter.StartCall()

@@ -76,11 +76,7 @@ type incidentAcknowledgeCommand struct {
 
 func (c *incidentAcknowledgeCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		if err := status.Upgrade.RequireFeature(clusterversion.Incidents, "the incident log"); err != nil {
+		if _, err := session.RequireFeature(ctx, clusterversion.Incidents, "the incident log"); err != nil {
 			return err
 		}
 		if err := session.AcknowledgeIncidents(ctx, c.IDs...); err != nil {

@@ -25,11 +25,8 @@ func (c *nodeMaintainCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--ttl is %s: expected at least 1s", c.TTL)
 	}
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
+		status, err := session.RequireFeature(ctx, clusterversion.LiveAdministration, "maintenance")
 		if err != nil {
-			return err
-		}
-		if err := status.Upgrade.RequireFeature(clusterversion.LiveAdministration, "maintenance"); err != nil {
 			return err
 		}
 		node, err := admin.FindCurrentNode(status.ListNodes(), c.Node)

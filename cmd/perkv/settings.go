@@ -154,11 +154,7 @@ func (c *settingsSetCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		if err := status.Upgrade.RequireFeature(clusterversion.LiveAdministration, "a change of a setting"); err != nil {
+		if _, err := session.RequireFeature(ctx, clusterversion.LiveAdministration, "a change of a setting"); err != nil {
 			return err
 		}
 		settings, err := session.ChangeSetting(ctx, change)

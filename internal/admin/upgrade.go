@@ -39,16 +39,6 @@ type Upgrade struct {
 	InactiveSafetyFixes []string        `json:"inactive_safety_fixes"`
 }
 
-// RequireFeature returns an error that names operation unless feature is active. A meta leader of the previous release answers
-// an unknown method with a transient error, so the caller would otherwise retry until its timeout.
-func (u Upgrade) RequireFeature(feature version.Feature, operation string) error {
-	if u.ClusterVersion.Includes(feature) {
-		return nil
-	}
-	return fmt.Errorf("%s needs a finalized upgrade, but the cluster has cluster version %d: upgrade every node, and then run "+
-		"`perkv upgrade finalize`", operation, u.ClusterVersion)
-}
-
 // NodeVersion is what a node has reported. Every field is zero for a node that is down or starting.
 type NodeVersion struct {
 	Version           string          `json:"version"` // The build.
@@ -114,6 +104,20 @@ func (s *Session) addMemberVersions(ctx context.Context, status *pb.GetStatusRes
 		})
 	}
 	calls.Wait()
+}
+
+// RequireFeature returns the cluster's status, or an error that names operation unless feature is active. A meta leader of the
+// previous release responds to an unknown method with a transient error, so the caller would otherwise retry until its timeout.
+func (s *Session) RequireFeature(ctx context.Context, feature version.Feature, operation string) (*Status, error) {
+	status, err := s.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if active := status.Upgrade.ClusterVersion; !active.Includes(feature) {
+		return nil, fmt.Errorf("%s needs a finalized upgrade, but the cluster has cluster version %d: upgrade every node, and then run "+
+			"`perkv upgrade finalize`", operation, active)
+	}
+	return status, nil
 }
 
 // FinalizeUpgrade activates the latest cluster version, and returns the status once every live node uses it. It fails, and

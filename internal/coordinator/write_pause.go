@@ -16,10 +16,10 @@ const MaxWritePause = time.Second
 
 // CanPauseWrites reports whether every store supports PauseWrites.
 func (c *Coordinator) CanPauseWrites() bool {
-	return version.Decode(c.meta.GetCluster().GetClusterVersion().GetActive()).Includes(version.WritePause)
+	return version.DecodePair(c.meta.GetCluster().GetClusterVersion()).Active.Includes(version.WritePause)
 }
 
-// PauseWrites asks the stores of span to delay new rows in it, until resume is called or MaxWritePause has passed. It
+// PauseWrites requests that the stores of span delay new rows in it, until resume is called or MaxWritePause has passed. It
 // does not wait for them, and safety must not depend on the pause. It requires CanPauseWrites, and a unique pauseID.
 func (c *Coordinator) PauseWrites(ctx context.Context, pauseID uint64, span *pb.KeySpan) (resume func(), err error) {
 	stores := map[routing.Store]struct{}{} // Followers are included, because they may become leaders.

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	// ErrCorrupt reports damaged files.
+	// ErrCorrupt reports corrupt files.
 	ErrCorrupt = errors.New("storage engine is corrupt")
 	// ErrDiskFull reports that an operation found no disk space. The engine stays usable, and the caller may retry.
 	// It satisfies fsutil.IsOutOfSpace, by which package multiraft tells it from a fatal error.
@@ -31,7 +31,7 @@ func (e *TableError) Error() string {
 
 func (e *TableError) Unwrap() error { return ErrCorrupt }
 
-// ClassifyError marks Pebble's reports of damaged files with ErrCorrupt, and of a full disk with ErrDiskFull.
+// ClassifyError marks Pebble's reports of corrupt files with ErrCorrupt, and of a full disk with ErrDiskFull.
 func ClassifyError(err error) error {
 	switch {
 	case err == nil:

@@ -66,7 +66,7 @@ func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 	return &guardedFile{file, g.health}, nil
 }
 
-// Open presents Pebble's options file as empty, so that damage to it cannot prevent a start. Pebble replaces it on each
+// Open presents Pebble's options file as empty, so that its corruption cannot prevent a start. Pebble replaces it on each
 // start, and the manifest names the comparer too.
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasPrefix(g.PathBase(name), "OPTIONS-") {

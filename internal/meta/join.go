@@ -14,9 +14,9 @@ import (
 // This file keeps an empty member out of another cluster. A member cannot leave a cluster that it has joined, and the
 // clients that list its address follow it there. Only --cluster-id is conclusive: without it, --join is the evidence.
 
-// registerWithLeader registers the node with the leader that member names. answers are the probes of all join addresses.
+// registerWithLeader registers the node with the leader that member names. probes has one result for each join address.
 func (s *Server) registerWithLeader(
-	ctx context.Context, member probe, answers []probe, registration *pb.NodeRegistration,
+	ctx context.Context, member probe, probes []probe, registration *pb.NodeRegistration,
 ) (*pb.JoinClusterResponse, error) {
 	// The connections present the cluster id, because another cluster may have taken the address of the leader.
 	pool := s.newPool()
@@ -28,7 +28,7 @@ func (s *Server) registerWithLeader(
 		if err := leader.Call(ctx, transport.MethodGetCluster, metaclient.NewClusterRequest(), cluster, probeTimeout); err != nil {
 			return nil, err
 		}
-		if err := checkJoinAddresses(cluster, answers, registration.Node.RegistrationToken); err != nil {
+		if err := checkJoinAddresses(cluster, probes, registration.Node.RegistrationToken); err != nil {
 			return nil, err
 		}
 	}
@@ -37,15 +37,15 @@ func (s *Server) registerWithLeader(
 }
 
 // checkJoinAddresses returns nil if most of the other join addresses confirm cluster. An address confirms it if it
-// answers with its id, or if it is or was a member and does not answer with another id.
+// responds with its id, or if it is or was a member and does not respond with another id.
 //
 // An empty member confirms it too, so that a group can grow from one member to three. That requires a join list with
 // most members of cluster. Otherwise the founders of a new cluster would follow one wrong address together.
-func checkJoinAddresses(cluster *pb.GetClusterResponse, answers []probe, ownToken uint64) error {
+func checkJoinAddresses(cluster *pb.GetClusterResponse, probes []probe, ownToken uint64) error {
 	// --join may name this node by an alias, or another one by several.
 	isCounted := map[uint64]bool{ownToken: true}
-	answers = slices.DeleteFunc(slices.Clone(answers), func(answer probe) bool {
-		token := answer.GetMember().GetRegistrationToken()
+	probes = slices.DeleteFunc(slices.Clone(probes), func(result probe) bool {
+		token := result.GetMember().GetRegistrationToken()
 		wasCounted := isCounted[token]
 		isCounted[token] = token != 0
 		return wasCounted
@@ -53,25 +53,25 @@ func checkJoinAddresses(cluster *pb.GetClusterResponse, answers []probe, ownToke
 	memberAddresses, listedMemberCount := slices.Clone(cluster.FormerMemberAddresses), 0
 	for _, member := range cluster.Members {
 		memberAddresses = append(memberAddresses, member.Address)
-		if slices.ContainsFunc(answers, func(answer probe) bool {
-			return answer.address == member.Address || answer.GetMember().GetAddress() == member.Address
+		if slices.ContainsFunc(probes, func(result probe) bool {
+			return result.address == member.Address || result.GetMember().GetAddress() == member.Address
 		}) {
 			listedMemberCount++
 		}
 	}
 	var unconfirmed []string
-	for _, answer := range answers {
-		switch clusterID := answer.GetClusterId(); {
+	for _, result := range probes {
+		switch clusterID := result.GetClusterId(); {
 		case clusterID != 0 && clusterID != cluster.ClusterId:
-			unconfirmed = append(unconfirmed, fmt.Sprintf("%s has cluster_id=%016x", answer.address, clusterID))
-		case clusterID != 0, slices.Contains(memberAddresses, answer.address):
-		case answer.err != nil:
-			unconfirmed = append(unconfirmed, answer.address+" does not answer")
+			unconfirmed = append(unconfirmed, fmt.Sprintf("%s has cluster_id=%016x", result.address, clusterID))
+		case clusterID != 0, slices.Contains(memberAddresses, result.address):
+		case result.err != nil:
+			unconfirmed = append(unconfirmed, result.address+" does not answer")
 		case 2*listedMemberCount <= len(cluster.Members):
-			unconfirmed = append(unconfirmed, answer.address+" is empty")
+			unconfirmed = append(unconfirmed, result.address+" is empty")
 		}
 	}
-	if 2*len(unconfirmed) < len(answers) {
+	if 2*len(unconfirmed) < len(probes) {
 		return nil
 	}
 	return fmt.Errorf("it has cluster_id=%016x, but the other addresses of --join may belong to another cluster: %q: "+
@@ -80,16 +80,16 @@ func checkJoinAddresses(cluster *pb.GetClusterResponse, answers []probe, ownToke
 }
 
 // describeFailedProbes returns the state of a member with --cluster-id that has found no member of that cluster.
-func describeFailedProbes(clusterID uint64, answers []probe) string {
-	var foreignAddresses []string
-	for _, answer := range answers {
-		if kv.HasCode(answer.err, pb.Code_CODE_WRONG_CLUSTER) {
-			foreignAddresses = append(foreignAddresses, answer.address)
+func describeFailedProbes(clusterID uint64, probes []probe) string {
+	var otherClusterAddresses []string
+	for _, result := range probes {
+		if kv.HasCode(result.err, pb.Code_CODE_WRONG_CLUSTER) {
+			otherClusterAddresses = append(otherClusterAddresses, result.address)
 		}
 	}
 	reason := fmt.Sprintf("waiting for a meta member with cluster_id=%016x: start one, or correct --join or --cluster-id", clusterID)
-	if len(foreignAddresses) > 0 {
-		reason += fmt.Sprintf(": %v belong to another cluster", foreignAddresses)
+	if len(otherClusterAddresses) > 0 {
+		reason += fmt.Sprintf(": %v belong to another cluster", otherClusterAddresses)
 	}
 	return reason
 }

@@ -128,18 +128,18 @@ func (l *leader) checkMaintenance(ctx context.Context, current state.State, node
 }
 
 func (l *leader) listMemberFaults(ctx context.Context, current state.State) voterFaults {
-	faults, answers, laggingIDs := voterFaults{}, l.listLiveMembers(ctx, current), l.listLaggingMembers()
+	faults, responses, laggingIDs := voterFaults{}, l.listLiveMembers(ctx, current), l.listLaggingMembers()
 	for member := range current.ListMembers() {
-		switch answer := answers[member.NodeId]; {
+		switch response := responses[member.NodeId]; {
 		case current.IsInMaintenance(member.NodeId):
 			faults[member.NodeId] = faultInMaintenance
-		case answer == nil:
+		case response == nil:
 			faults[member.NodeId] = "is down"
 		case member.Phase != pb.NodePhase_NODE_PHASE_ACTIVE:
 			faults[member.NodeId] = "is being removed"
-		case answer.DiskFault != "":
-			faults[member.NodeId] = "has a " + answer.DiskFault + " disk"
-		case !answer.IsStarted || slices.Contains(laggingIDs, member.NodeId):
+		case response.DiskFault != "":
+			faults[member.NodeId] = "has a " + response.DiskFault + " disk"
+		case !response.IsStarted || slices.Contains(laggingIDs, member.NodeId):
 			faults[member.NodeId] = faultCatchingUp
 		}
 	}
@@ -205,8 +205,8 @@ func (f voterFaults) checkMembership(groupName string, membership *pb.Membership
 
 // runOracleHandover transfers the leadership of a member in maintenance to a healthy voter, if there is one.
 func (l *leader) runOracleHandover(ctx context.Context) {
-	// Stopping the oracle spares the successor the wait for the clock, but costs an election if the transfer fails. A member
-	// that is elected during its maintenance may be the only possible leader, so it keeps its oracle running.
+	// Stopping the oracle lets the successor start without waiting for the clock, but costs an election if the transfer fails.
+	// A member that is elected during its maintenance may be the only possible leader, so it keeps its oracle running.
 	stopsOracle := !l.getState().IsInMaintenance(l.nodeID)
 	for retry.Sleep(ctx, probeInterval) == nil {
 		current := l.getState()

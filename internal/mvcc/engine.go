@@ -1,8 +1,8 @@
-// Package mvcc stores the lock, data and write columns of a node's ranges and evaluates requests against them.
+// Package mvcc stores the locks, versions and commit outcomes of a node's ranges, and evaluates requests against them.
 //
-// Versions live in Pebble, without its write-ahead log. Locks live in memory and reach Pebble only in a checkpoint.
-// Recovery loads each range's last flushed checkpoint, and the Raft log replays the effects after it. Pebble may be
-// ahead of the checkpoint; replay then rewrites the same records.
+// Versions live in Pebble, which package engine runs without a write-ahead log. Locks live in memory and reach Pebble
+// only in a checkpoint. Recovery loads each range's last flushed checkpoint, and the Raft log replays the effects after it.
+// Pebble may be ahead of the checkpoint; replay then rewrites the same records.
 //
 // Locks and versions share no engine snapshot, so order matters: a read checks locks and then reads versions, and
 // Apply publishes a version before it removes the lock.

@@ -31,7 +31,6 @@ func (c *Config) DescribeVersion(directory *datadir.Directory) *pb.NodeVersion {
 	if c.GetMaxClusterVersion() == version.Version1 {
 		return nil
 	}
-
 	report := version.NewNodeVersion(c.GetMaxClusterVersion())
 	report.Build, report.Stored = c.Build, directory.GetClusterVersion().Encode()
 	return report

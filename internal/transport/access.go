@@ -33,11 +33,9 @@ func getRequiredRole(method Method) security.Role {
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
 		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory, MethodPauseWrites:
 		return security.RoleClient
-	case MethodChangeSetting, MethodMaintainNode:
-		return security.RoleAdmin
-	case MethodFinalizeUpgrade, MethodAcknowledgeIncidents,
-		MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
-		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost:
+	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
+		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost,
+		MethodChangeSetting, MethodMaintainNode, MethodAcknowledgeIncidents, MethodFinalizeUpgrade:
 		return security.RoleAdmin
 	default:
 		return security.RoleNode

@@ -69,13 +69,12 @@ const (
 	MethodUpdateFences     Method = 91 // UpdateFencesRequest, UpdateFencesResponse.
 	MethodDeclareNodeLost  Method = 92 // DeclareNodeLostRequest, Empty.
 
-	MethodReportIncident       Method = 97 // IncidentReport, Empty.
-	MethodAcknowledgeIncidents Method = 98 // AcknowledgeIncidentsRequest, Empty.
-
 	MethodDeclareMemberLost   Method = 93 // DeclareNodeLostRequest, Empty. Any member serves it.
 	MethodReportMetaPositions Method = 94 // MetaPositionsRequest, LogPositions to save. Any member serves it.
 
-	MethodFinalizeUpgrade Method = 104 // Empty, ClusterVersion.
+	MethodReportIncident       Method = 97  // IncidentReport, Empty.
+	MethodAcknowledgeIncidents Method = 98  // AcknowledgeIncidentsRequest, Empty.
+	MethodFinalizeUpgrade      Method = 104 // Empty, ClusterVersion.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

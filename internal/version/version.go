@@ -58,13 +58,6 @@ func ListInactiveSafetyFixes(active Version) (descriptions []string) {
 // concurrent use.
 type Gate struct{ active atomic.Uint32 }
 
-// NewGate returns a gate on which the version active is active.
-func NewGate(active Version) *Gate {
-	gate := &Gate{}
-	gate.RaiseVersion(active)
-	return gate
-}
-
 // IsActive reports whether the node may send or write feature. Once true, the result stays true.
 func (g *Gate) IsActive(feature Feature) bool { return Decode(g.active.Load()).Includes(feature) }
 

@@ -16,7 +16,7 @@ A row must not appear in a snapshot that was read without it.
 
 Suspension alone is not enough: a write can pass its last view check, be descheduled, and be proposed after the rows were
 evaluated. A barrier command therefore raises the range version first, which rejects such a write at apply. The proof is
-in `internal/store/load_rows.go`. The price is that other requests to the range wait for each part.
+in `internal/store/txn_load_rows.go`. The price is that other requests to the range wait for each part.
 
 The leader also fetches the start timestamp. `commit_ts - 1` could be another transaction's start timestamp, which would
 then find "its" commit record.

@@ -1,6 +1,6 @@
 # Rolling upgrades: one cluster version, finalized in two steps
 
-**Problem.** The step from 68fe341 to a125263 stopped every node and client, and converted the files for good when a node opened them. Most planned work adds
+**Problem.** The step from 68fe341 to a125263 stopped every node and client, and converted the files for good when a node opened them. Most features add
 commands or formats. The released binary cannot be changed, reports no version, drops unknown fields from meta's state when it applies an entry, and exits on an
 unknown command. It must still be kept out, with a clear error, once the new formats are in use.
 

@@ -1,0 +1,72 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. Its figures are those of
+its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for each bug.
+
+## Transactions
+
+- [client](client.md): Timestamps, routing and two-phase commit in the client.
+- [hot-keys](hot-keys.md): Batches and reservations on contended keys.
+- [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.
+- [reader-waits](reader-waits.md): How readers pass undecided locks.
+- [commit-outcomes](commit-outcomes.md): Commit tokens that outlive version GC.
+- [overload](overload.md): The limit on a client's calls in flight.
+
+## Storage
+
+- [storage-layout](storage-layout.md): Versions in Pebble, and locks in memory.
+- [deferred-apply](deferred-apply.md): Followers apply effects in bulk.
+- [memtable-filter](memtable-filter.md): Point reads skip the memtables.
+- [garbage-collector](garbage-collector.md): Go's collector and Pebble's block cache.
+- [bulk-load](bulk-load.md): Rows that are replicated as tables.
+- [wide-workloads](wide-workloads.md): Other workloads, and Pebble's options.
+
+## Replication and recovery
+
+- [shared-log](shared-log.md): One Raft log for all groups of a node.
+- [proposal-batching](proposal-batching.md): Several commands in one Raft entry.
+- [read-confirmation](read-confirmation.md): Confirming leadership for reads.
+- [failure-detection](failure-detection.md): Heartbeats between nodes, and idle groups.
+- [catch-up](catch-up.md): A store that returns, and a store that stops.
+- [restart-rules](restart-rules.md): What a restarted voter must know before it counts.
+- [witness-committee](witness-committee.md): The stores that witness every change of meta.
+- [incidents](incidents.md): Reporting the losses that no protocol prevents.
+
+## Meta and the network
+
+- [oracle](oracle.md): The timestamp oracle, safe points and the meta group.
+- [oracle-confirmation](oracle-confirmation.md): Confirming the oracle's term, and limiting its request rate.
+- [placement](placement.md): Replicas and leaders over stores and zones.
+- [transport](transport.md): Framed, multiplexed TCP.
+- [tls-cost](tls-cost.md): The cost of mutual TLS.
+
+## Front ends
+
+- [gateway](gateway.md): The gRPC and HTTP gateway.
+- [gateway-mutation-count](gateway-mutation-count.md): Why the caller counts a transaction's mutations.
+- [tikv-front-end](tikv-front-end.md): Serving unmodified TiKV clients.
+- [delete-range-progress](delete-range-progress.md): Why a `DeleteRange` pauses writes.
+
+## Operation
+
+- [rolling-upgrades](rolling-upgrades.md): One cluster version, finalized in two steps.
+- [live-settings](live-settings.md): Settings of a running cluster, and node maintenance.
+- [backup](backup.md): Backup and restore at one snapshot.
+- [dashboard](dashboard.md): The read-only status page.
+- [local-cluster](local-cluster.md): Finding the processes of a local cluster.
+
+## Measurements
+
+- [load-generator](load-generator.md): The wallet benchmark.
+- [baseline](baseline.md): The first version that ran the wallet mix.
+- [single-machine](single-machine.md): The wallet mix on one machine, against the roofline.
+- [scale](scale.md): The wallet mix on many machines.
+- [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost under load.
+
+## Code and tests
+
+- [layout](layout.md): The division of the packages, and the test tiers.
+- [simulation](simulation.md): The simulation and the history checker.
+- [faults](faults.md): Faults on real processes, and admission control.
+- [independent-check](independent-check.md): A second recorder and checker, and its runs.
+- [changed-tests](changed-tests.md): Released tests that changed, and their successors.

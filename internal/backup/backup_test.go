@@ -135,6 +135,7 @@ func onFirstProgress(options backup.Options, phase string, action func()) backup
 }
 
 func TestBackupUnderLoadSurvivesStoreKillsAndGarbageCollection(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const rowCount = 600
 	fs := vfs.NewCrashableMem()
 	options := backup.Options{FS: fs, Directory: directoryName}
@@ -288,6 +289,7 @@ func interruptRestore(t *testing.T, session *admin.Session, options backup.Optio
 }
 
 func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	options, expected := createBackup(t, func(t *testing.T, session *admin.Session) { loadRows(t, session.Client, 4200) })
 	otherOptions, _ := createBackup(t, loadFewRows)
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {

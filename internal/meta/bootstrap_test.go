@@ -10,6 +10,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -265,6 +266,7 @@ func TestMemberAsksStoresBeforeItVotes(t *testing.T) {
 }
 
 func TestIntactDisksKeepTheirIDsThroughPowerLosses(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runCluster(t, 3, func(c *testCluster) {
 		c.startServing(nil, "a", "b", "c")
 		for round := range 8 {

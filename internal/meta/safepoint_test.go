@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -43,6 +44,7 @@ func TestSafePointsFollowRetention(t *testing.T) {
 }
 
 func TestGC1SafePointWaitsForEveryRange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runCluster(t, 3, func(c *testCluster) {
 		c.ranges.unsettledRangeID = 3
 		c.startServing(&pb.ClusterSettings{GcRetentionMs: 4000}, "a", "b", "c")

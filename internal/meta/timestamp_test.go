@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -74,6 +75,7 @@ func TestTS1TimestampsFollowRealTimeOrder(t *testing.T) {
 }
 
 func TestTS2ClockJumpsNeitherStallTimestampsNorAdvanceGC(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runCluster(t, 3, func(c *testCluster) {
 		c.startServing(&pb.ClusterSettings{GcRetentionMs: 60_000}, "a", "b", "c")
 		snapshotTS := c.getTimestamp()

@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/testutil/fakecluster"
 	"github.com/perkv/perkv/internal/testutil/simnet"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -96,6 +97,7 @@ func TestOP6ColdLookupsAreCoalesced(t *testing.T) {
 }
 
 func TestOP6aDeadStoreWithManyRanges(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const rangeCount, electionTime = 2000, time.Second
 	for _, mode := range []simnet.CrashMode{simnet.CrashWithResets, simnet.CrashSilently} {
 		runWithRouter(t, newRanges(rangeCount, 1, 1, 2, 3), func(f *fixture) {
@@ -201,6 +203,7 @@ func TestSendAllRetriesOnlyTheFailedCalls(t *testing.T) {
 }
 
 func TestOP5OverloadBudgetShedsOnlyNewWork(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithRouter(t, newRanges(1, 1, 1, 2, 3), func(f *fixture) {
 		f.UpdateState(func(state *fakecluster.State) { state.StoreError = kv.NewError(pb.Code_CODE_OVERLOADED, "busy") })
 		const callerCount = 30_000 // Far above the 2,000 callers that may wait for the budget.
@@ -251,6 +254,7 @@ func TestDeadlineErrorNamesTheLastCause(t *testing.T) {
 }
 
 func TestOP5FewCallersWaitForTheBudgetInsteadOfFailing(t *testing.T) {
+	testtier.RequireIntegration(t)
 	runWithRouter(t, newRanges(1, 1, 1, 2, 3), func(f *fixture) {
 		const callerCount, overloadTime = 1500, 5 * time.Second
 		f.UpdateState(func(state *fakecluster.State) { state.StoreError = kv.NewError(pb.Code_CODE_OVERLOADED, "busy") })

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -65,6 +66,7 @@ func TestLeaderTimedTransactionRefusesAForeignCommitTimestamp(t *testing.T) {
 }
 
 func TestExpiredLeaderTimedLocksAreRolledBack(t *testing.T) {
+	testtier.RequireIntegration(t)
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		beginLeaderTimed(s)
 		time.Sleep(longTTL)

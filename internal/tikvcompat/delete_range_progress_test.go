@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -115,6 +116,7 @@ func TestDeletionBesideSteadyWritesRemovesEveryEarlierRow(t *testing.T) {
 }
 
 func TestDeletionFailsIfNoStorePausesSteadyWrites(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for name, isUnfinalized := range map[string]bool{"lost pauses": false, "unfinalized cluster": true} {
 		t.Run(name, func(t *testing.T) {
 			runDeletionTest(t, testcluster.Config{IsUnfinalized: isUnfinalized}, func(f *deletionFixture) {
@@ -146,6 +148,7 @@ func TestDeletionFailsIfNoStorePausesSteadyWrites(t *testing.T) {
 
 // Each request may be the first of a new call, which has cached the epoch of an abandoned one.
 func TestDeletionWithACachedEpochNeverKeepsAnEarlierRow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	const limit = maxSuccessiveRefusalCount
 	runDeletionTest(t, testcluster.Config{}, func(f *deletionFixture) {
 		for _, staleRequestCount := range []int{1, minPausingRefusalCount, limit, limit + 1, 2 * limit} {

@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/connection"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 func startService(t *testing.T, cluster *testcluster.Cluster, requestTimeout time.Duration) *storeService {
@@ -56,6 +57,7 @@ func checkOldLockExpiry(t *testing.T, valueSize int) {
 }
 
 func TestPrewritesKeepASlowUploadAlive(t *testing.T) {
+	testtier.RequireIntegration(t)
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const ttl, prewriteCount = 3 * time.Second, 20
 		service, primaryKey := startService(t, cluster, time.Second), []byte("0")

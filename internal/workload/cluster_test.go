@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 )
 
 func TestMixRunsOnASimulatedCluster(t *testing.T) {
+	testtier.RequireIntegration(t)
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		database := cluster.MustNewClient(t)
 		for _, skew := range []string{workload.SkewMerchant, workload.SkewUniform, workload.SkewSingle} {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 
 	"github.com/perkv/perkv/internal/retry"
 )
@@ -24,6 +25,7 @@ func requireNear(t *testing.T, name string, actual, expected, relativeTolerance 
 }
 
 func TestMixHasItsDefinedProportions(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, rate := range []float64{0, 2000} {
 		synctest.Test(t, func(t *testing.T) {
 			var statementCount, snapshotCount atomic.Int64
@@ -116,6 +118,7 @@ func TestTimeoutsAndErrorsCountAsMisses(t *testing.T) {
 }
 
 func TestConcurrentInstancesLoadOnceAndMerge(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, instanceCount := range []int{0, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			database := &memoryDatabase{latency: time.Millisecond}

@@ -60,6 +60,7 @@ func declareNodeLost(s *scenario.Scenario, nodeID uint32) error {
 }
 
 func TestOldDiskDoesNotVoteWhileTheHolderIsAbsent(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, isLeaderDamaged := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_leader_damaged=", isLeaderDamaged), func(t *testing.T) {
@@ -102,6 +103,7 @@ func TestPowerLossWithOneEmptyDiskEndsWithTheCommandThatStatusNames(t *testing.T
 }
 
 func TestRemovingADownStoreEndsTheWait(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -118,6 +120,7 @@ func TestRemovingADownStoreEndsTheWait(t *testing.T) {
 }
 
 func TestDeclaringAStoreLostEndsTheWait(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -143,6 +146,7 @@ func TestDeclaringAStoreLostEndsTheWait(t *testing.T) {
 }
 
 func TestRestartBesideAnAbsentStoreNeedsNoOperator(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, stopStores := range map[string]func(s *scenario.Scenario, absent, restarted *testcluster.Node){
 		"absent store crashes first": func(_ *scenario.Scenario, absent, restarted *testcluster.Node) {
@@ -289,6 +293,7 @@ func TestOldMetaDiskIsDetectedByOtherStores(t *testing.T) {
 }
 
 func TestMetaOutlivesStoresThatWereRepairedButNotRemoved(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := testcluster.Config{StoreCount: 7, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 3000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {

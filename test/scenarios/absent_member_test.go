@@ -76,6 +76,7 @@ func TestSoleMetaMemberRestartsBesideOneStore(t *testing.T) {
 }
 
 func TestDeclaringAMetaMemberLostNeedsNoLeader(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithLargeZone(t, 4, func(s *scenario.Scenario, zone []*testcluster.Node) {
 		members := s.ListMetaMembers()

@@ -55,6 +55,7 @@ func runMembersWithoutStores(s *scenario.Scenario) {
 }
 
 func TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, disturbMembers := range map[string]func(*scenario.Scenario){
 		"restart": func(s *scenario.Scenario) {
@@ -101,6 +102,7 @@ func TestOldDisksOfAllMembersAreDetectedAfterARunWithoutStores(t *testing.T) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampWithoutStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
@@ -157,6 +159,7 @@ func runMembersBesideEmptyStores(s *scenario.Scenario) (restoreStoreDisks func()
 }
 
 func TestOldDisksOfAllMembersAreDetectedAfterARunBesideEmptyStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")

@@ -185,6 +185,7 @@ func TestMoveIntoTheReserveIsRefused(t *testing.T) {
 }
 
 func TestCopiesCountTheDiskSizeOfEachRange(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const compressibleKey, randomKey, valueCount, valueSize, pageCount, diskSize = "a", "row", 40, 64 << 10, 32, 2 << 20
 	config := testcluster.Config{MetaCount: 1, StoreCount: 4, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}
@@ -220,6 +221,7 @@ func TestCopiesCountTheDiskSizeOfEachRange(t *testing.T) {
 }
 
 func TestRangeThatFitsOnlyCompressedIsCopied(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const valueCount, valueSize, diskSize = 40, 64 << 10, 2 << 20
 	for _, operation := range []string{"repair", "drain", "move"} {

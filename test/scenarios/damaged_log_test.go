@@ -91,6 +91,7 @@ func TestSoleReplicaSurvivesLogDamageBelowItsCheckpoint(t *testing.T) {
 
 // The leader reads the damaged entry for the lagging store. Its vote would elect that store, which lacks the commit.
 func TestRunningStoreThatLosesAnEntryDoesNotVoteForAShorterLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")

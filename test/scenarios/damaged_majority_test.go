@@ -9,6 +9,7 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // recoveryTimeout is the virtual time that a scenario allows for a recovery.
@@ -53,6 +54,7 @@ func quarantineBesideALaggingStore(s *scenario.Scenario, advanceLog func()) (sto
 
 // TestQuarantinedReplicaWithTheLongestLogIsElected covers an intact replica that lags by ordinary entries.
 func TestQuarantinedReplicaIsElectedDespiteALaggingPeer(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		defer quarantineBesideALaggingStore(s, func() {
@@ -68,6 +70,7 @@ func TestQuarantinedReplicaIsElectedDespiteALaggingPeer(t *testing.T) {
 
 // No disk has the write of "b" any more, so an election could only lose it.
 func TestRangeStaysUnavailableIfOnlyAQuarantinedTableHadACommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
 		defer quarantineBesideALaggingStore(s, func() {

@@ -127,6 +127,7 @@ func TestRebuildThatReadsADamagedBlockLosesNoRange(t *testing.T) {
 }
 
 func TestQuarantinedReplicaThatWasReplacedIsRemoved(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -208,6 +209,7 @@ func commitOnLeaderAndOneFollower(s *scenario.Scenario, isRolledBack bool) (hold
 }
 
 func TestQuarantinedReplicaWithTheLongestLogIsElected(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_rolled_back=", isRolledBack), func(t *testing.T) {
@@ -228,6 +230,7 @@ func TestQuarantinedReplicaWithTheLongestLogIsElected(t *testing.T) {
 }
 
 func TestStoreWithAMissingTableReportsTheCommitThatOnlyItsLogHolds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, isDeclaredLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_declared_lost=", isDeclaredLost), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -160,6 +161,7 @@ func commitOnTwoStores(s *scenario.Scenario, holder, lagging *testcluster.Node) 
 // TestStoreWithALostDiskNeitherVotesNorLosesACommit makes the damaged store and one other the only holders of a commit,
 // and stops that other. A vote of the damaged store would elect the third, which lacks the commit.
 func TestStoreWithALostDiskNeitherVotesNorLosesACommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, damage := range []string{"empty", "old", "corrupt", "without_log"} {
 		t.Run(damage, func(t *testing.T) {

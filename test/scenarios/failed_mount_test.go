@@ -85,6 +85,7 @@ func TestStatusNamesTheReplacedStoreThatARangeNeeds(t *testing.T) {
 }
 
 func TestMetaMembersReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, emptyCount := range map[string]int{"one empty and one down": 1, "two empty": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -110,6 +111,7 @@ func TestMetaMembersReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 // TestReturnUnderARemovedIDLeavesTheSuccessorReinstatable switches two stores at once from the directories of their
 // successors, which hold the only copies of a write, back to their own.
 func TestReturnUnderARemovedIDLeavesTheSuccessorReinstatable(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("old", "a")

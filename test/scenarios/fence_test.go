@@ -119,6 +119,7 @@ func TestStoreWithoutMetaLiftsItsFence(t *testing.T) {
 }
 
 func TestRemovingAReplacedStoreEndsTheWait(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")

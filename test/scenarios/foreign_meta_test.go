@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -101,6 +102,7 @@ func TestRestartedStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
 }
 
 func TestEmptyStoreWaitsWhileOnlyAnotherClusterAnswers(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithForeignMember(t, func(s *scenario.Scenario, foreign *testcluster.Node) {
 		member := startWithoutPeers(s, foreign)

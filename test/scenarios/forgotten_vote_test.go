@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -26,6 +27,7 @@ func listMetaLeaderTerms(s *scenario.Scenario) (terms []string) {
 
 // The member helps to elect a leader beside one absent member, and returns on an image from before that beside the other.
 func TestSecondRollbackOfAMetaMemberElectsNoSecondLeaderInATerm(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, hasWitnessedPosition := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_witnessed_position=", hasWitnessedPosition), func(t *testing.T) {

@@ -170,6 +170,7 @@ func TestDiskThatRefusesFilesCountsAsFull(t *testing.T) {
 }
 
 func TestNodesWaitForDiskSpaceInsteadOfExiting(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues(strings.Repeat("old", 1000), "a")

@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // installHookFS calls onInstall before the engine links a staged table, which it does on an event loop.
@@ -28,6 +29,7 @@ func (f installHookFS) Link(oldName, newName string) error {
 }
 
 func TestLeadershipLeavesADiskThatHangsInASnapshotInstallation(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	var onInstall atomic.Pointer[func(*testcluster.Node)]
 	config := testcluster.Config{MetaCount: 1, StoreCount: 4, ConfigureNode: func(n *testcluster.Node, nodeConfig *node.Config) {

@@ -65,6 +65,7 @@ func TestLostVoterIsRepairedWhileAnotherIsStalled(t *testing.T) {
 }
 
 func TestRepairAvoidsAStoreThatAcknowledgesNoEntries(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const maxPayloadSize = 1400
 	config := testcluster.Config{MetaCount: 1, StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 10_000}}

@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -143,6 +144,7 @@ func TestRetransmissionsToAStuckFollowerPause(t *testing.T) {
 }
 
 func TestFormerStuckLeadersSucceedALeaderWithoutMeta(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		stuckLeaders := map[*testcluster.Node]bool{}
@@ -166,6 +168,7 @@ func TestFormerStuckLeadersSucceedALeaderWithoutMeta(t *testing.T) {
 }
 
 func TestFullFollowerGetsEntriesOnceTheQuorumNeedsIt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	// The delays cover one period of the retransmissions to a stuck follower.
 	for _, delay := range []time.Duration{7 * time.Second, 9 * time.Second} {

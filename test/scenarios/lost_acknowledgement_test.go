@@ -44,6 +44,7 @@ func lockKeyForCommit(s *scenario.Scenario) (commit func() error) {
 // One of five voters acknowledges a commit record, loses that sync and restarts. The three other followers respond to it. Only
 // then does the leader's delayed append reach one of them, which completes the leader's quorum.
 func TestLeaderCountsNoAcknowledgementThatARestartedVoterHasLost(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, isDiskOld := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_disk_old=", isDiskOld), func(t *testing.T) {

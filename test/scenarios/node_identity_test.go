@@ -9,12 +9,14 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 func TestCopyOfAMetaDirectoryNeverReplacesItsOriginal(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, isCorrupt := range map[string]bool{"old": false, "corrupt": true} {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +100,7 @@ func TestStoreThatMissedItsRemovalDoesNotRejoin(t *testing.T) {
 }
 
 func TestRemovedReplacedStoreDoesNotRejoin(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, returnsEarly := range map[string]bool{"during the removal": true, "after the removal": false} {
 		t.Run(name, func(t *testing.T) {
@@ -132,6 +135,7 @@ func TestRemovedReplacedStoreDoesNotRejoin(t *testing.T) {
 }
 
 func TestDiskFaultDoesNotCancelTheRemovalOfAStore(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, hasOldDisk := range map[string]bool{"old disk": true, "failed mount": false} {
 		t.Run(name, func(t *testing.T) {
@@ -176,6 +180,7 @@ func TestDrainingStoreServesAfterARestart(t *testing.T) {
 
 // The machine of a lost store returns with its old --advertise address, which now leads to its successor's machine.
 func TestStoreThatAnswersAtItsAddressRegainsIt(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, isRemoved := range map[string]bool{"replaced": false, "removed": true} {
 		t.Run(name, func(t *testing.T) {

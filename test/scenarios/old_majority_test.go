@@ -6,6 +6,7 @@ import (
 
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -24,6 +25,7 @@ func copyDisks(nodes ...*testcluster.Node) (restoreDisks func()) {
 }
 
 func TestOldMetaDisksResumeAndVoteOnlyForTheCompleteLog(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		members := s.ListMetaMembers()
@@ -44,6 +46,7 @@ func TestOldMetaDisksResumeAndVoteOnlyForTheCompleteLog(t *testing.T) {
 }
 
 func TestOldMetaDisksDoNotResumeBesideALaggingMember(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		members := s.ListMetaMembers()

@@ -159,6 +159,7 @@ func damageLastFrame(s *scenario.Scenario, n *testcluster.Node) {
 
 // While the two stores are stopped, the repair replaces their replicas in the ranges that have a quorum.
 func TestRangeSurvivesOldDisksOnTwoStoresWhoseOtherRangesWereRepaired(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{StoreRepairDelayMs: 5000}}
 	scenario.Run(t, config, func(s *scenario.Scenario) {

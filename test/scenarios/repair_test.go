@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -66,6 +67,7 @@ func addUnreachableStore(s *scenario.Scenario, peers []*testcluster.Node) *testc
 }
 
 func TestRepairAvoidsAnUnreachableEmptyStore(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		added, lostID := addUnreachableStore(s, stores), s.FindNodeID(stores[0])
@@ -97,6 +99,7 @@ func TestDrainAvoidsAnUnreachableEmptyStore(t *testing.T) {
 }
 
 func TestRepairPrefersATargetThatHasNotFailed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runRepairScenario(t, func(s *scenario.Scenario, stores []*testcluster.Node) {
 		s.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
@@ -160,6 +163,7 @@ func TestBrokenLinkIsReportedAndIsolatesNoStore(t *testing.T) {
 }
 
 func TestStoreInACrashLoopIsReportedAndRepaired(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, sendsHeartbeats := range map[string]bool{"before heartbeats": false, "after heartbeats": true} {
 		t.Run(name, func(t *testing.T) {
@@ -288,6 +292,7 @@ func TestRemovalWaitsForAnEarlierMoveToTheStore(t *testing.T) {
 }
 
 func TestStoreThatKeepsCrashingAfterLongerRunsIsReported(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{MetaCount: 1}, func(s *scenario.Scenario) {
 		crashing, restarted := s.ListStores()[0], s.ListStores()[1]

@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // TestStoresReturnWithTheirDataAfterAStartWithoutIt starts a majority of the stores on empty directories, as after a
@@ -52,6 +53,7 @@ func TestStoresReturnWithTheirDataAfterAStartWithoutIt(t *testing.T) {
 // TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote makes a replaced store and one other the only holders of a commit,
 // and returns the store with a disk that lacks the commit.
 func TestReplacedStoreThatReturnsWithAnOldDiskDoesNotVote(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 5}, func(s *scenario.Scenario) { // The two other stores keep the oracle available.
 		s.SetValues("old", "a")

@@ -41,6 +41,7 @@ func runWithRequiredBacklog(t *testing.T, isLeaderKilled bool, valueCount, value
 
 // The backlog fits on the full follower only if it may use the space reserved for GC.
 func TestFullFollowerAcceptsTheBacklogThatItsQuorumNeeds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, isLeaderKilled := range map[string]bool{"leader crash": true, "follower crash": false} {
 		t.Run(name, func(t *testing.T) {
@@ -69,6 +70,7 @@ func TestFullFollowerAcceptsARequiredEntryThatFitsOnce(t *testing.T) {
 
 // The full store misses a write to each range and a split, and the other stores truncate their logs.
 func TestFullFollowerAcceptsTheSnapshotsThatItsQuorumNeeds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithRangeSize(t, 8<<20, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		fullStore, keys := s.ListStores()[0], []string{"a", "b", "c"}

@@ -139,6 +139,7 @@ func TestLowerReplicaCountRemovesTheVotersThatAreDownOrInMaintenance(t *testing.
 }
 
 func TestUnsafeSettingIsRejected(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, newZonedConfig("aaabc"), func(s *scenario.Scenario) {
 		s.SetValues(strings.Repeat("v", 2<<20), "a", "b", "c", "d", "e")

@@ -71,6 +71,7 @@ func deletePages(s *scenario.Scenario, pageCount int) {
 }
 
 func TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithCriticalFollower(t, writePages, func(s *scenario.Scenario) {
 		deletePages(s, writtenPageCount)
@@ -79,6 +80,7 @@ func TestDeletesFreeACriticalFollowerWhoseEntriesAreRetained(t *testing.T) {
 }
 
 func TestDeletesFreeACriticalFollowerThatMissedTheCommit(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	var transaction *scenario.Transaction
 	keys, value := strings.Split("abcdefgh", ""), make([]byte, 256<<10)
@@ -99,6 +101,7 @@ func TestDeletesFreeACriticalFollowerThatMissedTheCommit(t *testing.T) {
 }
 
 func TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const valueCount, valueSize = 32, 64 << 10
 	runWithCriticalFollower(t, func(s *scenario.Scenario) {
@@ -116,6 +119,7 @@ func TestCriticalFollowerTakesASnapshotThatFitsOnlyCompressed(t *testing.T) {
 }
 
 func TestDeletesFreeAFullStoreWithAQuarantinedReplica(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithRangeSize(t, smallDiskSize, [3]uint64{smallDiskSize, 0, 0}, func(s *scenario.Scenario) {
 		writePages(s)
@@ -136,6 +140,7 @@ func TestDeletesFreeAFullStoreWithAQuarantinedReplica(t *testing.T) {
 }
 
 func TestCriticalFollowerTakesOnlySnapshotsThatFreeSpace(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	runWithCriticalFollower(t, func(s *scenario.Scenario) {
 		changePagesUntilDiskFull(s, 3, false)

@@ -20,6 +20,7 @@ func limitLinksTo(s *scenario.Scenario, store *testcluster.Node, bytesPerSecond 
 }
 
 func TestFollowerCatchesUpOnEntriesThatTakeSecondsToArrive(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const entryCount, entrySize, bytesPerSecond = 6, 1 << 20, 256 << 10
 	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
@@ -44,6 +45,7 @@ func TestFollowerCatchesUpOnEntriesThatTakeSecondsToArrive(t *testing.T) {
 }
 
 func TestLargeValueCommitsWhenEveryLinkBetweenStoresIsSlow(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for valueSize, bytesPerSecond := range map[int]int{1 << 20: 256 << 10, 4 << 20: 2_500_000} {
 		t.Run(fmt.Sprint("value_size=", valueSize), func(t *testing.T) {

@@ -71,6 +71,7 @@ func TestOP3aLeadershipLeavesABadDiskAndStaysAway(t *testing.T) {
 }
 
 func TestOP3bCommitLatencyFollowsTheHealthyMajority(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, breakDisk := range diskFaults {
 		t.Run(name, func(t *testing.T) {

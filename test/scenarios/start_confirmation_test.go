@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -34,6 +35,7 @@ func requireUnconfirmedStart(s *scenario.Scenario) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampBesideEmptyStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		restoreNewestDisks := rollBackAllMembers(s, s.ListMetaMembers()...)
@@ -99,6 +101,7 @@ func TestOldDisksOfAllMembersIssueNoTimestampBesideALaggingStore(t *testing.T) {
 }
 
 func TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, laggingCount := range []int{2, 3} {
 		t.Run(fmt.Sprint("lagging_count=", laggingCount), func(t *testing.T) {
@@ -113,6 +116,7 @@ func TestOldDisksOfAllMembersIssueNoTimestampBesideAQuorumOfLaggingStores(t *tes
 }
 
 func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("value", "a")
@@ -138,6 +142,7 @@ func TestRestartedMetaServesOnceItsLostStoresAreDeclared(t *testing.T) {
 
 // TestRestartedMetaServesExactlyBesideAReadQuorum stops the whole cluster, and starts the members and then one store after another.
 func TestRestartedMetaServesExactlyBesideAReadQuorum(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, test := range []struct{ memberCount, storeCount, replicaCount, zoneCount, requiredCount int }{
 		{1, 1, 1, 0, 1}, {3, 2, 1, 0, 2}, {3, 3, 3, 3, 2}, {3, 5, 3, 0, 4}, {5, 5, 5, 0, 3}, {6, 6, 3, 3, 4}, {1, 8, 3, 3, 5}, {3, 9, 3, 0, 6},
@@ -180,6 +185,7 @@ func TestRestartedMetaCommitsBesideAReadQuorumAndTheQuorumOfOneRange(t *testing.
 }
 
 func TestOpenSnapshotOutlivesAWaitOfMetaForTheStores(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, disturbMembers := range map[string]func(*scenario.Scenario){
 		"unconfirmed start": func(s *scenario.Scenario) { s.RestartNodes(s.ListMetaMembers()...) },

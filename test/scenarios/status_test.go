@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -296,6 +297,7 @@ func TestRequestWithoutAHandlerNamesTheCauses(t *testing.T) {
 }
 
 func TestStoresThatCannotReachMetaAreNotTakenForStopped(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		storeCount  int

@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -48,6 +49,7 @@ func runForEachLeader(t *testing.T, script func(s *scenario.Scenario, leader *te
 }
 
 func TestRareCallsWithShortDeadlinesLeaveAnUnreachableLeader(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	const timeout, interval = 200 * time.Millisecond, 7 * time.Second // Below failure detection, and above the redial time.
 	for name, cutLinks := range map[string]func(*simnet.Network, string){

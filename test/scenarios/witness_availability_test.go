@@ -38,6 +38,7 @@ func TestWitnessOnAnOldDiskRegistersUnderANewID(t *testing.T) {
 }
 
 func TestStoreOutageThatOverlapsTheLossOfAMachineStopsNoTimestamps(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	for _, outageDuration := range []time.Duration{2 * time.Second, 70 * time.Second} {
 		t.Run(fmt.Sprint("outage_duration=", outageDuration), func(t *testing.T) {

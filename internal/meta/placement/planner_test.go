@@ -60,6 +60,7 @@ func TestOnlyRangeStaysOutsideLayout(t *testing.T) {
 }
 
 func TestGrowthKeepsBalanceAndPeerBound(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for _, batchSize := range []int{1, 3, 19} {
 		t.Run(fmt.Sprint("batch_size=", batchSize), func(t *testing.T) {
 			s := newSimulation(t, 3, 3)
@@ -158,6 +159,7 @@ func TestLostZoneIsRebuiltAndRefilled(t *testing.T) {
 }
 
 func TestRandomChurnKeepsZonesAndPeerBound(t *testing.T) {
+	testtier.RequireIntegration(t)
 	for seed := range uint64(6) {
 		random, zoneCount := rand.New(rand.NewPCG(seed, 0)), []int{1, 3, 4}[seed%3]
 		s := newSimulation(t, 45, zoneCount)

@@ -22,6 +22,8 @@ import (
 )
 
 const (
+	demoMetaCount        = 3
+	demoStoreCount       = 3
 	demoRatePerCore      = 250
 	demoStoreMemoryLimit = 512 << 20
 	demoStartTimeout     = time.Minute
@@ -53,10 +55,17 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	// The reservation keeps the ports of the killed store from other local clusters until it restarts.
+	ports, err := localcluster.ReservePorts(2 * (demoMetaCount + demoStoreCount))
+	if err != nil {
+		return err
+	}
+	defer ports.Release()
 	demo := &demoRun{progress: newProgressPrinter(), start: clusterStartCommand{
-		Directory: directory, MetaCount: 3, StoreCount: 3, MemoryLimit: demoStoreMemoryLimit, Timeout: demoStartTimeout,
+		Directory: directory, MetaCount: demoMetaCount, StoreCount: demoStoreCount, BasePort: ports.BasePort,
+		MemoryLimit: demoStoreMemoryLimit, Timeout: demoStartTimeout,
 	}}
-	demo.progress.printEvent("Starting 3 meta members and 3 stores as separate processes in %s.", directory)
+	demo.progress.printEvent("Starting %d meta members and %d stores as separate processes in %s.", demoMetaCount, demoStoreCount, directory)
 	if demo.cluster, _, err = demo.start.startCluster(ctx); err != nil {
 		return err
 	}

@@ -64,6 +64,33 @@ old binary, with 3 and with 5 replicas. Those settings are not in the test, beca
 A member with another wire version or TLS configuration failed its probes as an absent one does, so its peers advised `node declare-lost` for a valid disk. The status and the
 health error now report the failed handshake (`TestAdviceForAMemberWithAnotherWireVersionKeepsItsDisk`, which fails without that).
 
+## Review on real processes
+
+A review that wrote none of this code ran both binaries under the release's wallet mix, and compared acknowledged rows and `range check` between the steps.
+It found no lost row and no differing replica. Calls failed only while meta had no leader: with a single member, or with most nodes down.
+
+| Schedule | Variants |
+| --- | --- |
+| Upgrade, return, upgrade again, finalize | Stores first, meta first, interleaved; 1, 3 and 5 members; 5 replicas; 12 stores in zones; TLS |
+| All nodes at once, in both directions, without load | SIGTERM and SIGKILL; a store, or a store and a member, down; `declare-lost`; `cluster start` |
+| A random binary at each restart, 4 runs of 5 minutes | 27 empty disks, 17 old disks and 31 restarts of all nodes, beside splits and GC; abandoned commits in two runs |
+| SIGKILL of all nodes during `finalize`, then the old binary, then the new | With 0 to 3 of 6 directories converted |
+| Old and new CLI, gateway and TiKV front end | On old, mixed and finalized clusters; commit tokens from each phase; backups restored in both directions |
+
+| Defect | Test, which fails without the fix |
+| --- | --- |
+| Under an old leader, `settings set`, `node maintain` and `incident acknowledge` ran into their timeout and blamed the address. | `TestRollingUpgradeUnderTheWalletMix` |
+| A `finalize` without a reply did not say that it may have begun. Old members then exit after a rollback. | `TestFinalizationWithALostReplyWarnsAgainstTheOldBinary` |
+| The blocker for a store that was down and being removed advised its removal. | `TestBlockerOfADownNodeNamesTheNextStep` |
+
+The manual's steps also omitted that a new gateway rejects the commits of unchanged callers.
+
+Reading the test on real processes showed two possible spurious failures, neither of which was observed. A run of 1 s had to count a transfer, which a stall of that length prevents, so a run without
+transfers is now repeated for up to 8 s; an error still fails at once. A move that balancing cancels used up its step's timeout, so each attempt has its own. The test then passed
+16 of 16 runs, four at a time on 4 cores, with all its processes stopped for up to 3.5 s every few seconds.
+
+The changes below keep every assertion. The two tests that finalize now overwrite and collect archived data only afterwards; the simulation covers both before a finalization.
+
 ## Changed tests
 
 | Test | Change |

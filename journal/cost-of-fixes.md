@@ -39,3 +39,18 @@ measure() { go test ./test/faults -v -measure -skew merchant -wallet-count 50000
 measure -run FailoverServes/SIGKILL -rate 4000 -max-procs 4
 measure -run RollingRestartCauses -rate 7500
 ```
+
+## Witnesses, outcomes and I/O counters
+
+The wallet mix for 12 s after 6 s on fresh local clusters, built without cgo, on 32 vCPUs of an AMD EPYC. Three runs of each build alternated, a125263
+first. The host's other tenants took less CPU with each run, which favours the later build, so the table excludes only a large cost and shows no gain.
+No run had an error or a violation. Version GC does not start within such a run; [commit-outcomes.md](commit-outcomes.md) has its cost.
+
+| Load | Figure | a125263 | 4af287e |
+| --- | --- | --- | --- |
+| 4,096 callers in one process, 3 stores | Transfers/s | 62,613, 60,142, 60,606 | 56,209, 71,179, 72,947 |
+| | Server CPU for a transfer, us | 287, 275, 272 | 276, 266, 263 |
+| The same in 32 processes | Transfers/s | 45,308, 45,662, 49,328 | 40,831, 54,716, 59,655 |
+| 24 stores, 8 processes | Transfers/s | 16,694, 26,340, 30,561 | 24,299, 27,478, 35,471 |
+| Interactive API, uniform skew | Transfers/s | 41,824, 54,354, 57,755 | 48,878, 50,821, 57,728 |
+| 30,000 transfers/s from 8 processes | Transfer p99, ms | 115.7, 32.6, 23.7 | 46.5, 34.9, 15.8 |

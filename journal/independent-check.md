@@ -500,3 +500,69 @@ same CPU and caller counts. **Neither found a violation**, and no node exited by
   3 disk faults and 10 partitions.
 - By reading, the change cannot lose data: log truncation and a replica's tombstone still follow a successful `Flush`. The wait is not
   on a Raft loop, and lasts for one running flush plus at most 3 s. `Host.Close` does not cancel it, so it can add 3 s to a stop.
+
+## Check of the fault model
+
+A model that had written none of the product listed the promises added since `a125263`, and compared them with both checkers.
+
+### Gaps
+
+- Real processes ran only with 3 replicas and 3 meta members, and with one old disk of each role in a round.
+- An old disk was 2 s old and from an earlier process, so meta's records always exposed it. The restart rules never decided anything.
+- No link was delayed, no setting changed, and nothing read the incidents.
+- The fault test resolved no token after GC. The audit did, but accepted an expiry.
+- Every gateway commit had all of its mutations, so a gateway that ignored the count would have passed.
+
+### An old disk that no record exposes
+
+The test pauses a minority, copies its directories, resumes it, kills it within 0.6 s and restores the copies. A second minority lags meanwhile, and
+the other holders are then killed, isolated or slow. A build whose restarted replicas are never suspended measured how well that works.
+
+| Schedule of `TestTwoOldDisksOfFiveLoseNoCommit` | Runs that failed on that build |
+| --- | --- |
+| As above, 7.5 s of faults | 0 of 6 |
+| The proxies also drop the bytes that they hold for the lagging nodes, and the holders stay away for up to 3 s longer | 0 of 5 |
+| The stores also lose their links to meta just before the minority resumes, 12 s of faults | 3 of 6 |
+
+The first guess was that the held appends repaired the lagging nodes. The logs showed instead that the old disks had been detected at their start,
+probably because a resumed store sends its overdue heartbeat at once. With the last schedule, a store stopped on a conflict with a committed entry in
+each of the three runs, and in one the wallet mix also reported acknowledged transfers missing.
+
+No run used a build that lacks only the term promises: that loss needs a schedule that only the simulation controls. The checks of incidents,
+of token expiry, of the mutation count and of old disks on all members were not tried against planted bugs.
+
+### Runs
+
+Each had 10 rounds of 30 s with `-old-meta-majority`, on 3 or 4 vCPUs that other runs shared, with 5 stores for 3 replicas and 7 for 5. The runs with
+3 replicas changed the count 10 times under faults. **None found a violation**, and the cluster recovered after every round.
+
+| Fault test at `52465ad` | 3 replicas, 3 members | 5 replicas, 5 members |
+| --- | --: | --: |
+| Seed | 3405254405 | 3268813902 |
+| Wallet mix: transfers; reads; failed calls | 40,647; 178,813; 55,108 | 35,863; 162,428; 80,646 |
+| History: records; commits; resolved outcomes | 66,211; 6,808; 678 | 41,895; 4,076; 495 |
+| SIGKILL: of one node; during recovery; of a majority; of all | 15; 5; 4; 5 | 12; 5; 5; 5 |
+| SIGSTOP; SIGTERM | 18; 5 | 18; 5 |
+| Partitions; delayed links | 20; 5 | 19; 5 |
+| Old disks on a minority: stores; members | 7; 5 | 11; 8 |
+| Faults with recent images, which are among those | 7 | 9 |
+| Empty disks; old disks on all members | 3; 4 | 5; 4 |
+| Splits; moves; leader transfers | 34; 50; 228 | 29; 49; 131 |
+| Incidents, each `peer_lost` for a faulty disk | 0 | 4 |
+
+| Audit | 3 replicas, 3 members, `aa9bbf3` | 5 replicas, 6 members, `8af1a5f` |
+| --- | --: | --: |
+| Seed | 1019003199 | 197791085 |
+| Calls; commits, with bursts and loads | 51,692; 23,182 | 68,657; 30,876 |
+| Late resolutions that answered | 5,746 | 4,517 |
+| Incomplete gateway transactions, of which none committed | 107 | 157 |
+| Node faults; network faults; kills of a front end | 36; 16; 45 | 33; 15; 46 |
+| Old disks on a minority; empty or absent; old disks on all members | 7; 4; 3 | 14; 5; 3 |
+
+- Faults follow each other within 1.5 s, so a fifth to a third of the wallet mix's calls failed. The load was far below the capacity.
+- Two earlier pairs of fault tests passed too, one before the last schedule above and one at `8af1a5f`.
+- One further run ended because a store exited with status 0. The shell that had started the test in the background had ended while that store was
+  paused, and the store then got SIGHUP and SIGCONT. A small script reproduced those signals. Start such a run with `nohup`.
+- `TestClusterIDSelectsTheClusterOfEveryCommand` failed once: a node of another cluster listened on the port reserved for its gateway. The demo, which ran
+  beside it, released its reservation after its start, so the ports of its killed store were free. It now keeps them
+  (`TestDemoKeepsItsPortsReservedAfterItsStart`, which failed before). Clusters on fixed ports ran on the machine too, so that cause is not proven.

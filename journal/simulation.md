@@ -98,7 +98,7 @@ ahead before the crash, and stores that hear nothing from meta meanwhile. Seed 3
 because clients discard timestamps below those that they have seen. The fault therefore records a timestamp from a new client, and the history
 is now checked even after another step has failed.
 
-A seed now takes about 6 CPU seconds on a busy Xeon. The profile is still flat: `MemFS` syncs took 12% in two seeds with five replicas.
+A seed now takes 6.6 CPU seconds on a busy Xeon. The profile is still flat: `MemFS` syncs took 12% in two seeds with five replicas.
 
 ## The table format and the pacing
 The engine used to detect virtual time and write columnar tables there, because Pebble's row writer takes channels from a process-wide pool,
@@ -117,3 +117,17 @@ and five seeds paused 0 to 2,087 times.
 ## Expected failures
 An expected failure whose bug was gone only logged a line. It now fails, after five attempts, since a schedule could avoid a bug by chance.
 The four measurements in real time are exempt: `TestOP5OverloadKeepsThroughputAndRecovers`, for example, misses its target in 2 of 15 runs.
+
+Each of the 18 others showed its bug at the first attempt in 100 of 100 runs: 50 on 2 threads, and 50 on 16 threads that shared 7 cores.
+
+## Runs with the larger groups
+While the fixes for lost commits were landing, 1,581 of 1,584 runs of consecutive seeds passed.
+
+| Seed | Failure | State |
+| --- | --- | --- |
+| 523 | A restarted meta waited for a witness that had never received its id. | Fixed in the [selection of the committee](witness-committee.md). |
+| 1103 | A store exited when it found its disk old late in its start. | [Fixed](bugs/old-disk-found-during-the-start.md). |
+| 1132 | A store that had reopened after a full disk did not catch up. | [Open](bugs/reopened-store-keeps-catching-up.md). |
+
+At `c68412c` or just before it, each of the 8 default seeds passed 100 of 100 runs. At `52465ad`, 1,458 further seeds from 1620 and from 3000 on
+all passed, at 6.6 CPU seconds each.

@@ -531,9 +531,23 @@ each of the three runs, and in one the wallet mix also reported acknowledged tra
 No run used a build that lacks only the term promises: that loss needs a schedule that only the simulation controls. The checks of incidents,
 of token expiry, of the mutation count and of old disks on all members were not tried against planted bugs.
 
+### One lost commit
+
+`TestTwoOldDisksOfFiveLoseNoCommit` failed once in about 35 runs of that schedule, at `52465ad`. Two stores restarted on old disks within 4 ms of each
+other, while the third holder was cut off. They elected a leader with the two lagging stores, and the holder later stopped on a conflict with its committed
+entries in ranges 5 and 10.
+
+Both stores had a checkpoint of one range only, and replayed the splits that created the others. A peer that is still replaying does not know its voters, so
+the asking store marks that peer's log ends as provisional from its own checkpoints. A range without a checkpoint counted as one with 0 replicas, so the two
+old disks vouched for each other there. Such a range now takes the highest replica count of the checkpointed ones
+(`TestRecoveringPeerIsProvisionalInAGroupFromAReplayedSplit`, which failed before).
+
+The cause was found by reading the code against the logs. The test covers the rule, not the whole schedule, and at this rate passing runs on real processes
+prove little. `test/restartmodel` and the simulation had not found it.
+
 ### Runs
 
-Each had 10 rounds of 30 s with `-old-meta-majority`, on 3 or 4 vCPUs that other runs shared, with 5 stores for 3 replicas and 7 for 5. The runs with
+These precede that fix. Each had 10 rounds of 30 s with `-old-meta-majority`, on 3 or 4 vCPUs that other runs shared, with 5 stores for 3 replicas and 7 for 5. The runs with
 3 replicas changed the count 10 times under faults. **None found a violation**, and the cluster recovered after every round.
 
 | Fault test at `52465ad` | 3 replicas, 3 members | 5 replicas, 5 members |

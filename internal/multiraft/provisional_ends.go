@@ -37,10 +37,22 @@ func (s *checkState) markRecoveringEnds(response *pb.RaftPositionResponse) {
 		return
 	}
 	for _, end := range response.LogEnds {
-		if s.startupGroups[end.GroupId].replicaCount >= minLargeGroupSize {
+		if s.getStartupReplicaCount(end.GroupId) >= minLargeGroupSize {
 			end.IsSuspended, end.AwaitsVoter = true, true
 		}
 	}
+}
+
+// getStartupReplicaCount returns the replica count of groupID at the start. A group without a checkpoint may come from the replay
+// of a split, and then has the voters of its parent, so it gets the highest count of any group.
+func (s *checkState) getStartupReplicaCount(groupID uint64) (replicaCount int) {
+	if group, isFound := s.startupGroups[groupID]; isFound {
+		return group.replicaCount
+	}
+	for _, group := range s.startupGroups {
+		replicaCount = max(replicaCount, group.replicaCount)
+	}
+	return replicaCount
 }
 
 // getProvisionalMask returns the voters whose log ends of groupID are provisional.
@@ -63,7 +75,7 @@ func (r peerResult) awaitsVoter() bool {
 // may rely on that floor, so it must still bind once every other required peer has answered.
 func (s *checkState) hasLargeGroupFloor(result peerResult) bool {
 	for groupID, floor := range result.floors {
-		if max(s.startupGroups[groupID].replicaCount, len(kv.ListReplicas(floor.Membership))) >= minLargeGroupSize {
+		if max(s.getStartupReplicaCount(groupID), len(kv.ListReplicas(floor.Membership))) >= minLargeGroupSize {
 			return true
 		}
 	}

@@ -15,18 +15,13 @@ const (
 	allocationUnit    = 4096
 )
 
-type truncatableFile interface {
-	vfs.File
-	Truncate(size int64) error
-}
-
 // ballast holds disk blocks in one preallocated file, and inodes in a directory of empty files, so that no other program
 // can take them. It holds nothing on a file system that cannot preallocate. It is not safe for concurrent use.
 type ballast struct {
 	fs              vfs.FS
 	path, inodePath string
 
-	file             truncatableFile // Nil until it is open.
+	file             fsutil.TruncatableFile // Nil until it is open.
 	isUnsupported    bool
 	size, targetSize int64
 	inodeCount       int // The files are named 0 to inodeCount-1.
@@ -39,7 +34,7 @@ func (b *ballast) openFile() error {
 		return err
 	}
 	info, err := file.Stat()
-	truncatable, isTruncatable := file.(truncatableFile)
+	truncatable, isTruncatable := file.(fsutil.TruncatableFile)
 	if b.isUnsupported = !isTruncatable; err != nil || b.isUnsupported {
 		return errors.Join(err, file.Close())
 	}

@@ -139,6 +139,22 @@ func TestBallastServesWritesAndRestartsWhileAnotherProgramTakesAllSpace(t *testi
 	}
 }
 
+func TestBallastServesWritesThroughTheCountingFS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, counts := newLimitedFS(), new(fsutil.WriteCounts)
+		fs := fsutil.NewCountingFS(disk, func(string) *fsutil.WriteCounts { return counts })
+		d := openStore(t, fs, testPath)
+		requireNoError(t, d.SetNodeID(9, 4))
+		for _, name := range []string{"before-restart", "after-restart"} {
+			disk.takeFreeSpace()
+			requireNoError(t, d.WriteFile(name, make([]byte, testBallastSize/4)))
+			requireNoError(t, d.Close())
+			disk.takeFreeSpace()
+			d = openStore(t, fs, testPath)
+		}
+	})
+}
+
 func TestBallastCoversLargePendingWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pendingSize = 4 * testBallastSize

@@ -13,7 +13,7 @@ type WriteCounts struct {
 }
 
 // NewCountingFS returns fs with counters on every file and directory that can be written or synced. selectCounts
-// receives the name under which a file is opened, so a rename does not change its counters.
+// receives the name under which a file is opened, so a rename does not change its counters. A TruncatableFile remains one.
 func NewCountingFS(fs vfs.FS, selectCounts func(name string) *WriteCounts) vfs.FS {
 	return &countingFS{fs, selectCounts}
 }
@@ -27,7 +27,11 @@ func (f *countingFS) wrapFile(name string, file vfs.File, err error) (vfs.File, 
 	if err != nil {
 		return nil, err
 	}
-	return &countingFile{file, f.selectCounts(name)}, nil
+	counting := &countingFile{file, f.selectCounts(name)}
+	if truncatable, isTruncatable := file.(TruncatableFile); isTruncatable {
+		return &truncatableCountingFile{counting, truncatable}, nil
+	}
+	return counting, nil
 }
 
 func (f *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -56,6 +60,14 @@ type countingFile struct {
 	vfs.File
 	counts *WriteCounts
 }
+
+// truncatableCountingFile is the countingFile of a TruncatableFile.
+type truncatableCountingFile struct {
+	*countingFile
+	truncatable TruncatableFile
+}
+
+func (f *truncatableCountingFile) Truncate(size int64) error { return f.truncatable.Truncate(size) }
 
 func (f *countingFile) Write(data []byte) (int, error) {
 	size, err := f.File.Write(data)

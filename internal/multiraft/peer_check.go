@@ -55,6 +55,7 @@ type startupGroup struct {
 type peerResult struct {
 	isRequired    bool
 	isSkipped     bool                      // The comparison has ended early, because the peer is lost or dispensable.
+	isRecovering  bool                      // The last answer preceded the end of the peer's replay. It is false without a fencer.
 	hasFencedEnds bool                      // The peer's fence supplied floors, which bind without its answer.
 	position      *pb.LogPosition           // Of the peer's own log.
 	ends          map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
@@ -62,6 +63,7 @@ type peerResult struct {
 
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
+	largeGroupTerms map[uint64]uint64         // Those of promisedTerms for which the end in that answer had a large membership.
 	unadoptedTerms  map[uint64]uint64         // The terms that a required peer has reported, and the local replicas have not reached.
 	round           uint64                    // The value of checkState.round before the last answered query.
 }
@@ -69,7 +71,7 @@ type peerResult struct {
 func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
 
 func (s *checkState) isUnanswered(result peerResult) bool {
-	return result.isAwaited() || result.isRequired && (result.awaitsVoter() || s.hasOutdatedEnd(result))
+	return result.isAwaited() || result.isRequired && (s.mayAwaitVoter(result) || s.hasOutdatedEnd(result))
 }
 
 // selectVoters returns the mask of the queried voters whose result satisfies isSelected. A peer that was not queried is newer
@@ -156,6 +158,7 @@ func (p *peer) compareLogs() {
 			}
 			stateAtQuery.markRecoveringEnds(response)
 			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms)
+			result.isRecovering = response.IsRecovering && h.fencer != nil
 		} else if h.isPeerLost(p.nodeID) && p.recordSkippedLog(result) == nil {
 			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
 			result.isRequired, result.isSkipped = false, true
@@ -189,7 +192,8 @@ func (p *peer) compareLogs() {
 // waitForNextQuery returns false if the comparison with the peer, whose result is given, has ended.
 func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool {
 	state := p.host.peerCheck.state.Load()
-	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || len(result.provisionalEnds) > 0 || state.hasOutdatedEnd(result))
+	needsAnswer := state.hasUnansweredPeer &&
+		(result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 || state.hasOutdatedEnd(result))
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
 		retryTimer = time.After(backoff.DrawDelay())
@@ -244,19 +248,23 @@ func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPosi
 }
 
 // applyAnswer sets the floors from the first answer, and from one that follows a provisional end, an outdated end or
-// promisedTerms. It returns the terms that came with those floors. It raises no other floor: later entries were not acknowledged
-// before the restart. It lowers one if a leader has replaced the peer's entries, and drops one whose holder cannot be elected.
+// promisedTerms, or first describes a forgotten group. It returns the terms that came with those floors. It raises no other floor:
+// later entries were not acknowledged before the restart. It lowers one if a leader has replaced the peer's entries, and drops one
+// whose holder cannot be elected.
 func (r *peerResult) applyAnswer(
 	stateAtQuery *checkState, response *pb.RaftPositionResponse, promisedTerms map[uint64]uint64,
 ) (terms map[uint64]uint64) {
-	previous := *r
+	previous, didAwaitVoter := *r, r.awaitsVoter() || r.isRecovering
 	r.position, r.ends, r.round = response.ReceiverPosition, indexLogEnds(response.LogEnds), stateAtQuery.round
 	r.floors, r.provisionalEnds, terms = map[uint64]*pb.RaftLogEnd{}, map[uint64]*pb.RaftLogEnd{}, map[uint64]uint64{}
 	r.promisedTerms = mergeMaxima(previous.promisedTerms, promisedTerms)
+	largeGroupTerms := maps.Clone(promisedTerms)
+	maps.DeleteFunc(largeGroupTerms, func(groupID, _ uint64) bool { return !hasLargeMembership(r.ends[groupID]) })
+	r.largeGroupTerms = mergeMaxima(previous.largeGroupTerms, largeGroupTerms)
 	for groupID, end := range r.ends {
 		switch floor := previous.floors[groupID]; {
 		case previous.ends == nil || previous.provisionalEnds[groupID] != nil || stateAtQuery.isEndOutdated(previous, groupID) ||
-			promisedTerms[groupID] != 0:
+			promisedTerms[groupID] != 0 || didAwaitVoter && isFirstDescription(previous.ends[groupID], end):
 			r.floors[groupID], terms[groupID] = end, end.CurrentTerm
 			if end.IsSuspended {
 				r.provisionalEnds[groupID] = end
@@ -334,6 +342,10 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 			unknownMask, isInDoubt = unknownMask|1<<i, true
 		case result.isRequired && result.provisionalEnds[g.id].GetAwaitsVoter():
 			isInDoubt = true
+		case result.isRequired && len(voters.replicaIDs) >= minLargeGroupSize && !hasLargeMembership(result.ends[g.id]) &&
+			state.mayAwaitVoter(result):
+			// The peer may have led the group, and lost the split or the membership change that made it large.
+			unknownMask, isInDoubt = unknownMask|1<<i, true
 		}
 	}
 	return isInDoubt && voters.selfMask != 0 && voters.hasAnyMajorityWithSuspects(unknownMask, state.getProvisionalMask(g.id, voters))

@@ -23,21 +23,33 @@ func (g *Group) describeRecovery(voters *voterSet, end *pb.RaftLogEnd) {
 	state, isDiskConfirmed := g.host.peerCheck.state.Load(), g.host.config.IsDiskConfirmed
 	end.IsSuspended = g.isSuspendedIn(state, voters) && (isDiskConfirmed == nil || !isDiskConfirmed())
 	end.AwaitsVoter = end.IsSuspended && state.getAwaitedMask(g.getNewestVoters(state, voters)) != 0
-	for floor := range state.listBindingFloors(g.id) {
+	state.raiseToFloors(voters.membership, end)
+}
+
+// raiseToFloors raises end to the highest floor of its group whose holder membership has not removed.
+func (s *checkState) raiseToFloors(membership *pb.Membership, end *pb.RaftLogEnd) {
+	for floor := range s.listBindingFloors(end.GroupId) {
 		// A floor that is itself a report of lost entries is omitted. Two replicas would otherwise keep it for each other.
-		if !floor.IsLost && !isRemovedFrom(voters.membership, floor.ReplicaId) && isLogEndAfter(floor, end.Term, end.Index) {
+		if !floor.IsLost && !isRemovedFrom(membership, floor.ReplicaId) && isLogEndAfter(floor, end.Term, end.Index) {
 			end.Term, end.Index, end.IsLost = floor.Term, floor.Index, true
 		}
 	}
 }
 
-// markRecoveringEnds completes the response of a peer that does not know its voters yet, from the local memberships.
+// hasLargeMembership reports whether the sender of end, which may be nil, knows that the group is large. Otherwise end lacks the
+// fields of describeRecovery, and its sender may have lost the split, the checkpoint or the membership change with an old disk.
+func hasLargeMembership(end *pb.RaftLogEnd) bool {
+	membership := end.GetMembership()
+	return len(kv.ListReplicas(membership))-len(membership.GetLearners()) >= minLargeGroupSize
+}
+
+// markRecoveringEnds completes the response of a peer that does not know its voters yet, from the memberships of both nodes.
 func (s *checkState) markRecoveringEnds(response *pb.RaftPositionResponse) {
 	if !response.IsRecovering {
 		return
 	}
 	for _, end := range response.LogEnds {
-		if s.getStartupReplicaCount(end.GroupId) >= minLargeGroupSize {
+		if s.getStartupReplicaCount(end.GroupId) >= minLargeGroupSize || hasLargeMembership(end) {
 			end.IsSuspended, end.AwaitsVoter = true, true
 		}
 	}

@@ -25,6 +25,7 @@ import (
 //  1. While a required voter has not responded, a replica counts toward no quorum until it and the voters without a promise
 //     are no majority.
 //  2. A promise passes no fence, so the position in a later fence covers it, as it covers a Raft message.
+//  3. In a large group, a promise counts only from a voter that knows the group as large. No other reports an unfinished comparison.
 
 // maxPromisedTerm leaves room for later terms, as the bound on the term of a snapshot does.
 const maxPromisedTerm = math.MaxInt64 - 1
@@ -81,7 +82,11 @@ func (g *Group) WaivePromises(childID uint64) {
 func (g *Group) getUnpromisedMask(state *checkState, voters *voterSet) uint64 {
 	skippedTerm := g.skippedTerm.Load()
 	return state.selectVoters(voters, func(result peerResult) bool {
-		return skippedTerm == 0 || result.promisedTerms[g.id] < skippedTerm
+		terms := result.promisedTerms
+		if len(voters.replicaIDs) >= minLargeGroupSize {
+			terms = result.largeGroupTerms
+		}
+		return skippedTerm == 0 || terms[g.id] < skippedTerm
 	})
 }
 

@@ -49,7 +49,10 @@ func (h *Host) listSharedLogEnds(p *peer, includesAll bool) (ends []*pb.RaftLogE
 		}
 		ends = append(ends, end)
 	}
-	return ends
+	if includesAll {
+		return ends
+	}
+	return h.describeForgottenGroups(p, ends)
 }
 
 func indexLogEnds(ends []*pb.RaftLogEnd) map[uint64]*pb.RaftLogEnd {

@@ -1,0 +1,81 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// An old disk may lack the split, the checkpoint or the membership change that made its node a voter of a large group.
+// describeRecovery then reports nothing, although another old disk may rely on the node's comparison. The node learns of such a
+// group from the responses of its peers, and describes its comparison with their membership.
+
+// describeForgottenGroups completes ends, the response to p, with the large groups that only the responses of peers name. The
+// caller holds groupMutex.
+func (h *Host) describeForgottenGroups(p *peer, ends []*pb.RaftLogEnd) []*pb.RaftLogEnd {
+	state := h.peerCheck.state.Load()
+	if len(state.pendingNodeIDs) == 0 {
+		return ends
+	}
+	localEnds := indexLogEnds(ends)
+	for groupID, membership := range h.listForgottenMemberships(state) {
+		replicaID := kv.FindReplica(membership, h.config.NodeID)
+		if replicaID <= h.tombstones[groupID] || kv.FindReplica(membership, p.nodeID) == 0 {
+			continue
+		}
+		end := localEnds[groupID]
+		if end == nil {
+			end = &pb.RaftLogEnd{GroupId: groupID, ReplicaId: replicaID}
+		}
+		if slices.ContainsFunc(kv.ListReplicas(membership), func(id kv.ReplicaID) bool { return state.peers[kv.GetNodeID(id)].isAwaited() }) {
+			end.IsSuspended, end.AwaitsVoter = true, true
+		}
+		state.raiseToFloors(membership, end)
+		if localEnds[groupID] == nil && (end.IsSuspended || end.IsLost) {
+			ends = append(ends, end)
+		}
+	}
+	return ends
+}
+
+// listForgottenMemberships returns the newest large membership in the responses for each group in which the local replica is
+// absent, or has an older membership in which it is no voter of a large group. The caller holds groupMutex.
+func (h *Host) listForgottenMemberships(state *checkState) map[uint64]*pb.Membership {
+	memberships := map[uint64]*pb.Membership{}
+	for _, result := range state.peers {
+		for groupID, end := range result.ends {
+			knownVersion := getVersionNumber(memberships[groupID])
+			if g := h.groups[groupID]; g != nil {
+				if voters := g.view.Load().voters; !voters.isUnknown() {
+					if voters.selfMask != 0 && len(voters.replicaIDs) >= minLargeGroupSize {
+						continue
+					}
+					knownVersion = max(knownVersion, voters.version)
+				}
+			}
+			if getVersionNumber(end.Membership) > knownVersion && hasLargeMembership(end) {
+				memberships[groupID] = end.Membership
+			}
+		}
+	}
+	return memberships
+}
+
+// isFirstDescription reports whether end describes the comparison of a peer whose previous end, which may be nil, could not.
+func isFirstDescription(previous, end *pb.RaftLogEnd) bool {
+	return !hasLargeMembership(previous) && (end.IsSuspended || end.IsLost || hasLargeMembership(end))
+}
+
+// mayAwaitVoter extends peerResult.awaitsVoter to a recovering peer whose ends markRecoveringEnds has not marked, because only
+// the responses of other peers show that a group is large.
+func (s *checkState) mayAwaitVoter(result peerResult) bool {
+	if result.isRecovering {
+		for _, voters := range s.reportedVoters {
+			if len(voters.replicaIDs) >= minLargeGroupSize {
+				return true
+			}
+		}
+	}
+	return result.awaitsVoter()
+}

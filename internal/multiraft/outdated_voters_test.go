@@ -1,0 +1,182 @@
+package multiraft
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/testutil/simnet"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// commitAndRollBack commits a value of groupID on nodes 1, 2 and 3 alone, crashes them, and restores images, whose keys are node ids.
+func (c *testCluster) commitAndRollBack(groupID uint64, images map[kv.NodeID]diskImage) {
+	leader := c.waitForLeader(groupID, time.Second)
+	c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: kv.GetNodeID(m.to) > 3} })
+	checkNoError(c.t, leader.proposeValue("acknowledged"))
+	time.Sleep(time.Millisecond) // Every holder syncs the value.
+	for _, nodeID := range []kv.NodeID{1, 2, 3} {
+		c.nodes[nodeID].crash(simnet.CrashSilently)
+	}
+	for nodeID, image := range images {
+		c.rollBackNode(nodeID, image)
+	}
+	c.network.SetFilter(nil)
+}
+
+// requireWaitForHolder fails if groupID elects a leader without holderID, or lacks the value once that node runs.
+func (c *testCluster) requireWaitForHolder(groupID uint64, holderID kv.NodeID) {
+	c.t.Helper()
+	time.Sleep(8 * time.Second)
+	if leader := c.findLeader(groupID); leader != nil {
+		c.t.Fatalf("node_id=%d leads group_id=%d with values=%q: expected no leader without node_id=%d",
+			leader.getNodeID(), groupID, leader.getState().Values, holderID)
+	}
+	c.startNodes(holderID)
+	c.waitForConvergence(groupID, 20*time.Second)
+	checkValues(c.t, c.findMachine(groupID, 2), "acknowledged")
+}
+
+// growGroup adds nodes 4 and 5 to group 1.
+func (c *testCluster) growGroup() {
+	checkNoError(c.t, c.changeReplicas(1, 4, 0))
+	checkNoError(c.t, c.changeReplicas(1, 5, 0))
+	c.waitForConvergence(1, 5*time.Second)
+}
+
+// splitGroup creates group 2, and syncs the commit index of the split with a further entry.
+func (c *testCluster) splitGroup(parent *listMachine) {
+	checkNoError(c.t, parent.proposeValue("split=2"))
+	c.waitForConvergence(2, time.Second)
+	checkNoError(c.t, parent.proposeValue("after"))
+	c.waitForConvergence(1, time.Second)
+}
+
+// Neither old disk has a checkpoint of group 2. Node 3 promises and responds while it still replays the split.
+func TestTwoOldDisksWaitForTheHolderDuringTheReplayOfASplit(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.splitGroup(c.bootstrapGroup(1, c.listNodeIDs()...))
+		c.commitAndRollBack(2, map[kv.NodeID]diskImage{2: c.copyDisk(2), 3: c.copyDisk(3)})
+		c.nodes[3].beforeStart = func(*Host) {
+			c.getProcess(3).setStepHook(func(step string) {
+				if step == "split" {
+					time.Sleep(3 * time.Second)
+				}
+			})
+		}
+		c.startNodes(2, 3)
+		c.requireWaitForHolder(2, 1)
+	})
+}
+
+// The image of node 3 precedes the split, so that node has no log end of group 2, and promises with an uninitialized replica.
+func TestTwoOldDisksWaitForTheHolderIfOneHasLostTheSplit(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		parent := c.bootstrapGroup(1, c.listNodeIDs()...)
+		thirdImage := c.copyDisk(3)
+		c.splitGroup(parent)
+		c.commitAndRollBack(2, map[kv.NodeID]diskImage{2: c.copyDisk(2), 3: thirdImage})
+		c.startNodes(2, 3)
+		c.requireWaitForHolder(2, 1)
+	})
+}
+
+// Node 3 has the log of group 2 but no checkpoint of any group, so it ends its recovery with an uninitialized replica.
+func TestTwoOldDisksWaitForTheHolderIfOneHasLostItsCheckpoints(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(2, c.listNodeIDs()...)
+		c.commitAndRollBack(2, map[kv.NodeID]diskImage{2: c.copyDisk(2), 3: {disk: c.copyDisk(3).disk}})
+		c.startNodes(2, 3)
+		c.requireWaitForHolder(2, 1)
+	})
+}
+
+// The image of node 3, or both images, have three voters. The group has five at the commit.
+func TestTwoOldDisksWaitForTheHolderIfAnImageHasThreeVoters(t *testing.T) {
+	for name, areBothOutdated := range map[string]bool{"one image": false, "both images": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.setRole(false)
+				c.bootstrapGroup(1, 1, 2, 3)
+				secondImage, thirdImage := c.copyDisk(2), c.copyDisk(3)
+				c.growGroup()
+				if !areBothOutdated {
+					checkNoError(t, c.getProcess(2).Flush())
+					secondImage = c.copyDisk(2)
+				}
+				c.commitAndRollBack(1, map[kv.NodeID]diskImage{2: secondImage, 3: thirdImage})
+				c.startNodes(2, 3)
+				c.requireWaitForHolder(1, 1)
+			})
+		})
+	}
+}
+
+// requireWaitForFencedHolder starts the old disks of nodes 1 and 2. Node 2 needs no response from the holder, node 3, which has fenced
+// it. If isHolderResponding, the holder responds to node 1 alone, and crashes again.
+func (c *testCluster) requireWaitForFencedHolder(groupID uint64, isHolderResponding bool) {
+	c.t.Helper()
+	c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+	c.startNodes(1, 2)
+	if isHolderResponding {
+		c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
+			var request pb.RaftPositionRequest
+			isQuery := from == getHostName(2) && info.Method == methodGetPosition && !info.IsReply() && request.UnmarshalVT(info.Payload) == nil
+			return simnet.Action{Drop: isQuery && request.ToNodeId == 3 || from == getHostName(3) && info.Method == methodMessages}
+		})
+		c.startNodes(3)
+		c.waitUntil(10*time.Second, "the response of node_id=3", func() bool {
+			return c.getProcess(1).host.peerCheck.state.Load().peers[3].ends != nil
+		})
+		time.Sleep(2 * time.Second) // The holder finishes its recovery, and responds conclusively.
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.network.SetFilter(nil)
+	}
+	c.requireWaitForHolder(groupID, 3)
+}
+
+func TestOldDiskWaitsForTheHolderIfItsRolledBackLeaderHasLostTheSplit(t *testing.T) {
+	for _, isHolderResponding := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_holder_responding=", isHolderResponding), func(t *testing.T) {
+			runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+				c.setRole(false)
+				parent := c.bootstrapGroup(1, c.listNodeIDs()...)
+				leaderImage := c.copyDisk(1)
+				c.splitGroup(parent)
+				c.commitAndRollBack(2, map[kv.NodeID]diskImage{1: leaderImage, 2: c.copyDisk(2)})
+				c.requireWaitForFencedHolder(2, isHolderResponding)
+			})
+		})
+	}
+}
+
+func TestOldDiskWaitsForTheHolderIfItsRolledBackLeaderHasThreeVoters(t *testing.T) {
+	for _, isHolderResponding := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_holder_responding=", isHolderResponding), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.setRole(false)
+				c.bootstrapGroup(1, 1, 2, 3)
+				leaderImage := c.copyDisk(1)
+				c.growGroup()
+				checkNoError(t, c.getProcess(2).Flush())
+				c.commitAndRollBack(1, map[kv.NodeID]diskImage{1: leaderImage, 2: c.copyDisk(2)})
+				c.requireWaitForFencedHolder(1, isHolderResponding)
+			})
+		})
+	}
+}
+
+func TestOldDiskWaitsForTheHolderIfItAndItsRolledBackLeaderHaveThreeVoters(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, 1, 2, 3)
+		images := map[kv.NodeID]diskImage{1: c.copyDisk(1), 2: c.copyDisk(2)}
+		c.growGroup()
+		c.commitAndRollBack(1, images)
+		c.requireWaitForFencedHolder(1, false)
+	})
+}

@@ -542,6 +542,7 @@ the asking store marks that peer's log ends as provisional from its own checkpoi
 old disks vouched for each other there. Such a range now takes the highest replica count of the checkpointed ones
 (`TestRecoveringPeerIsProvisionalInAGroupFromAReplayedSplit`, which failed before).
 
+A [later review](bugs/old-disk-forgets-that-its-group-is-large.md) reproduced the schedule in virtual time, and found related losses.
 The cause was found by reading the code against the logs. The test covers the rule, not the whole schedule. A temporary variant on real processes held both old
 stores away from meta, so that they registered together: it lost a commit in 2 of 24 runs before the fix, and in 0 of 24 after it, which are too few to prove the fix.
 The unchanged test then passed 20 runs. `test/restartmodel` and the simulation had not found it.

@@ -1,0 +1,21 @@
+# Partly fixed: an old disk forgets that its group has five voters
+
+- **Found by:** a model-run review of [one lost commit](../independent-check.md#one-lost-commit), in virtual time.
+  `TestTwoOldDisksWaitForTheHolderDuringTheReplayOfASplit` reproduces that loss in 10 of 10 runs without its fix, and in none with it.
+- **Symptom:** two old disks of five lose a commit whose third holder is absent, if one image precedes the split that created the range, has no
+  checkpoint of it, or precedes the change from three voters to five.
+- **Cause:** only a voter that knew its group as large reported an unfinished comparison. Any other response counted as conclusive.
+- **Fix:** three rules, none of which changes a message format. Each test failed in 10 of 10 runs before them.
+
+  | Rule | Tests |
+  | --- | --- |
+  | In a large group, a promise counts only if the next response has a large membership | `TestTwoOldDisksWaitForTheHolderIfOneHasLostTheSplit`, `…IfOneHasLostItsCheckpoints`, `…IfAnImageHasThreeVoters` |
+  | A node reports its comparison and floors for the large groups that only its peers name | `TestOldDiskWaitsForTheHolderIfItsRolledBackLeaderHasLostTheSplit`, `…HasThreeVoters` |
+  | A required peer that is recovering or awaits a voter is unknown in each large group that it does not describe | `TestOldDiskWaitsForTheHolderIfItAndItsRolledBackLeaderHaveThreeVoters` |
+
+- **Measured:** a variant of `TestRandomRollbacks` that also draws images from before a split and before the change to five voters failed 9 of 100 seeds
+  before, and 1 of 400 after. That seed is the open case, so the variant is not in the suite.
+- **Open:** the old disks are the leader's and a follower's, and the leader's has no large group. The holder had fenced the follower before the commit, and is
+  absent. The leader responds to the follower before any peer has told it of the five voters. The follower then continues, and the commit is lost.
+  A fix needs a new field, in which a node reports that it awaits any peer, and a rule for when that may suspend others.
+- **Test:** `TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader` is an expected failure.

@@ -68,7 +68,8 @@ func isFirstDescription(previous, end *pb.RaftLogEnd) bool {
 }
 
 // mayAwaitVoter extends peerResult.awaitsVoter to a recovering peer whose ends markRecoveringEnds has not marked, because only
-// the responses of other peers show that a group is large.
+// the responses of other peers show that a group is large. It also covers a peer that awaits a response and has forgotten a large
+// group, since no response may have named that group to it yet.
 func (s *checkState) mayAwaitVoter(result peerResult) bool {
 	if result.isRecovering {
 		for _, voters := range s.reportedVoters {
@@ -77,5 +78,24 @@ func (s *checkState) mayAwaitVoter(result peerResult) bool {
 			}
 		}
 	}
-	return result.awaitsVoter()
+	return result.awaitsVoter() || result.isAwaitingPeer && s.hasForgottenGroup(result)
+}
+
+// hasForgottenGroup reports whether the peer of result is a replica of a large group that its response does not describe as large.
+func (s *checkState) hasForgottenGroup(result peerResult) bool {
+	isForgotten := func(groupID uint64, membership *pb.Membership) bool {
+		return isLargeMembership(membership) && kv.FindReplica(membership, result.position.GetNodeId()) != 0 &&
+			!hasLargeMembership(result.ends[groupID])
+	}
+	for groupID, voters := range s.reportedVoters {
+		if isForgotten(groupID, voters.membership) {
+			return true
+		}
+	}
+	for groupID, group := range s.startupGroups {
+		if isForgotten(groupID, group.membership) {
+			return true
+		}
+	}
+	return false
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -182,25 +181,33 @@ func TestOldDiskWaitsForTheHolderIfItAndItsRolledBackLeaderHaveThreeVoters(t *te
 	})
 }
 
-// Node 1 gets no response that names the five voters, so its own response to node 2 does not say that it awaits the holder.
+// Node 1 gets no response that names the five voters, so no log end in its response to node 2 says that it awaits the holder.
+// Node 2 learns of the five voters from its own disk, or from nodes 4 and 5.
 func TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader(t *testing.T) {
-	var violation error
-	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
-		c.setRole(false)
-		c.bootstrapGroup(1, 1, 2, 3)
-		images := map[kv.NodeID]diskImage{1: c.copyDisk(1), 2: c.copyDisk(2)}
-		c.growGroup()
-		c.commitAndRollBack(1, images)
-		c.oracle.clearClaims() // The expected failure replaces the committed entry.
-		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
-		c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
-			return simnet.Action{Drop: from == getHostName(1) && info.Method == methodGetPosition && !info.IsReply()}
+	for _, isFollowerOutdated := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_follower_outdated=", isFollowerOutdated), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.setRole(false)
+				c.bootstrapGroup(1, 1, 2, 3)
+				images := map[kv.NodeID]diskImage{1: c.copyDisk(1), 2: c.copyDisk(2)}
+				c.growGroup()
+				if !isFollowerOutdated {
+					checkNoError(t, c.getProcess(2).Flush())
+					images[2] = c.copyDisk(2)
+				}
+				c.commitAndRollBack(1, images)
+				c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+				c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
+					return simnet.Action{Drop: from == getHostName(1) && info.Method == methodGetPosition && !info.IsReply()}
+				})
+				c.startNodes(1, 2)
+				time.Sleep(8 * time.Second)
+				if leader := c.findLeader(1); leader != nil {
+					t.Fatalf("node_id=%d leads with values=%q: expected no leader without node_id=3", leader.getNodeID(), leader.getState().Values)
+				}
+				c.network.SetFilter(nil)
+				c.requireWaitForHolder(1, 3)
+			})
 		})
-		c.startNodes(1, 2)
-		time.Sleep(8 * time.Second)
-		if leader := c.findLeader(1); leader != nil {
-			violation = fmt.Errorf("node_id=%d leads with values=%q: expected no leader without node_id=3", leader.getNodeID(), leader.getState().Values)
-		}
-	})
-	knownbug.ExpectFailure(t, "an old disk with three voters does not report that it awaits a voter", func() error { return violation })
+	}
 }

@@ -49,17 +49,19 @@ type checkState struct {
 type startupGroup struct {
 	membershipVersion uint64
 	replicaCount      int
+	membership        *pb.Membership
 }
 
 // peerResult is what the node has learnt from one peer. Its maps have group ids as keys.
 type peerResult struct {
-	isRequired    bool
-	isSkipped     bool                      // The comparison has ended early, because the peer is lost or dispensable.
-	isRecovering  bool                      // The last answer preceded the end of the peer's replay. It is false without a fencer.
-	hasFencedEnds bool                      // The peer's fence supplied floors, which bind without its answer.
-	position      *pb.LogPosition           // Of the peer's own log.
-	ends          map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
-	floors        map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
+	isRequired     bool
+	isSkipped      bool                      // The comparison has ended early, because the peer is lost or dispensable.
+	isRecovering   bool                      // The last answer preceded the end of the peer's replay. It is false without a fencer.
+	isAwaitingPeer bool                      // The last answer preceded that of a peer that this peer requires. It is false without a fencer.
+	hasFencedEnds  bool                      // The peer's fence supplied floors, which bind without its answer.
+	position       *pb.LogPosition           // Of the peer's own log.
+	ends           map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
+	floors         map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
 
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
@@ -69,6 +71,10 @@ type peerResult struct {
 }
 
 func (r peerResult) isAwaited() bool { return r.isRequired && r.ends == nil }
+
+func (s *checkState) hasAwaitedPeer() bool {
+	return slices.ContainsFunc(s.pendingNodeIDs, func(nodeID kv.NodeID) bool { return s.peers[nodeID].isAwaited() })
+}
 
 func (s *checkState) isUnanswered(result peerResult) bool {
 	return result.isAwaited() || result.isRequired && (s.mayAwaitVoter(result) || s.hasOutdatedEnd(result))
@@ -133,9 +139,7 @@ func (h *Host) startPeerCheck(
 	}
 	deadline := time.Now().Add(absentPeerTimeout)
 	return h.pollUntil(ctx, time.Millisecond, func() (bool, error) {
-		state := h.peerCheck.state.Load()
-		isAwaited := func(nodeID kv.NodeID) bool { return state.peers[nodeID].isAwaited() }
-		return !slices.ContainsFunc(state.pendingNodeIDs, isAwaited) || !time.Now().Before(deadline), nil
+		return !h.peerCheck.state.Load().hasAwaitedPeer() || !time.Now().Before(deadline), nil
 	})
 }
 
@@ -159,6 +163,7 @@ func (p *peer) compareLogs() {
 			stateAtQuery.markRecoveringEnds(response)
 			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms)
 			result.isRecovering = response.IsRecovering && h.fencer != nil
+			result.isAwaitingPeer = response.IsAwaitingPeer && h.fencer != nil
 		} else if h.isPeerLost(p.nodeID) && p.recordSkippedLog(result) == nil {
 			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
 			result.isRequired, result.isSkipped = false, true
@@ -192,8 +197,8 @@ func (p *peer) compareLogs() {
 // waitForNextQuery returns false if the comparison with the peer, whose result is given, has ended.
 func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool {
 	state := p.host.peerCheck.state.Load()
-	needsAnswer := state.hasUnansweredPeer &&
-		(result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 || state.hasOutdatedEnd(result))
+	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 ||
+		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
 		retryTimer = time.After(backoff.DrawDelay())
@@ -254,7 +259,7 @@ func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPosi
 func (r *peerResult) applyAnswer(
 	stateAtQuery *checkState, response *pb.RaftPositionResponse, promisedTerms map[uint64]uint64,
 ) (terms map[uint64]uint64) {
-	previous, didAwaitVoter := *r, r.awaitsVoter() || r.isRecovering
+	previous, didAwaitVoter := *r, r.awaitsVoter() || r.isRecovering || r.isAwaitingPeer
 	r.position, r.ends, r.round = response.ReceiverPosition, indexLogEnds(response.LogEnds), stateAtQuery.round
 	r.floors, r.provisionalEnds, terms = map[uint64]*pb.RaftLogEnd{}, map[uint64]*pb.RaftLogEnd{}, map[uint64]uint64{}
 	r.promisedTerms = mergeMaxima(previous.promisedTerms, promisedTerms)

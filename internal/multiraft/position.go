@@ -114,6 +114,7 @@ func (h *Host) servePosition(ctx context.Context, request *pb.RaftPositionReques
 		return err
 	}
 	reply.Position, reply.ReceiverPosition, reply.IsRecovering = p.getPosition(), h.GetPosition(), !h.isRecovered.Load()
+	reply.IsAwaitingPeer = h.peerCheck.state.Load().hasAwaitedPeer() // If it is false, the ends below reflect every response.
 	reply.LogEnds = h.listSharedLogEnds(p, reply.IsRecovering || len(request.GroupIds) > 0)
 	if groupIDs := slices.Sorted(slices.Values(request.GroupIds)); len(groupIDs) > 0 {
 		reply.LogEnds = slices.DeleteFunc(reply.LogEnds, func(end *pb.RaftLogEnd) bool {
@@ -170,7 +171,7 @@ func (h *Host) listStartupPeers() (map[kv.NodeID]peerResult, map[uint64]startupG
 		}); err != nil {
 			return nil, nil, err
 		}
-		startupGroups[groupID] = startupGroup{getVersionNumber(membership), len(kv.ListReplicas(membership))}
+		startupGroups[groupID] = startupGroup{getVersionNumber(membership), len(kv.ListReplicas(membership)), membership}
 		h.startupMemberships[groupID] = membership
 		for _, member := range kv.ListReplicas(membership) {
 			peers[kv.GetNodeID(member)] = peerResult{isRequired: true}

@@ -38,8 +38,9 @@ func (s *checkState) raiseToFloors(membership *pb.Membership, end *pb.RaftLogEnd
 
 // hasLargeMembership reports whether the sender of end, which may be nil, knows that the group is large. Otherwise end lacks the
 // fields of describeRecovery, and its sender may have lost the split, the checkpoint or the membership change with an old disk.
-func hasLargeMembership(end *pb.RaftLogEnd) bool {
-	membership := end.GetMembership()
+func hasLargeMembership(end *pb.RaftLogEnd) bool { return isLargeMembership(end.GetMembership()) }
+
+func isLargeMembership(membership *pb.Membership) bool {
 	return len(kv.ListReplicas(membership))-len(membership.GetLearners()) >= minLargeGroupSize
 }
 

@@ -1,4 +1,4 @@
-# Partly fixed: an old disk forgets that its group has five voters
+# An old disk forgets that its group has five voters
 
 - **Found by:** a model-run review of [one lost commit](../independent-check.md#one-lost-commit), in virtual time.
   `TestTwoOldDisksWaitForTheHolderDuringTheReplayOfASplit` reproduces that loss in 10 of 10 runs without its fix, and in none with it.
@@ -14,8 +14,9 @@
   | A required peer that is recovering or awaits a voter is unknown in each large group that it does not describe | `TestOldDiskWaitsForTheHolderIfItAndItsRolledBackLeaderHaveThreeVoters` |
 
 - **Measured:** a variant of `TestRandomRollbacks` that also draws images from before a split and before the change to five voters failed 9 of 100 seeds
-  before, and 1 of 400 after. That seed is the open case, so the variant is not in the suite.
-- **Open:** the old disks are the leader's and a follower's, and the leader's has no large group. The holder had fenced the follower before the commit, and is
-  absent. The leader responds to the follower before any peer has told it of the five voters. The follower then continues, and the commit is lost.
-  A fix needs a new field, in which a node reports that it awaits any peer, and a rule for when that may suspend others.
-- **Test:** `TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader` is an expected failure.
+  before, and 1 of 400 after. That seed needed a fourth rule.
+- **The fourth rule:** the old disks were the leader's and a follower's, and the leader's had no large group. The holder had fenced the follower before the
+  commit, and was absent. The leader responded to the follower before any peer had told it of the five voters. A response now has `is_awaiting_peer`,
+  and its sender is unknown in each large group that it does not describe. The flag alone suspends nothing, so groups of three are unaffected. It depends
+  only on a missing response, never on another peer's flag, so two nodes cannot wait for each other through it.
+- **Test:** `TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader` failed 10 of 10 runs without that rule, whether or not the follower's image had five voters.

@@ -240,7 +240,8 @@ type RaftPositionResponse struct {
 	Position         *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`              // Absent if the receiver has seen none.
 	LogEnds          []*RaftLogEnd          `protobuf:"bytes,2,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"` // Of the groups in which both nodes vote, or of all while is_recovering.
 	ReceiverPosition *LogPosition           `protobuf:"bytes,3,opt,name=receiver_position,json=receiverPosition,proto3" json:"receiver_position,omitempty"`
-	IsRecovering     bool                   `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"` // The receiver has not yet applied the membership changes in its log.
+	IsRecovering     bool                   `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`           // The receiver has not yet applied the membership changes in its log.
+	IsAwaitingPeer   bool                   `protobuf:"varint,130,opt,name=is_awaiting_peer,json=isAwaitingPeer,proto3" json:"is_awaiting_peer,omitempty"` // The receiver has restarted, and a required peer has not responded to it.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -299,6 +300,13 @@ func (x *RaftPositionResponse) GetReceiverPosition() *LogPosition {
 func (x *RaftPositionResponse) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *RaftPositionResponse) GetIsAwaitingPeer() bool {
+	if x != nil {
+		return x.IsAwaitingPeer
 	}
 	return false
 }
@@ -715,12 +723,13 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\x0epromised_terms\x18\x82\x01 \x03(\v25.perkv.cluster.RaftPositionRequest.PromisedTermsEntryR\rpromisedTerms\x1a@\n" +
 	"\x12PromisedTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
 	"\x14RaftPositionResponse\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x124\n" +
 	"\blog_ends\x18\x02 \x03(\v2\x19.perkv.cluster.RaftLogEndR\alogEnds\x12G\n" +
 	"\x11receiver_position\x18\x03 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10receiverPosition\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\"\xd4\x02\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x12)\n" +
+	"\x10is_awaiting_peer\x18\x82\x01 \x01(\bR\x0eisAwaitingPeer\"\xd4\x02\n" +
 	"\n" +
 	"RaftLogEnd\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +

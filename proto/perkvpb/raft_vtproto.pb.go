@@ -88,6 +88,7 @@ func (m *RaftPositionResponse) CloneVT() *RaftPositionResponse {
 	r.Position = m.Position.CloneVT()
 	r.ReceiverPosition = m.ReceiverPosition.CloneVT()
 	r.IsRecovering = m.IsRecovering
+	r.IsAwaitingPeer = m.IsAwaitingPeer
 	if rhs := m.LogEnds; rhs != nil {
 		tmpContainer := make([]*RaftLogEnd, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +332,9 @@ func (this *RaftPositionResponse) EqualVT(that *RaftPositionResponse) bool {
 		return false
 	}
 	if this.IsRecovering != that.IsRecovering {
+		return false
+	}
+	if this.IsAwaitingPeer != that.IsAwaitingPeer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -762,6 +766,18 @@ func (m *RaftPositionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAwaitingPeer {
+		i--
+		if m.IsAwaitingPeer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsRecovering {
 		i--
@@ -1266,6 +1282,9 @@ func (m *RaftPositionResponse) SizeVT() (n int) {
 	}
 	if m.IsRecovering {
 		n += 2
+	}
+	if m.IsAwaitingPeer {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2159,6 +2178,26 @@ func (m *RaftPositionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAwaitingPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3755,6 +3794,26 @@ func (m *RaftPositionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAwaitingPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,7 +127,7 @@ While the fixes for lost commits were landing, 1,581 of 1,584 runs of consecutiv
 | --- | --- | --- |
 | 523 | A restarted meta waited for a witness that had never received its id. | Fixed in the [selection of the committee](witness-committee.md). |
 | 1103 | A store exited when it found its disk old late in its start. | [Fixed](bugs/old-disk-found-during-the-start.md). |
-| 1132 | A store that had reopened after a full disk did not catch up. | [Open](bugs/reopened-store-keeps-catching-up.md). |
+| 1132 | A store that had reopened after a full disk did not catch up. | [Fixed](bugs/reopened-store-keeps-catching-up.md) in the transport. |
 
 At `c68412c` or just before it, each of the 8 default seeds passed 100 of 100 runs. At `52465ad`, 1,458 further seeds from 1620 and from 3000 on
 all passed, at 6.6 CPU seconds each.

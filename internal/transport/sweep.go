@@ -49,7 +49,8 @@ func (p *Peer) sweepCalls() bool {
 		p.lastPingID++
 		p.connection.queue.pushControlFrame(FramePing, p.lastPingID)
 	}
-	isAnswerDue := p.connection != nil && p.connection.checkLiveness(hasRemoteCalls)
+	// The next received byte clears p.failure, so while that is set, hasReceived is older than the failure and does not refute it.
+	isAnswerDue := p.connection != nil && p.connection.checkLiveness(hasRemoteCalls || p.failure.Load() != nil)
 	isSweeping := isAnswerDue || p.calls.getCount() > 0
 	p.isSweeping = isSweeping
 	p.mutex.Unlock()
@@ -87,11 +88,11 @@ func (p *Peer) checkTimeoutLocked(call *pendingCall, now time.Time) bool {
 
 // checkLiveness pings or aborts a silent connection, and reports whether an answer is still due. One-way messages
 // also make an answer due, so that a partition ends in a new connection and not in TCP's retransmission backoff.
-func (c *clientConnection) checkLiveness(hasCalls bool) bool {
+func (c *clientConnection) checkLiveness(needsFurtherAnswer bool) bool {
 	switch {
 	case c.abort == nil: // The dial has its own timeout.
 	case c.hasReceived.Swap(false):
-		c.silentSweeps, c.isAnswerDue = 0, hasCalls
+		c.silentSweeps, c.isAnswerDue = 0, needsFurtherAnswer
 	case c.isAnswerDue:
 		c.silentSweeps++
 		if c.silentSweeps >= maxSilentSweeps &&

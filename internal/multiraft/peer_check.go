@@ -189,6 +189,9 @@ func (p *peer) compareLogs() {
 			h.repeatOutdatedQueries()
 		}
 		if !p.waitForNextQuery(result, &backoff) {
+			// No query would clear these flags, and voters that another peer reports later would make them suspend a replica.
+			result.isRecovering, result.isAwaitingPeer = false, false
+			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
 			return
 		}
 	}
@@ -198,7 +201,7 @@ func (p *peer) compareLogs() {
 func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool {
 	state := p.host.peerCheck.state.Load()
 	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 ||
-		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
+		state.hasOutdatedEnd(result) || result.isRequired && result.isAwaitingPeer)
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
 		retryTimer = time.After(backoff.DrawDelay())

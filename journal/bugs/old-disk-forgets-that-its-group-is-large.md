@@ -20,3 +20,6 @@
   and its sender is unknown in each large group that it does not describe. The flag alone suspends nothing, so groups of three are unaffected. It depends
   only on a missing response, never on another peer's flag, so two nodes cannot wait for each other through it.
 - **Test:** `TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader` failed 10 of 10 runs without that rule, whether or not the follower's image had five voters.
+- **What failed:** 3 of 1,087 simulation seeds (205, 214 and 354) then waited for ever with every store running. The query loop of a peer had ended while its last
+  response said that it was recovering or awaiting a peer. Voters that another peer reported later made that stale flag suspend a replica. The loop now clears
+  both flags when it ends. Repeats of those seeds failed 6 of 90 runs before, and 0 of 216 after.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -98,4 +99,19 @@ func (s *checkState) hasForgottenGroup(result peerResult) bool {
 		}
 	}
 	return false
+}
+
+// mayBecomeInconclusive reports whether another peer's response can still make mayAwaitVoter true for r, by naming a large group.
+func (r peerResult) mayBecomeInconclusive() bool {
+	return r.isRequired && (r.isRecovering || r.isAwaitingPeer)
+}
+
+// repeatInconclusiveQueries queries the peers for which mayAwaitVoter has become true since previousState.
+func (h *Host) repeatInconclusiveQueries(previousState *checkState) {
+	state := h.peerCheck.state.Load()
+	for nodeID, result := range state.peers {
+		if result.mayBecomeInconclusive() && state.mayAwaitVoter(result) && !previousState.mayAwaitVoter(result) {
+			syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
+		}
+	}
 }

@@ -211,3 +211,34 @@ func TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader(t *testing.T
 		})
 	}
 }
+
+// Node 2 requires only node 1, whose response precedes those that name the five voters. They make that response inconclusive, so
+// node 2 must not count until it has queried node 1 again.
+func TestOldDiskRepeatsAQueryWhoseResponseBecomesInconclusive(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, 1, 2, 3)
+		images := map[kv.NodeID]diskImage{1: c.copyDisk(1), 2: c.copyDisk(2)}
+		c.growGroup()
+		c.commitAndRollBack(1, images)
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}, 4: {NodeId: 2}, 5: {NodeId: 2}}
+		c.network.SetFilter(func(from, to string, info simnet.FrameInfo) simnet.Action {
+			if info.Method != methodGetPosition || info.IsReply() {
+				return simnet.Action{}
+			}
+			if from == getHostName(2) && to != getHostName(1) {
+				return simnet.Action{Delay: positionQueryTimeout / 2}
+			}
+			return simnet.Action{Drop: from == getHostName(1)}
+		})
+		c.startNodes(1, 2)
+		check := &c.getProcess(2).host.peerCheck
+		time.Sleep(10 * time.Second)
+		if leader := c.findLeader(1); leader != nil {
+			t.Fatalf("node_id=%d leads with values=%q: expected no leader without node_id=3", leader.getNodeID(), leader.getState().Values)
+		}
+		c.network.SetFilter(nil)
+		c.requireWaitForHolder(1, 3)
+		c.waitUntil(10*time.Second, "a conclusive response on node_id=2", func() bool { return !check.state.Load().hasUnansweredPeer })
+	})
+}

@@ -177,7 +177,9 @@ func (p *peer) compareLogs() {
 			result.unadoptedTerms = h.listUnadoptedTerms(mergeMaxima(result.unadoptedTerms, reportedTerms))
 		}
 		voters, startsRound := h.listReportedVoters(result.ends), wasAwaited && len(result.provisionalEnds) > 0
+		var previousState *checkState
 		check.updateState(func(state *checkState) {
+			previousState = check.state.Load()
 			state.peers[p.nodeID] = result
 			state.mergeReportedVoters(voters)
 			state.reportedTerms = mergeMaxima(state.reportedTerms, reportedTerms)
@@ -188,10 +190,8 @@ func (p *peer) compareLogs() {
 		if startsRound {
 			h.repeatOutdatedQueries()
 		}
+		h.repeatInconclusiveQueries(previousState)
 		if !p.waitForNextQuery(result, &backoff) {
-			// No query would clear these flags, and voters that another peer reports later would make them suspend a replica.
-			result.isRecovering, result.isAwaitingPeer = false, false
-			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
 			return
 		}
 	}
@@ -201,11 +201,11 @@ func (p *peer) compareLogs() {
 func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool {
 	state := p.host.peerCheck.state.Load()
 	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 ||
-		state.hasOutdatedEnd(result) || result.isRequired && result.isAwaitingPeer)
+		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
 		retryTimer = time.After(backoff.DrawDelay())
-	} else if !state.hasUnansweredPeer {
+	} else if !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
 		return false
 	}
 	select {

@@ -36,6 +36,14 @@ func (c *testCluster) recoverFromRandomRollbacks(random *rand.Rand) {
 	random.Shuffle(len(holderIDs), func(i, j int) { holderIDs[i], holderIDs[j] = holderIDs[j], holderIDs[i] })
 	rolledBackIDs := holderIDs[:(len(nodeIDs)-1)/2]
 	c.commitOnHolders(holderIDs, rolledBackIDs)
+	c.requireRecoveryFromRandomStarts(random, 1, holderIDs[len(holderIDs)-1], func() {})
+	checkValues(c.t, c.waitForLeader(1, 5*time.Second), "acknowledged")
+}
+
+// requireRecoveryFromRandomStarts crashes and fences nodes at random, and starts them while links fail, most often those of holderID.
+// It calls setFilter at each change of the links. Once every node runs and the network has healed, groupID must converge.
+func (c *testCluster) requireRecoveryFromRandomStarts(random *rand.Rand, groupID uint64, holderID kv.NodeID, setFilter func()) {
+	nodeIDs := c.listNodeIDs()
 	for _, nodeID := range nodeIDs {
 		if random.IntN(3) == 0 {
 			c.nodes[nodeID].crash(simnet.CrashSilently)
@@ -62,16 +70,82 @@ func (c *testCluster) recoverFromRandomRollbacks(random *rand.Rand) {
 	}
 	for range 8 {
 		c.network.HealPartitions()
+		setFilter()
 		for range random.IntN(2 * len(nodeIDs)) {
 			c.network.BlockLink(getHostName(nodeIDs[random.IntN(len(nodeIDs))]), getHostName(nodeIDs[random.IntN(len(nodeIDs))]))
 		}
 		if random.IntN(2) == 0 {
-			c.network.IsolateHost(getHostName(holderIDs[len(holderIDs)-1]))
+			c.network.IsolateHost(getHostName(holderID))
 		}
 		sleepUpTo(random, 2*time.Second)
 	}
 	starts.Wait()
 	c.network.HealPartitions()
+	c.network.SetFilter(nil)
+	c.waitForConvergence(groupID, 30*time.Second)
+}
+
+// TestRandomRollbacksToOutdatedImages is TestRandomRollbacks with five voters, dropped position queries, and images that may precede
+// the change from three voters or the split that creates the group.
+func TestRandomRollbacksToOutdatedImages(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runSeededCluster(t, 5, seed, 0, func(_ *testing.T, c *testCluster) {
+				c.recoverFromOutdatedImages(rand.New(rand.NewPCG(seed, 0)))
+			})
+		})
+	}
+}
+
+func (c *testCluster) recoverFromOutdatedImages(random *rand.Rand) {
+	c.setRole(false)
+	holderIDs := []kv.NodeID{1, 2, 3}
+	random.Shuffle(len(holderIDs), func(i, j int) { holderIDs[i], holderIDs[j] = holderIDs[j], holderIDs[i] })
+	groupID, images := c.createGroupWithRandomImages(random, holderIDs[:2])
+	c.commitAndRollBack(groupID, images)
+	c.requireRecoveryFromRandomStarts(random, groupID, holderIDs[2], func() { c.dropRandomPositionQueries(random) })
+	checkValues(c.t, c.waitForLeader(groupID, 5*time.Second), "acknowledged")
 	c.waitForConvergence(1, 30*time.Second)
-	checkValues(c.t, c.waitForLeader(1, 5*time.Second), "acknowledged")
+}
+
+// createGroupWithRandomImages creates a group of five voters by a membership change, a split or both. It returns the id of the group,
+// and for each of nodeIDs an image from before or after a random one of those steps.
+func (c *testCluster) createGroupWithRandomImages(random *rand.Rand, nodeIDs []kv.NodeID) (uint64, map[kv.NodeID]diskImage) {
+	groupID, voterIDs := uint64(1), c.listNodeIDs()
+	var steps []func()
+	history := random.IntN(3)
+	if history != 0 {
+		voterIDs, steps = voterIDs[:3], append(steps, c.growGroup)
+	}
+	parent := c.bootstrapGroup(1, voterIDs...)
+	if history != 1 {
+		groupID, steps = 2, append(steps, func() { c.splitGroup(parent) })
+	}
+	images := map[kv.NodeID]diskImage{}
+	for stepCount := range len(steps) + 1 {
+		if stepCount > 0 {
+			steps[stepCount-1]()
+		}
+		for _, nodeID := range nodeIDs {
+			if random.IntN(stepCount+1) == 0 { // Reservoir sampling selects each stepCount with equal probability.
+				if random.IntN(2) == 0 {
+					checkNoError(c.t, c.getProcess(nodeID).Flush())
+				}
+				images[nodeID] = c.copyDisk(nodeID)
+			}
+		}
+	}
+	return groupID, images
+}
+
+// dropRandomPositionQueries drops the position queries that a random subset of the nodes sends.
+func (c *testCluster) dropRandomPositionQueries(random *rand.Rand) {
+	isDropped := map[string]bool{}
+	for _, nodeID := range c.listNodeIDs() {
+		isDropped[getHostName(nodeID)] = random.IntN(5) == 0
+	}
+	c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
+		return simnet.Action{Drop: isDropped[from] && info.Method == methodGetPosition && !info.IsReply()}
+	})
 }

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and TestRandomRollbacks")
-	seedCount = flag.Uint64("seed-count", 6, "number of seeds of TestRandomFaults and TestRandomRollbacks")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of each TestRandom test")
+	seedCount = flag.Uint64("seed-count", 6, "number of seeds of each TestRandom test")
 )
 
 const (

@@ -21,5 +21,12 @@
   only on a missing response, never on another peer's flag, so two nodes cannot wait for each other through it.
 - **Test:** `TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader` failed 10 of 10 runs without that rule, whether or not the follower's image had five voters.
 - **What failed:** 3 of 1,087 simulation seeds (205, 214 and 354) then waited for ever with every store running. The query loop of a peer had ended while its last
-  response said that it was recovering or awaiting a peer. Voters that another peer reported later made that stale flag suspend a replica. The loop now clears
-  both flags when it ends. Repeats of those seeds failed 6 of 90 runs before, and 0 of 216 after.
+  response said that it was recovering or awaiting a peer. Voters that another peer reported later made that stale flag suspend a replica. Clearing
+  both flags at the end of the loop ended the wait (6 of 90 repeats failed before, 0 of 216 after), but lost a commit in 20 of 20 runs of the last test below.
+- **Random schedules:** `TestRandomRollbacksToOutdatedImages` draws such images, fences and dropped position queries, and requires recovery once every
+  node runs. Without the four rules, 15 of 200 seeds failed. With them, 5,200 seeds lost no commit. Without the fourth alone, 1,000 seeds passed, so only
+  its scripted test covers it.
+- **The fix for that wait:** in one of those 5,200 seeds (3581, in 97 of 240 repeats), a voter stayed suspended although every node ran. Its only required
+  peer had responded during its recovery, which ended the queries. A later response named the five voters, and made the first one inconclusive. The
+  comparison with such a peer now stays open, and that later response repeats the query. `TestOldDiskRepeatsAQueryWhoseResponseBecomesInconclusive`
+  failed 10 of 10 runs without this. With it, all 5,200 seeds pass, and seed 3581 passes 100 of 100 runs.

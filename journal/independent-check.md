@@ -582,3 +582,9 @@ These precede that fix. Each had 10 rounds of 30 s with `-old-meta-majority`, on
 - `TestClusterIDSelectsTheClusterOfEveryCommand` failed once: a node of another cluster listened on the port reserved for its gateway. The demo, which ran
   beside it, released its reservation after its start, so the ports of its killed store were free. It now keeps them
   (`TestDemoKeepsItsPortsReservedAfterItsStart`, which failed before). Clusters on fixed ports ran on the machine too, so that cause is not proven.
+
+### After the last fix
+
+At 085b717, seeds 1 to 2,000 of the simulation passed. Both five-minute fault tests ran again, together on 3 vCPUs, without a violation. With 3 replicas changing to 5
+and back, they committed 44,916 transfers and 17,085 transactions of the history driver; with 5 replicas and 5 members, 45,610 and 12,705. 42,259 and 44,219 calls of
+the wallet mix failed, in runs that also stop majorities and whole clusters. They raised 3 and 1 incidents.

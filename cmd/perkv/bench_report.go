@@ -67,6 +67,9 @@ func printCosts(writer io.Writer, costs workload.Costs) {
 	}{
 		{"Client socket writes", "%.2f", costs.ClientSocketWrites},
 		{"Server socket writes", "%.2f", costs.ServerSocketWrites},
+		{"Server frames", "%.2f", costs.ServerFrames},
+		{"Raft commands", "%.2f", costs.RaftCommands},
+		{"Raft entries", "%.2f", costs.RaftEntries},
 		{"Raft messages", "%.2f", costs.RaftMessages},
 		{"Syncs", "%.3f", costs.Syncs},
 		{"Disk bytes (log)", "%.0f", costs.LogBytes},

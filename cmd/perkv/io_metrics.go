@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strconv"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,6 +21,7 @@ func registerIOMetrics(registerer prometheus.Registerer) vfs.FS {
 	}
 	addCounter("perkv_transport_socket_writes_total", "Writes of queued frames to sockets.", nil,
 		transport.GetSocketWriteCount)
+	registerer.MustRegister(prometheus.CollectorFunc(collectFrameCounts))
 	var logCounts, tableCounts, otherCounts fsutil.WriteCounts
 	for kind, counts := range map[string]*fsutil.WriteCounts{"log": &logCounts, "table": &tableCounts, "other": &otherCounts} {
 		labels := prometheus.Labels{"kind": kind}
@@ -35,4 +38,13 @@ func registerIOMetrics(registerer prometheus.Registerer) vfs.FS {
 			return &otherCounts
 		}
 	})
+}
+
+// collectFrameCounts emits one series for each method that the node has used.
+func collectFrameCounts(metrics chan<- prometheus.Metric) {
+	description := prometheus.NewDesc("perkv_transport_sent_frames_total",
+		"Requests, replies and one-way messages written to sockets, by method number.", []string{"method"}, nil)
+	for method, count := range transport.GetSentFrameCounts() {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count), strconv.Itoa(int(method)))
+	}
 }

@@ -15,6 +15,8 @@ import (
 // endian.
 const FrameHeaderSize = 14
 
+const frameMethodOffset = 5
+
 // FrameKind is the type of a frame. The values are part of the wire format.
 type FrameKind uint8
 
@@ -48,7 +50,7 @@ func ParseFrameHeader(data []byte) (FrameHeader, error) {
 	case kind > FrameMessage && size != 0:
 		return FrameHeader{}, fmt.Errorf("malformed frame: control frame of kind %d has %d payload bytes", kind, size)
 	}
-	return FrameHeader{int(size), kind, Method(data[5]), binary.LittleEndian.Uint64(data[6:])}, nil
+	return FrameHeader{int(size), kind, Method(data[frameMethodOffset]), binary.LittleEndian.Uint64(data[6:])}, nil
 }
 
 // appendFrame encodes header and message, whose size is header.PayloadSize. On an error, it appends nothing.
@@ -57,7 +59,7 @@ func appendFrame(buffer []byte, header FrameHeader, message Message) ([]byte, er
 	buffer = slices.Grow(buffer, size)[:start+size]
 	frame := buffer[start:]
 	binary.LittleEndian.PutUint32(frame, uint32(header.PayloadSize))
-	frame[4], frame[5] = byte(header.Kind), byte(header.Method)
+	frame[4], frame[frameMethodOffset] = byte(header.Kind), byte(header.Method)
 	binary.LittleEndian.PutUint64(frame[6:], header.ID)
 	if header.PayloadSize == 0 {
 		return buffer, nil

@@ -13,6 +13,9 @@ const (
 	seriesCPUSeconds   = "process_cpu_seconds_total"
 	seriesSocketWrites = "perkv_transport_socket_writes_total"
 	seriesRaftMessages = "perkv_raft_sent_messages_total"
+	seriesFrames       = "perkv_transport_sent_frames_total"
+	seriesRaftEntries  = "perkv_raft_proposed_entries_total"
+	seriesRaftCommands = "perkv_raft_proposed_commands_total"
 	seriesSyncs        = "perkv_disk_syncs_total"
 	seriesLogBytes     = `perkv_disk_written_bytes_total{kind="log"}`
 	seriesTableBytes   = `perkv_disk_written_bytes_total{kind="table"}`
@@ -20,7 +23,10 @@ const (
 
 // ListServerSeries returns the series that Config.ReadServerCounters reads.
 func ListServerSeries() []string {
-	return []string{seriesCPUSeconds, seriesSocketWrites, seriesRaftMessages, seriesSyncs, seriesLogBytes, seriesTableBytes}
+	return []string{
+		seriesCPUSeconds, seriesSocketWrites, seriesFrames, seriesRaftMessages, seriesRaftEntries, seriesRaftCommands,
+		seriesSyncs, seriesLogBytes, seriesTableBytes,
+	}
 }
 
 // Costs holds the I/O for each committed transfer, with its reads and its share of the report. A nil field was not
@@ -28,6 +34,9 @@ func ListServerSeries() []string {
 type Costs struct {
 	ClientSocketWrites *float64 `json:"client_socket_writes_per_transfer"`
 	ServerSocketWrites *float64 `json:"server_socket_writes_per_transfer"`
+	ServerFrames       *float64 `json:"server_frames_per_transfer"`
+	RaftCommands       *float64 `json:"raft_commands_per_transfer"`
+	RaftEntries        *float64 `json:"raft_entries_per_transfer"`
 	Syncs              *float64 `json:"syncs_per_transfer"`
 	RaftMessages       *float64 `json:"raft_messages_per_transfer"`
 	LogBytes           *float64 `json:"log_bytes_per_transfer"`
@@ -113,8 +122,9 @@ func (r *Result) deriveCosts(instanceCount int) {
 	}
 	r.Costs = Costs{
 		ServerSocketWrites: computeServerCost(seriesSocketWrites), Syncs: computeServerCost(seriesSyncs),
-		RaftMessages: computeServerCost(seriesRaftMessages),
-		LogBytes:     computeServerCost(seriesLogBytes), TableBytes: computeServerCost(seriesTableBytes),
+		ServerFrames: computeServerCost(seriesFrames), RaftMessages: computeServerCost(seriesRaftMessages),
+		RaftCommands: computeServerCost(seriesRaftCommands), RaftEntries: computeServerCost(seriesRaftEntries),
+		LogBytes: computeServerCost(seriesLogBytes), TableBytes: computeServerCost(seriesTableBytes),
 	}
 	if r.ClientSocketWriteCount > 0 && r.TransferCount > 0 {
 		r.ClientSocketWrites = new(computeCost(float64(r.ClientSocketWriteCount), float64(r.TransferCount)))

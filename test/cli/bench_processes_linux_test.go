@@ -38,7 +38,10 @@ func TestBenchProcessesShareADeepDataSet(t *testing.T) {
 	// A stalled machine may commit nothing within the measured time, and then no cost is defined.
 	for _, line := range []string{output, s.runCommand("bench", "merge", resultPath)} {
 		costs := decodeJSON[workload.Result](t, line).Costs
-		for _, cost := range []*float64{costs.ClientSocketWrites, costs.ServerSocketWrites, costs.Syncs, costs.RaftMessages, costs.LogBytes} {
+		for _, cost := range []*float64{
+			costs.ClientSocketWrites, costs.ServerSocketWrites, costs.ServerFrames, costs.Syncs,
+			costs.RaftCommands, costs.RaftEntries, costs.RaftMessages, costs.LogBytes,
+		} {
 			if result.TransferCount > 0 && result.IsServerCPUComplete && (cost == nil || *cost <= 0) {
 				t.Errorf("result is %s: expected positive costs", line)
 			}

@@ -119,7 +119,7 @@ func runServer[Server server](
 	registry.MustRegister(newLogCollector(), newExpiryCollector(config.ServerTLS, flags.CertsDirectory))
 	config.FS, config.Network, config.GetWallTime = registerIOMetrics(registry), transport.TCPNetwork{}, time.Now
 	config.DataDirectory, config.Zone, config.Metrics = flags.DataDirectory, flags.Zone, registry
-	config.Logger = startServerLog(flags.LogLevel)
+	config.Logger, config.GetCPUTime = startServerLog(flags.LogLevel), process.GetCPUTime
 	if config.ServerTLS != nil {
 		defer startExpiryWarnings(config.ServerTLS, flags.CertsDirectory, config.Logger)()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/health"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -77,6 +78,12 @@ func formatState(node admin.Node) string {
 	}
 	if node.State == admin.StateDraining && !node.IsLive {
 		return admin.StateDraining + "," + admin.StateDown
+	}
+	switch node.Health {
+	case health.StateSlow.String():
+		return fmt.Sprintf("%s,%s(%s)", node.State, node.Health, node.SlowCause)
+	case health.StateRecovering.String():
+		return node.State + "," + node.Health
 	}
 	return node.State
 }

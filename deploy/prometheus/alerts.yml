@@ -68,6 +68,14 @@ groups:
           summary: "{{ $value }} stores are down, unreachable, stalled or in a crash loop."
           description: "`perkv status` gives the remedy for each."
 
+      - alert: PerkvNodeSlow
+        expr: max by (job, address) (perkv_meta_slow_node_excess_seconds)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.address }} responds {{ $value | humanizeDuration }} later than the other nodes, so it leads nothing."
+          description: "`perkv status` names the cause: its network, its CPU or its disk."
+
       - alert: PerkvRangesUnderReplicated
         expr: max by (job) (perkv_meta_under_replicated_ranges) > 0
         for: 15m

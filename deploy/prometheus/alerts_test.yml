@@ -37,6 +37,8 @@ tests:
       - {series: 'perkv_meta_lagging_members{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-healthy",address="s1:7400"}', values: 0.06+0x2 stale}
+      - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-faulty",address="s1:7400"}', values: 0.06+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_store_available_bytes{job="perkv-healthy"}', values: 50+0x1700}
@@ -71,6 +73,7 @@ tests:
           - {labels: '{alertname="PerkvNodeRestarting",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvMetaMembersLagging",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvStoresDown",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvNodeSlow",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvRangesUnderReplicated",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvDiskSpaceLow",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvOverloaded",alertstate="firing",job="perkv-faulty"}', value: 1}

@@ -56,6 +56,9 @@ type Node struct {
 	IsLive           bool      `json:"is_live"`            // The node runs and is reachable, also while it is draining.
 	IsWitness        bool      `json:"is_witness"`         // The store saves meta's log positions.
 	MaintenanceTTLMS uint64    `json:"maintenance_ttl_ms"` // The remaining time of its maintenance, or 0.
+	Health           string    `json:"health"`             // "healthy", "slow" or "recovering", or empty unless the node runs.
+	SlowCause        string    `json:"slow_cause"`         // "network", "cpu" or "disk", or empty.
+	ExcessLatencyMS  float64   `json:"excess_latency_ms"`  // The delay that a slow node adds, or a recovering one last added.
 	LeaderCount      uint32    `json:"leader_count"`
 	ReplicaCount     uint32    `json:"replica_count"`
 	LockCount        uint64    `json:"lock_count"`
@@ -136,6 +139,7 @@ func convertNode(node *pb.NodeStatus) Node {
 		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
 		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
 		MaintenanceTTLMS: node.MaintenanceTtlMs, IsWitness: node.IsWitness,
+		Health: node.Health.GetState(), SlowCause: node.Health.GetCause(), ExcessLatencyMS: node.Health.GetExcessLatencyMs(),
 		IsLive: node.IsLive, LockCount: statistics.GetLockCount(),
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
 		ReadsPerSecond: statistics.GetReadsPerSecond(), CommitsPerSecond: statistics.GetCommitsPerSecond(),

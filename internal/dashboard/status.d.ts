@@ -47,6 +47,9 @@ export interface ClusterNode {
   zone: string;
   state: string;
   is_live: boolean;
+  health: string;
+  slow_cause: string;
+  excess_latency_ms: number;
   version: string;
   maintenance_ttl_ms: number;
   leader_count: number;

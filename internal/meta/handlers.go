@@ -156,7 +156,7 @@ func (s *Server) getCluster(_ context.Context, request *pb.GetClusterRequest, re
 func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	current := m.machine.getState()
 	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
-	response.ClusterVersion = m.getClusterVersion().Encode()
+	response.ClusterVersion, response.SlowNodeIds = m.getClusterVersion().Encode(), m.memberHealth.listSlowNodes()
 	current = m.getNewestState() // A member that waits after its restart applies nothing.
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
 	for record := range current.ListMembers() {

@@ -55,12 +55,13 @@ type leaderOracle struct {
 
 // leaderPlacement is the part of a leader that tracks stores and ranges, and moves replicas.
 type leaderPlacement struct {
-	directory    directory.Directory
-	stores       storeTable
-	claims       claimTable
-	removalCheck removalCheck
-	executor     *placement.Executor
-	nextRangeID  atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
+	directory     directory.Directory
+	stores        storeTable
+	storeVerdicts verdictTable
+	claims        claimTable
+	removalCheck  removalCheck
+	executor      *placement.Executor
+	nextRangeID   atomic.Uint64 // Ids below it are allocated, once a command that raises the stored value is applied.
 	// hasRangeReport is set once the leader of any range has reported.
 	hasRangeReport atomic.Bool
 	// reachabilityFaults holds the results of describeReachability for the heartbeat responses. The map is immutable.
@@ -97,7 +98,7 @@ func startLeader(m *member, term uint64) *leader {
 	}
 	for _, run := range []func(context.Context){
 		l.runTicks, l.runDirectives, l.runPlacement, l.runMembership, l.runStoreProbes, l.runWitnessRounds, l.runWitnessChanges,
-		l.runOracleHandover,
+		l.runOracleHandover, l.runStoreHealth,
 		l.runUpgrade,
 	} {
 		m.goroutines.Go(func() { run(ctx) })

@@ -43,7 +43,7 @@ type member struct {
 
 	clusterCheck clusterCheck // Only the goroutine of serveRequests uses it.
 	isDiskFull   atomic.Bool
-	storeLatency storeLatency
+	memberHealth memberHealth
 
 	isStarted    atomic.Bool
 	diskCheck    diskCheck
@@ -156,6 +156,7 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
 		IsDiskConfirmed:   func() bool { return len(m.listUnconfirmingStores()) == 0 },
 		Resumption:        resumption,
+		GetCPUTime:        s.config.GetCPUTime,
 		DiscardsConflicts: true, // See preserveDivergedState.
 	})
 	if err != nil || stored.AppliedIndex == 0 {
@@ -193,7 +194,8 @@ func (m *member) serveRequests(ctx context.Context, isNew bool) error {
 		return err
 	}
 	m.isStarted.Store(true)
-	m.goroutines.Go(func() { m.runLatencyProbes(m.ctx) })
+	m.goroutines.Go(func() { m.runRoundTripProbes(m.ctx) })
+	m.goroutines.Go(func() { m.runMemberHealth(m.ctx) })
 	m.goroutines.Go(m.sampleFollowers)
 	m.goroutines.Go(func() { m.outbox.DeliverReports(m.ctx, m.sendIncidentReport) })
 	for retry.Sleep(ctx, watchInterval) == nil {

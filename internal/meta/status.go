@@ -63,6 +63,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.addRanges(&l.directory, stores)
 	b.addMembers(liveMembers, l.listLaggingMembers(), l.server.pool)
 	b.addStores(&l.directory, stores)
+	b.addNodeHealth(l.listVerdicts())
 	b.addMaintenance(l.clock.readUptimeMs())
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))
 	if len(b.Problems) == 0 { // That permits the next change of a node, and a store counts as up for downDelayMs after it stops.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/perkv/perkv/internal/health"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/placement"
 	"github.com/perkv/perkv/internal/meta/state"
@@ -40,6 +40,7 @@ type storeActivity struct {
 	witnessUptimeMs    uint64              // Of the last answer to a round of the witnesses, or 0.
 	leaderUptimeMs     uint64              // From when the store may receive leaders.
 	statistics         *pb.StoreStatistics // Nil before the first heartbeat of the term and after a restart.
+	healthReport       *pb.HealthReport    // Of the last heartbeat, or nil.
 	position           *pb.LogPosition
 	directoryTerm      uint64
 	stallUptimeMs      uint64 // Of the first heartbeat of the current stall, or 0.
@@ -154,6 +155,7 @@ func (t *storeTable) recordHeartbeat(request *pb.StoreHeartbeatRequest, uptimeMs
 		activity.probeFailureCount, activity.brokenLinks = 0, nil // The silence explains them.
 	}
 	activity.contactUptimeMs, activity.statistics, activity.directoryTerm = uptimeMs, statistics, request.DirectoryTerm
+	activity.healthReport = request.HealthReport
 	if activity.crashes.isEndedBy(activity.getRunMs()) {
 		activity.crashes = crashSeries{}
 	}
@@ -220,6 +222,7 @@ type storeView struct {
 	placement.Store
 	storeActivity
 	record        *pb.NodeRecord
+	verdict       health.Verdict
 	isolationMs   uint64 // For how long no peer has been able to reach the store. See addReachability.
 	isCutOff      bool   // See isCutOffFromMeta.
 	hasStuckVoter bool
@@ -242,7 +245,9 @@ func (l *leader) listStores(current state.State) []storeView {
 		views = append(views, storeView{Store: store, storeActivity: l.stores.getActivity(record.NodeId), record: record})
 	}
 	addReachability(views, uptimeMs)
+	verdicts := l.storeVerdicts.getVerdicts()
 	for index := range views {
+		views[index].verdict = verdicts[views[index].NodeID]
 		views[index].setPlacement(uptimeMs, current.GetSettings().StoreRepairDelayMs)
 	}
 	return views
@@ -267,14 +272,13 @@ func (v *storeView) setPlacement(uptimeMs, repairDelayMs uint64) {
 	v.IsFaulty = v.isInCrashLoop() || statistics.GetIsStalled() || v.hasStuckVoter
 	v.IsSpaceKnown, v.UsedBytes = statistics.GetReservedBytes() > 0, statistics.GetUsedBytes()
 	v.SpareBytes = int64(statistics.GetAvailableBytes()) - int64(statistics.GetReservedBytes())
-	v.ReplicationLatency = time.Duration(statistics.GetReplicationLatencyUs()) * time.Microsecond
 	v.IsLeaving = v.record.Phase != pb.NodePhase_NODE_PHASE_ACTIVE || faultMs >= max(downDelayMs, repairDelayMs) && !v.IsInMaintenance
 	isImpaired := statistics.GetIsDiskSlow() || statistics.GetIsDiskFull() || statistics.GetIsStopping() || v.IsInMaintenance
-	v.EvictsLeaders = v.IsLeaving || isImpaired
+	v.EvictsLeaders, v.LeaderReduction = v.IsLeaving || isImpaired || v.verdict.IsAvoided(), v.verdict.LeaderReduction
 	isReachable := v.hasAnsweredProbe || v.isFailingProbes() && statistics.GetReachablePeerCount() > 0
 	v.AcceptsRepairs = v.IsUp && statistics != nil && faultMs < suspectDelayMs && isReachable && !isImpaired
 	v.AcceptsReplicas = v.AcceptsRepairs && v.hasAnsweredProbe && !v.IsLeaving && !v.IsFaulty
-	v.AcceptsLeaders = v.AcceptsReplicas && uptimeMs >= v.leaderUptimeMs
+	v.AcceptsLeaders = v.AcceptsReplicas && uptimeMs >= v.leaderUptimeMs && !v.verdict.IsAvoided()
 	if v.stuckUntilUptimeMs != 0 && uptimeMs < v.stuckUntilUptimeMs+stuckVoterDelayMs {
 		v.AcceptsReplicas = false
 	}

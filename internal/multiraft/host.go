@@ -40,6 +40,8 @@ type Config struct {
 	// GetReadDelay, if not nil, returns the age of the application's oldest pending disk read. The host calls it from
 	// one goroutine, once a tick, and treats the result like the delay of a log sync.
 	GetReadDelay func() time.Duration
+	// GetCPUTime, if not nil, returns the CPU time of the process for CreateHealthReport.
+	GetCPUTime func() time.Duration
 	// GetDiskState, if not nil, must not block. It requires LogSegmentSize.
 	GetDiskState func() DiskState
 	// SpendSpace is called with the size of entries before the log gets them. It is nil if GetDiskState is.
@@ -109,6 +111,7 @@ type Host struct {
 	isDisconnected, prefersConnectedLeader                     atomic.Bool // See checkService.
 	hasCaughtUp, isCheckpointRequested                         atomic.Bool
 
+	latency          localLatency
 	peerCheck        peerCheck
 	fencer           *fencer      // Nil without Config.UpdateFences.
 	syncDelayTicks   atomic.Int32 // The longest recent sync.

@@ -41,6 +41,7 @@ type monitor struct {
 	diskScore, holdTicks          int
 	recentSyncDelay               time.Duration
 	disconnectedTicks, yieldTicks int
+	wasSlow                       bool
 	loopProgress                  []uint64
 	loopStalledTicks              []int
 }
@@ -50,6 +51,9 @@ func (h *Host) runMonitor() {
 	for {
 		change := healthChange{isLocal: m.checkLocalHealth()}
 		change.isLocal = m.checkService() || change.isLocal
+		if isSlow := h.latency.isSlow.Load(); isSlow != m.wasSlow {
+			m.wasSlow, change.isLocal = isSlow, true
+		}
 		peers := h.listPeers()
 		h.log.SetSyncInterval(selectSyncInterval(peers))
 		for _, p := range peers {
@@ -63,9 +67,7 @@ func (h *Host) runMonitor() {
 		h.confirmer.decayRoundTrips()
 		h.metrics.logSize.Set(float64(h.log.GetSize()))
 		// A ticker would deliver two ticks in quick succession after a delay.
-		select {
-		case <-time.After(tickInterval):
-		case <-h.ctx.Done():
+		if !h.waitForTick() {
 			return
 		}
 	}
@@ -196,10 +198,10 @@ func (p *peer) advanceTick() bool {
 // as when all nodes share one slow disk.
 func (h *Host) IsDiskSlow() bool {
 	return h.isDiskSlow.Load() &&
-		slices.ContainsFunc(h.listPeers(), func(p *peer) bool { return p.isMonitored() && p.getStatus() == 0 })
+		slices.ContainsFunc(h.listPeers(), func(p *peer) bool { return p.isMonitored() && p.getStatus()&^peerSlow == 0 })
 }
 
 // isAvoidingLeadership reports whether healthy voters should lead in preference to this node.
 func (h *Host) isAvoidingLeadership() bool {
-	return h.isResigning.Load() || h.isDiskSlow.Load() || h.wasStuckLeader()
+	return h.isResigning.Load() || h.isDiskSlow.Load() || h.latency.isSlow.Load() || h.wasStuckLeader()
 }

@@ -52,5 +52,5 @@ func (g *Group) stepDownAndAbstain() {
 // elect another leader. No transfer can complete then, and the leader's heartbeats would interrupt their campaigns.
 func (g *Group) isStalledBeforeApply() bool {
 	return g.host.isStalled.Load() && g.host.isDiskSlow.Load() && len(g.applyBatches) > 0 && g.applyBatches[0].hasMembershipChange &&
-		g.voters.hasQuorum(g.selectFollowers(g.voters, func(f *follower) bool { return f.isResponsive() && f.peer.getStatus() == 0 }))
+		g.voters.hasQuorum(g.selectFollowers(g.voters, func(f *follower) bool { return f.isResponsive() && f.peer.getStatus()&^peerSlow == 0 }))
 }

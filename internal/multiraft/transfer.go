@@ -28,17 +28,23 @@ func (f *follower) isBetterSuccessor(other *follower) bool {
 	if wasStuck := f.peer.wasStuckLeader.Load(); wasStuck != other.peer.wasStuckLeader.Load() {
 		return !wasStuck
 	}
+	if isSlow := f.peer.latency.isSlow.Load(); isSlow != other.peer.latency.isSlow.Load() {
+		return !isSlow
+	}
 	return f.match > other.match
 }
 
 // yieldLeadership starts a transfer if this replica should not lead, and reports whether it has a successor.
 func (g *Group) yieldLeadership() bool {
 	mustYield := g.host.isResigning.Load() || !slices.Contains(g.membership.Voters, g.replicaID)
-	isOtherwiseFit := !mustYield && !g.host.isDiskSlow.Load()
-	if isOtherwiseFit && !g.host.prefersConnectedLeader.Load() {
+	isOtherwiseFit, isDisconnected := !mustYield && !g.host.isDiskSlow.Load(), g.host.prefersConnectedLeader.Load()
+	if isOtherwiseFit && !isDisconnected && !g.host.latency.isSlow.Load() {
 		return false
 	}
-	successor := g.findSuccessor(peerDiskSlow, isOtherwiseFit)
+	successor := g.findSuccessor(peerDiskSlow|peerSlow, isOtherwiseFit)
+	if successor == nil && (!isOtherwiseFit || isDisconnected) { // A slow leader is better than one with a fault.
+		successor = g.findSuccessor(peerDiskSlow, isOtherwiseFit)
+	}
 	if successor == nil && mustYield {
 		successor = g.findSuccessor(0, false)
 	}

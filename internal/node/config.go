@@ -19,7 +19,8 @@ import (
 type Config struct {
 	FS               vfs.FS
 	Network          transport.Network
-	GetWallTime      func() time.Time // Only the oracle reads it.
+	GetWallTime      func() time.Time     // Only the oracle reads it.
+	GetCPUTime       func() time.Duration // Of the process. It is nil if several nodes share the process.
 	DataDirectory    string
 	ListenAddress    string
 	AdvertiseAddress string

@@ -147,6 +147,7 @@ func (s *store) sendHeartbeat() error {
 		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
 		MetaPositions: s.metaPositions.listPositions(), PeerPositions: s.host.ListPeerPositions(),
 		HeardPeerIds: s.host.ListHeardPeers(), HighestIssuedTs: s.meta.GetHighestTimestamp(),
+		HealthReport: s.host.CreateHealthReport(),
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
@@ -249,6 +250,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 	s.metaPositions.mergePositions(response.MetaPositions, nil)
 	s.applySettings(response.Cluster.GetSettings())
 	s.host.SetDownPeers(response.DownNodeIds)
+	s.host.SetSlowNodes(response.Cluster.GetSlowNodeIds())
 	s.reporter.removalCheck.Store(response.RemovalCheck)
 	s.reporter.reachabilityFault.Store(new(response.ReachabilityFault))
 	s.host.SetWatchedPeers(response.WatchedPeerIds)

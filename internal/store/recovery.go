@@ -67,6 +67,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		AdmitSnapshot:    s.admitSnapshot,
 		GetMinVoterCount: s.getReplicaCount,
 		LogCacheSize:     min(admission.GetMemoryShares(memoryLimit).LogCache, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		GetCPUTime:        s.config.GetCPUTime,
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,
 		Resumption:        resumption,

@@ -27,8 +27,6 @@ type statistics struct {
 	statusLookups   prometheus.Counter
 	replicationTime atomic.Int64 // Moving average of the time from a proposal to its application.
 
-	replicationSum, replicationCount atomic.Int64 // Of the samples since the last summary that reported their mean.
-
 	intervalStart, summaryStart time.Time // Owned by finishInterval.
 	summary                     atomic.Pointer[pb.StoreStatistics]
 
@@ -66,18 +64,7 @@ func (s *statistics) recordReplication(duration time.Duration) {
 		const maxDuration = 50 * time.Millisecond // An election must not lengthen later waits.
 		average := s.replicationTime.Load()
 		s.replicationTime.Store(average + (int64(min(duration, maxDuration))-average)/8)
-		s.replicationSum.Add(int64(min(duration, maxDuration)))
-		s.replicationCount.Add(1)
 	}
-}
-
-// takeReplicationLatency returns the mean of the recent samples, or 0 while there are too few.
-func (s *statistics) takeReplicationLatency() time.Duration {
-	const minSampleCount = 12
-	if s.replicationCount.Load() < minSampleCount {
-		return 0
-	}
-	return time.Duration(s.replicationSum.Swap(0) / s.replicationCount.Swap(0))
 }
 
 // getExpectedLockTime returns a generous estimate of how long a healthy transaction holds a lock: its other
@@ -106,7 +93,6 @@ func (s *statistics) finishInterval() time.Duration {
 		summary := &pb.StoreStatistics{HotKeys: s.takeHotKeys(summaryTime)}
 		summary.ReadsPerSecond, summary.ReadP99Ms = s.reads.takeSummary(summaryTime)
 		summary.CommitsPerSecond, summary.CommitP99Ms = s.commits.takeSummary(summaryTime)
-		summary.ReplicationLatencyUs = uint32(s.takeReplicationLatency().Microseconds())
 		s.summary.Store(summary)
 	}
 	return elapsed

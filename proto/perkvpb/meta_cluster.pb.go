@@ -30,6 +30,7 @@ type GetClusterResponse struct {
 	LeaderAddress         string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // Empty if unknown.
 	Settings              *ClusterSettings       `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	FormerMemberAddresses []string               `protobuf:"bytes,5,rep,name=former_member_addresses,json=formerMemberAddresses,proto3" json:"former_member_addresses,omitempty"` // Of the replaced and removed members. Only GetCluster sets it.
+	SlowNodeIds           []uint32               `protobuf:"varint,280,rep,packed,name=slow_node_ids,json=slowNodeIds,proto3" json:"slow_node_ids,omitempty"`                     // Stores and members that should be queried only if no other can respond.
 	ClusterVersion        *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	MemberVersion         *NodeVersion           `protobuf:"bytes,101,opt,name=member_version,json=memberVersion,proto3" json:"member_version,omitempty"` // Of the responding member. Only GetCluster sets it.
 	unknownFields         protoimpl.UnknownFields
@@ -97,6 +98,13 @@ func (x *GetClusterResponse) GetSettings() *ClusterSettings {
 func (x *GetClusterResponse) GetFormerMemberAddresses() []string {
 	if x != nil {
 		return x.FormerMemberAddresses
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetSlowNodeIds() []uint32 {
+	if x != nil {
+		return x.SlowNodeIds
 	}
 	return nil
 }
@@ -510,14 +518,15 @@ var File_perkvpb_meta_cluster_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\x8f\x03\n" +
+	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\xb4\x03\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.perkv.cluster.NodeAddressR\amembers\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12:\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x126\n" +
-	"\x17former_member_addresses\x18\x05 \x03(\tR\x15formerMemberAddresses\x12F\n" +
+	"\x17former_member_addresses\x18\x05 \x03(\tR\x15formerMemberAddresses\x12#\n" +
+	"\rslow_node_ids\x18\x98\x02 \x03(\rR\vslowNodeIds\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12A\n" +
 	"\x0emember_version\x18e \x01(\v2\x1a.perkv.cluster.NodeVersionR\rmemberVersion\"y\n" +
 	"\vInitRequest\x12:\n" +

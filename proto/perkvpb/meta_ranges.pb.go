@@ -266,30 +266,29 @@ func (x *RangeReport) GetDiskSizeBytes() uint64 {
 }
 
 type StoreStatistics struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount         uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount          uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	LockCount            uint64                 `protobuf:"varint,3,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"` // In the ranges that the store leads.
-	UsedBytes            uint64                 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	AvailableBytes       uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	ReadsPerSecond       float64                `protobuf:"fixed64,6,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
-	CommitsPerSecond     float64                `protobuf:"fixed64,7,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
-	ReadP99Ms            float64                `protobuf:"fixed64,8,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
-	CommitP99Ms          float64                `protobuf:"fixed64,9,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
-	HotKeys              []*HotKey              `protobuf:"bytes,10,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	IsDiskFull           bool                   `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	IsDiskSlow           bool                   `protobuf:"varint,12,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"` // The store must not receive leaders.
-	IsStopping           bool                   `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`   // The store must not receive leaders.
-	CpuCount             uint32                 `protobuf:"varint,14,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	ReplicationLatencyUs uint32                 `protobuf:"varint,20,opt,name=replication_latency_us,json=replicationLatencyUs,proto3" json:"replication_latency_us,omitempty"`  // Mean from a proposal to its application, or 0 without enough samples.
-	IsCatchingUp         bool                   `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                          // The store has restarted, and one of its voters has not caught up with a leader since.
-	UnreachablePeerIds   []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Monitored stores that exchange no frames with this one.
-	ReachablePeerCount   uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
-	IsStalled            bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync, an event loop or a write of a snapshot has been blocked for seconds.
-	ReservedBytes        uint64                 `protobuf:"varint,40,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`                         // The part of available_bytes that new replicas must leave for writes.
-	Version              *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                                          // A meta leader without negotiation copies it to the status as an unknown field.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount       uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount        uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	LockCount          uint64                 `protobuf:"varint,3,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"` // In the ranges that the store leads.
+	UsedBytes          uint64                 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	AvailableBytes     uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	ReadsPerSecond     float64                `protobuf:"fixed64,6,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	CommitsPerSecond   float64                `protobuf:"fixed64,7,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	ReadP99Ms          float64                `protobuf:"fixed64,8,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
+	CommitP99Ms        float64                `protobuf:"fixed64,9,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
+	HotKeys            []*HotKey              `protobuf:"bytes,10,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	IsDiskFull         bool                   `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsDiskSlow         bool                   `protobuf:"varint,12,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"` // The store must not receive leaders.
+	IsStopping         bool                   `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`   // The store must not receive leaders.
+	CpuCount           uint32                 `protobuf:"varint,14,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	IsCatchingUp       bool                   `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`                          // The store has restarted, and one of its voters has not caught up with a leader since.
+	UnreachablePeerIds []uint32               `protobuf:"varint,22,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"` // Monitored stores that exchange no frames with this one.
+	ReachablePeerCount uint32                 `protobuf:"varint,23,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`        // The other monitored stores.
+	IsStalled          bool                   `protobuf:"varint,30,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`                                     // A log sync, an event loop or a write of a snapshot has been blocked for seconds.
+	ReservedBytes      uint64                 `protobuf:"varint,40,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`                         // The part of available_bytes that new replicas must leave for writes.
+	Version            *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                                          // A meta leader without negotiation copies it to the status as an unknown field.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreStatistics) Reset() {
@@ -420,13 +419,6 @@ func (x *StoreStatistics) GetCpuCount() uint32 {
 	return 0
 }
 
-func (x *StoreStatistics) GetReplicationLatencyUs() uint32 {
-	if x != nil {
-		return x.ReplicationLatencyUs
-	}
-	return 0
-}
-
 func (x *StoreStatistics) GetIsCatchingUp() bool {
 	if x != nil {
 		return x.IsCatchingUp
@@ -483,6 +475,7 @@ type StoreHeartbeatRequest struct {
 	FormerNodeIds     []uint32               `protobuf:"varint,9,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"` // Former ids of this store whose data is still on disk.
 	MetaPositions     []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
 	Address           string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
+	HealthReport      *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	HighestIssuedTs   uint64                 `protobuf:"varint,140,opt,name=highest_issued_ts,json=highestIssuedTs,proto3" json:"highest_issued_ts,omitempty"`       // The highest timestamp that the oracle has given to the store's process.
 	PeerPositions     []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`                 // Of the store's peers, which may acknowledge writes without reaching meta.
 	RemovalCheckId    uint64                 `protobuf:"varint,13,opt,name=removal_check_id,json=removalCheckId,proto3" json:"removal_check_id,omitempty"`           // The RemovalCheck that vacated_spans answer.
@@ -601,6 +594,13 @@ func (x *StoreHeartbeatRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *StoreHeartbeatRequest) GetHealthReport() *HealthReport {
+	if x != nil {
+		return x.HealthReport
+	}
+	return nil
 }
 
 func (x *StoreHeartbeatRequest) GetHighestIssuedTs() uint64 {
@@ -1057,7 +1057,7 @@ var File_perkvpb_meta_ranges_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_ranges.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\\\n" +
+	"\x19perkvpb/meta_ranges.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\\\n" +
 	"\x13LocateRangesRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -1075,7 +1075,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12&\n" +
-	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\xcc\x06\n" +
+	"\x0fdisk_size_bytes\x18\x05 \x01(\x04R\rdiskSizeBytes\"\x9c\x06\n" +
 	"\x0fStoreStatistics\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12\x1d\n" +
@@ -1096,15 +1096,14 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"isDiskSlow\x12\x1f\n" +
 	"\vis_stopping\x18\r \x01(\bR\n" +
 	"isStopping\x12\x1b\n" +
-	"\tcpu_count\x18\x0e \x01(\rR\bcpuCount\x124\n" +
-	"\x16replication_latency_us\x18\x14 \x01(\rR\x14replicationLatencyUs\x12$\n" +
+	"\tcpu_count\x18\x0e \x01(\rR\bcpuCount\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x120\n" +
 	"\x14unreachable_peer_ids\x18\x16 \x03(\rR\x12unreachablePeerIds\x120\n" +
 	"\x14reachable_peer_count\x18\x17 \x01(\rR\x12reachablePeerCount\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
 	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xda\a\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversionJ\x04\b\x14\x10\x15\"\x9d\b\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -1120,7 +1119,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x0fformer_node_ids\x18\t \x03(\rR\rformerNodeIds\x12A\n" +
 	"\x0emeta_positions\x18\n" +
 	" \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12\x18\n" +
-	"\aaddress\x18\v \x01(\tR\aaddress\x12+\n" +
+	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
+	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12+\n" +
 	"\x11highest_issued_ts\x18\x8c\x01 \x01(\x04R\x0fhighestIssuedTs\x12A\n" +
 	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
@@ -1191,7 +1191,8 @@ var file_perkvpb_meta_ranges_proto_goTypes = []any{
 	(*NodeVersion)(nil),              // 14: perkv.cluster.NodeVersion
 	(*LogPosition)(nil),              // 15: perkv.cluster.LogPosition
 	(*KeySpan)(nil),                  // 16: perkv.cluster.KeySpan
-	(*GetClusterResponse)(nil),       // 17: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),             // 17: perkv.cluster.HealthReport
+	(*GetClusterResponse)(nil),       // 18: perkv.cluster.GetClusterResponse
 }
 var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	12, // 0: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
@@ -1204,19 +1205,20 @@ var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	13, // 7: perkv.cluster.StoreHeartbeatRequest.leaderless_ranges:type_name -> perkv.cluster.RangeDescriptor
 	16, // 8: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
 	15, // 9: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	15, // 10: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
-	16, // 11: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
-	13, // 12: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
-	13, // 13: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
-	15, // 14: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	17, // 15: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	7,  // 16: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
-	16, // 17: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 10: perkv.cluster.StoreHeartbeatRequest.health_report:type_name -> perkv.cluster.HealthReport
+	15, // 11: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
+	16, // 12: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
+	13, // 13: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
+	13, // 14: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
+	15, // 15: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
+	18, // 16: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	7,  // 17: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
+	16, // 18: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_ranges_proto_init() }
@@ -1225,6 +1227,7 @@ func file_perkvpb_meta_ranges_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_health_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
 	file_perkvpb_version_proto_init()
 	type x struct{}

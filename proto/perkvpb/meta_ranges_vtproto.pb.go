@@ -130,7 +130,6 @@ func (m *StoreStatistics) CloneVT() *StoreStatistics {
 	r.IsDiskSlow = m.IsDiskSlow
 	r.IsStopping = m.IsStopping
 	r.CpuCount = m.CpuCount
-	r.ReplicationLatencyUs = m.ReplicationLatencyUs
 	r.IsCatchingUp = m.IsCatchingUp
 	r.ReachablePeerCount = m.ReachablePeerCount
 	r.IsStalled = m.IsStalled
@@ -170,6 +169,7 @@ func (m *StoreHeartbeatRequest) CloneVT() *StoreHeartbeatRequest {
 	r.DirectoryTerm = m.DirectoryTerm
 	r.SettledTs = m.SettledTs
 	r.Address = m.Address
+	r.HealthReport = m.HealthReport.CloneVT()
 	r.HighestIssuedTs = m.HighestIssuedTs
 	r.RemovalCheckId = m.RemovalCheckId
 	r.ServingIntervalMs = m.ServingIntervalMs
@@ -572,9 +572,6 @@ func (this *StoreStatistics) EqualVT(that *StoreStatistics) bool {
 	if this.CpuCount != that.CpuCount {
 		return false
 	}
-	if this.ReplicationLatencyUs != that.ReplicationLatencyUs {
-		return false
-	}
 	if this.IsCatchingUp != that.IsCatchingUp {
 		return false
 	}
@@ -787,6 +784,9 @@ func (this *StoreHeartbeatRequest) EqualVT(that *StoreHeartbeatRequest) bool {
 		}
 	}
 	if this.HighestIssuedTs != that.HighestIssuedTs {
+		return false
+	}
+	if !this.HealthReport.EqualVT(that.HealthReport) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1329,13 +1329,6 @@ func (m *StoreStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.ReplicationLatencyUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationLatencyUs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.CpuCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuCount))
 		i--
@@ -1464,6 +1457,18 @@ func (m *StoreHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HealthReport != nil {
+		size, err := m.HealthReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.HighestIssuedTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestIssuedTs))
@@ -2260,9 +2265,6 @@ func (m *StoreStatistics) SizeVT() (n int) {
 	if m.CpuCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuCount))
 	}
-	if m.ReplicationLatencyUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicationLatencyUs))
-	}
 	if m.IsCatchingUp {
 		n += 3
 	}
@@ -2396,6 +2398,10 @@ func (m *StoreHeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.HighestIssuedTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestIssuedTs))
+	}
+	if m.HealthReport != nil {
+		l = m.HealthReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3307,25 +3313,6 @@ func (m *StoreStatistics) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationLatencyUs", wireType)
-			}
-			m.ReplicationLatencyUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicationLatencyUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4373,6 +4360,42 @@ func (m *StoreHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HealthReport == nil {
+				m.HealthReport = &HealthReport{}
+			}
+			if err := m.HealthReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6194,25 +6217,6 @@ func (m *StoreStatistics) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationLatencyUs", wireType)
-			}
-			m.ReplicationLatencyUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicationLatencyUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
@@ -7260,6 +7264,42 @@ func (m *StoreHeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HealthReport == nil {
+				m.HealthReport = &HealthReport{}
+			}
+			if err := m.HealthReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1880,13 +1880,13 @@ type ProbeMemberResponse struct {
 	Genesis              *Genesis               `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`                        // Absent while the receiver has no state.
 	Cluster              *GetClusterResponse    `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	IsLeader             bool                   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	Caller               *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                                        // The receiver's record of the caller.
-	CallerPositions      []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"`               // What the receiver remembers of the caller's log.
-	IsCallerExcluded     bool                   `protobuf:"varint,8,opt,name=is_caller_excluded,json=isCallerExcluded,proto3" json:"is_caller_excluded,omitempty"`         // The caller was replaced, and a committed membership excludes it.
-	IsStarted            bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                                // The receiver has verified its disk and takes part in Raft.
-	DiskFault            string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                                // "slow", "full" or empty.
-	HasJoinedRecently    bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"`     // Idle clients may not know the receiver's address yet.
-	StoreLatencyUs       uint32                 `protobuf:"varint,70,opt,name=store_latency_us,json=storeLatencyUs,proto3" json:"store_latency_us,omitempty"`              // A recent upper bound on the time in which the receiver reaches the stores, or 0.
+	Caller               *NodeRecord            `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`                                                    // The receiver's record of the caller.
+	CallerPositions      []*LogPosition         `protobuf:"bytes,7,rep,name=caller_positions,json=callerPositions,proto3" json:"caller_positions,omitempty"`           // What the receiver remembers of the caller's log.
+	IsCallerExcluded     bool                   `protobuf:"varint,8,opt,name=is_caller_excluded,json=isCallerExcluded,proto3" json:"is_caller_excluded,omitempty"`     // The caller was replaced, and a committed membership excludes it.
+	IsStarted            bool                   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`                            // The receiver has verified its disk and takes part in Raft.
+	DiskFault            string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
+	HasJoinedRecently    bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
+	HealthReport         *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	LoggedState          *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                          // The membership, nodes and positions at the end of the receiver's log.
 	FormerNodeIds        []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`          // Ids that the receiver has retired. They never vote again.
 	Wait                 string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                           // Names the absent member that this one waits for after its restart, if any.
@@ -2009,11 +2009,11 @@ func (x *ProbeMemberResponse) GetHasJoinedRecently() bool {
 	return false
 }
 
-func (x *ProbeMemberResponse) GetStoreLatencyUs() uint32 {
+func (x *ProbeMemberResponse) GetHealthReport() *HealthReport {
 	if x != nil {
-		return x.StoreLatencyUs
+		return x.HealthReport
 	}
-	return 0
+	return nil
 }
 
 func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
@@ -2150,7 +2150,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -2307,7 +2307,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12\x1f\n" +
 	"\vleader_term\x18x \x01(\x04R\n" +
-	"leaderTerm\"\x96\b\n" +
+	"leaderTerm\"\xb5\b\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2323,8 +2323,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"disk_fault\x18\n" +
 	" \x01(\tR\tdiskFault\x12.\n" +
-	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12(\n" +
-	"\x10store_latency_us\x18F \x01(\rR\x0estoreLatencyUs\x12;\n" +
+	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12A\n" +
+	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12;\n" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\x12&\n" +
 	"\x0fformer_node_ids\x18& \x03(\rR\rformerNodeIds\x12\x12\n" +
 	"\x04wait\x18' \x01(\tR\x04wait\x12\"\n" +
@@ -2335,7 +2335,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x13is_leader_confirmed\x18) \x01(\bR\x11isLeaderConfirmed\x125\n" +
 	"\n" +
 	"last_entry\x18* \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\x81\x01\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversionJ\x04\bF\x10G\"\x81\x01\n" +
 	"\x13JoinClusterResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
@@ -2398,7 +2398,8 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*AcknowledgeIncidentsRequest)(nil), // 33: perkv.cluster.AcknowledgeIncidentsRequest
 	(*UpdateFencesRequest)(nil),         // 34: perkv.cluster.UpdateFencesRequest
 	(*GetClusterResponse)(nil),          // 35: perkv.cluster.GetClusterResponse
-	(*EntryId)(nil),                     // 36: perkv.cluster.EntryId
+	(*HealthReport)(nil),                // 36: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 37: perkv.cluster.EntryId
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -2454,16 +2455,17 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	35, // 50: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
 	1,  // 51: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
 	25, // 52: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	10, // 53: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	36, // 54: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	36, // 55: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	30, // 56: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 57: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	36, // 53: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 54: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	37, // 55: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	37, // 56: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	30, // 57: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 58: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2473,6 +2475,7 @@ func file_perkvpb_meta_state_proto_init() {
 	}
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
+	file_perkvpb_health_proto_init()
 	file_perkvpb_incident_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
 	file_perkvpb_meta_holds_proto_init()

@@ -770,7 +770,7 @@ func (m *ProbeMemberResponse) CloneVT() *ProbeMemberResponse {
 	r.IsStarted = m.IsStarted
 	r.DiskFault = m.DiskFault
 	r.HasJoinedRecently = m.HasJoinedRecently
-	r.StoreLatencyUs = m.StoreLatencyUs
+	r.HealthReport = m.HealthReport.CloneVT()
 	r.LoggedState = m.LoggedState.CloneVT()
 	r.Wait = m.Wait
 	r.IsDiskStale = m.IsDiskStale
@@ -2273,9 +2273,6 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 	if !this.LastEntry.EqualVT(that.LastEntry) {
 		return false
 	}
-	if this.StoreLatencyUs != that.StoreLatencyUs {
-		return false
-	}
 	if !this.Version.EqualVT(that.Version) {
 		return false
 	}
@@ -2293,6 +2290,9 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.HealthReport.EqualVT(that.HealthReport) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4224,6 +4224,18 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HealthReport != nil {
+		size, err := m.HealthReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.UnconfirmingStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnconfirmingStoreIds {
@@ -4281,13 +4293,6 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
-	}
-	if m.StoreLatencyUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreLatencyUs))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.LastEntry != nil {
 		size, err := m.LastEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -5418,9 +5423,6 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 		l = m.LastEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.StoreLatencyUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreLatencyUs))
-	}
 	if m.Version != nil {
 		l = m.Version.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5438,6 +5440,10 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HealthReport != nil {
+		l = m.HealthReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10346,25 +10352,6 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreLatencyUs", wireType)
-			}
-			m.StoreLatencyUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoreLatencyUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -10533,6 +10520,42 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmingStoreIds", wireType)
 			}
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HealthReport == nil {
+				m.HealthReport = &HealthReport{}
+			}
+			if err := m.HealthReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15597,25 +15620,6 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreLatencyUs", wireType)
-			}
-			m.StoreLatencyUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoreLatencyUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -15784,6 +15788,42 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmingStoreIds", wireType)
 			}
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HealthReport == nil {
+				m.HealthReport = &HealthReport{}
+			}
+			if err := m.HealthReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ type NodeStatus struct {
 	Statistics       *StoreStatistics       `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`                                          // Stores only.
 	MaintenanceTtlMs uint64                 `protobuf:"varint,110,opt,name=maintenance_ttl_ms,json=maintenanceTtlMs,proto3" json:"maintenance_ttl_ms,omitempty"` // The remaining time of its maintenance, or 0.
 	IsLive           bool                   `protobuf:"varint,60,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`                                  // The node runs and is reachable. The state of a draining node does not tell.
+	Health           *NodeHealth            `protobuf:"bytes,280,opt,name=health,proto3" json:"health,omitempty"`                                                // Absent unless the node is running.
 	IsWitness        bool                   `protobuf:"varint,120,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`                        // The store is in the committee that saves meta's log positions.
 	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                              // Meta members only. The statistics have that of a store.
 	unknownFields    protoimpl.UnknownFields
@@ -123,6 +124,13 @@ func (x *NodeStatus) GetIsLive() bool {
 		return x.IsLive
 	}
 	return false
+}
+
+func (x *NodeStatus) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetIsWitness() bool {
@@ -535,7 +543,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xe8\x02\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x9c\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -547,7 +555,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"statistics\x18\x06 \x01(\v2\x1e.perkv.cluster.StoreStatisticsR\n" +
 	"statistics\x12,\n" +
 	"\x12maintenance_ttl_ms\x18n \x01(\x04R\x10maintenanceTtlMs\x12\x17\n" +
-	"\ais_live\x18< \x01(\bR\x06isLive\x12\x1d\n" +
+	"\ais_live\x18< \x01(\bR\x06isLive\x122\n" +
+	"\x06health\x18\x98\x02 \x01(\v2\x19.perkv.cluster.NodeHealthR\x06health\x12\x1d\n" +
 	"\n" +
 	"is_witness\x18x \x01(\bR\tisWitness\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xbc\x01\n" +
@@ -613,32 +622,34 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*ListRangesRequest)(nil),  // 3: perkv.cluster.ListRangesRequest
 	(*ListRangesResponse)(nil), // 4: perkv.cluster.ListRangesResponse
 	(*StoreStatistics)(nil),    // 5: perkv.cluster.StoreStatistics
-	(*NodeVersion)(nil),        // 6: perkv.cluster.NodeVersion
-	(*RangeRoute)(nil),         // 7: perkv.cluster.RangeRoute
-	(*Hold)(nil),               // 8: perkv.cluster.Hold
-	(*Incident)(nil),           // 9: perkv.cluster.Incident
-	(*HotKey)(nil),             // 10: perkv.cluster.HotKey
-	(*ClusterSettings)(nil),    // 11: perkv.cluster.ClusterSettings
-	(*ClusterVersion)(nil),     // 12: perkv.cluster.ClusterVersion
+	(*NodeHealth)(nil),         // 6: perkv.cluster.NodeHealth
+	(*NodeVersion)(nil),        // 7: perkv.cluster.NodeVersion
+	(*RangeRoute)(nil),         // 8: perkv.cluster.RangeRoute
+	(*Hold)(nil),               // 9: perkv.cluster.Hold
+	(*Incident)(nil),           // 10: perkv.cluster.Incident
+	(*HotKey)(nil),             // 11: perkv.cluster.HotKey
+	(*ClusterSettings)(nil),    // 12: perkv.cluster.ClusterSettings
+	(*ClusterVersion)(nil),     // 13: perkv.cluster.ClusterVersion
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
-	6,  // 1: perkv.cluster.NodeStatus.version:type_name -> perkv.cluster.NodeVersion
-	7,  // 2: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
-	0,  // 3: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
-	0,  // 4: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
-	8,  // 5: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
-	9,  // 6: perkv.cluster.GetStatusResponse.incidents:type_name -> perkv.cluster.Incident
-	1,  // 7: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
-	10, // 8: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
-	11, // 9: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	12, // 10: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	1,  // 11: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 1: perkv.cluster.NodeStatus.health:type_name -> perkv.cluster.NodeHealth
+	7,  // 2: perkv.cluster.NodeStatus.version:type_name -> perkv.cluster.NodeVersion
+	8,  // 3: perkv.cluster.RangeStatus.route:type_name -> perkv.cluster.RangeRoute
+	0,  // 4: perkv.cluster.GetStatusResponse.meta_members:type_name -> perkv.cluster.NodeStatus
+	0,  // 5: perkv.cluster.GetStatusResponse.stores:type_name -> perkv.cluster.NodeStatus
+	9,  // 6: perkv.cluster.GetStatusResponse.holds:type_name -> perkv.cluster.Hold
+	10, // 7: perkv.cluster.GetStatusResponse.incidents:type_name -> perkv.cluster.Incident
+	1,  // 8: perkv.cluster.GetStatusResponse.hottest_ranges:type_name -> perkv.cluster.RangeStatus
+	11, // 9: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
+	12, // 10: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	13, // 11: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	1,  // 12: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }
@@ -647,6 +658,7 @@ func file_perkvpb_meta_status_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_health_proto_init()
 	file_perkvpb_incident_proto_init()
 	file_perkvpb_meta_holds_proto_init()
 	file_perkvpb_meta_ranges_proto_init()

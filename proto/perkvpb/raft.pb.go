@@ -37,6 +37,8 @@ type RaftHeartbeat struct {
 	IsReceivingSlowly bool                   `protobuf:"varint,9,opt,name=is_receiving_slowly,json=isReceivingSlowly,proto3" json:"is_receiving_slowly,omitempty"` // The sender's answers wait for a large frame from the receiver, which is arriving.
 	DiskState         uint32                 `protobuf:"varint,10,opt,name=disk_state,json=diskState,proto3" json:"disk_state,omitempty"`                          // A multiraft.DiskState.
 	WasStuckLeader    bool                   `protobuf:"varint,11,opt,name=was_stuck_leader,json=wasStuckLeader,proto3" json:"was_stuck_leader,omitempty"`         // The sender recently stepped down because its entries reached no quorum.
+	Probe             *RoundTripProbe        `protobuf:"bytes,280,opt,name=probe,proto3" json:"probe,omitempty"`
+	SyncLatencyUs     uint32                 `protobuf:"varint,281,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"` // Of the sender's log, or 0 if it has not synced recently.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -146,6 +148,20 @@ func (x *RaftHeartbeat) GetWasStuckLeader() bool {
 		return x.WasStuckLeader
 	}
 	return false
+}
+
+func (x *RaftHeartbeat) GetProbe() *RoundTripProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *RaftHeartbeat) GetSyncLatencyUs() uint32 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
 }
 
 // RaftPositionRequest asks which position of from_node_id the receiver remembers.
@@ -694,7 +710,7 @@ var File_perkvpb_raft_proto protoreflect.FileDescriptor
 
 const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xdd\x03\n" +
+	"\x12perkvpb/raft.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\"\xbc\x04\n" +
 	"\rRaftHeartbeat\x12)\n" +
 	"\x10needs_heartbeats\x18\x01 \x01(\bR\x0fneedsHeartbeats\x12,\n" +
 	"\x12is_receiver_silent\x18\x02 \x01(\bR\x10isReceiverSilent\x12\x1d\n" +
@@ -710,7 +726,9 @@ const file_perkvpb_raft_proto_rawDesc = "" +
 	"\n" +
 	"disk_state\x18\n" +
 	" \x01(\rR\tdiskState\x12(\n" +
-	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\"\xd8\x02\n" +
+	"\x10was_stuck_leader\x18\v \x01(\bR\x0ewasStuckLeader\x124\n" +
+	"\x05probe\x18\x98\x02 \x01(\v2\x1d.perkv.cluster.RoundTripProbeR\x05probe\x12'\n" +
+	"\x0fsync_latency_us\x18\x99\x02 \x01(\rR\rsyncLatencyUs\"\xd8\x02\n" +
 	"\x13RaftPositionRequest\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -799,22 +817,24 @@ var file_perkvpb_raft_proto_goTypes = []any{
 	(*RaftSnapshotResponse)(nil), // 6: perkv.cluster.RaftSnapshotResponse
 	nil,                          // 7: perkv.cluster.RaftPositionRequest.PromisedTermsEntry
 	(*LogPosition)(nil),          // 8: perkv.cluster.LogPosition
-	(*Membership)(nil),           // 9: perkv.cluster.Membership
+	(*RoundTripProbe)(nil),       // 9: perkv.cluster.RoundTripProbe
+	(*Membership)(nil),           // 10: perkv.cluster.Membership
 }
 var file_perkvpb_raft_proto_depIdxs = []int32{
-	8, // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
-	7, // 1: perkv.cluster.RaftPositionRequest.promised_terms:type_name -> perkv.cluster.RaftPositionRequest.PromisedTermsEntry
-	8, // 2: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
-	3, // 3: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
-	8, // 4: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
-	9, // 5: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
-	5, // 6: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
-	9, // 7: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: perkv.cluster.RaftHeartbeat.receiver_position:type_name -> perkv.cluster.LogPosition
+	9,  // 1: perkv.cluster.RaftHeartbeat.probe:type_name -> perkv.cluster.RoundTripProbe
+	7,  // 2: perkv.cluster.RaftPositionRequest.promised_terms:type_name -> perkv.cluster.RaftPositionRequest.PromisedTermsEntry
+	8,  // 3: perkv.cluster.RaftPositionResponse.position:type_name -> perkv.cluster.LogPosition
+	3,  // 4: perkv.cluster.RaftPositionResponse.log_ends:type_name -> perkv.cluster.RaftLogEnd
+	8,  // 5: perkv.cluster.RaftPositionResponse.receiver_position:type_name -> perkv.cluster.LogPosition
+	10, // 6: perkv.cluster.RaftLogEnd.membership:type_name -> perkv.cluster.Membership
+	5,  // 7: perkv.cluster.RaftSnapshotRequest.start:type_name -> perkv.cluster.RaftSnapshotStart
+	10, // 8: perkv.cluster.RaftSnapshotStart.membership:type_name -> perkv.cluster.Membership
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_raft_proto_init() }
@@ -823,6 +843,7 @@ func file_perkvpb_raft_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -37,6 +37,8 @@ func (m *RaftHeartbeat) CloneVT() *RaftHeartbeat {
 	r.IsReceivingSlowly = m.IsReceivingSlowly
 	r.DiskState = m.DiskState
 	r.WasStuckLeader = m.WasStuckLeader
+	r.Probe = m.Probe.CloneVT()
+	r.SyncLatencyUs = m.SyncLatencyUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -241,6 +243,12 @@ func (this *RaftHeartbeat) EqualVT(that *RaftHeartbeat) bool {
 		return false
 	}
 	if this.WasStuckLeader != that.WasStuckLeader {
+		return false
+	}
+	if !this.Probe.EqualVT(that.Probe) {
+		return false
+	}
+	if this.SyncLatencyUs != that.SyncLatencyUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -527,6 +535,25 @@ func (m *RaftHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncLatencyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatencyUs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Probe != nil {
+		size, err := m.Probe.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.WasStuckLeader {
 		i--
@@ -1218,6 +1245,13 @@ func (m *RaftHeartbeat) SizeVT() (n int) {
 	if m.WasStuckLeader {
 		n += 2
 	}
+	if m.Probe != nil {
+		l = m.Probe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SyncLatencyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1685,6 +1719,61 @@ func (m *RaftHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasStuckLeader = bool(v != 0)
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Probe == nil {
+				m.Probe = &RoundTripProbe{}
+			}
+			if err := m.Probe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyUs", wireType)
+			}
+			m.SyncLatencyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatencyUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3297,6 +3386,61 @@ func (m *RaftHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasStuckLeader = bool(v != 0)
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Probe == nil {
+				m.Probe = &RoundTripProbe{}
+			}
+			if err := m.Probe.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyUs", wireType)
+			}
+			m.SyncLatencyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatencyUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

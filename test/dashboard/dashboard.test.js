@@ -139,7 +139,7 @@ testPage("1000 stores can be paged and sorted and filtered", async (page) => {
   assert(status && template);
   status.stores = Array.from({ length: 1000 }, (_, index) => ({
     ...template, node_id: index + 1, address: `store-${index + 1}.example.com:7403`, zone: `zone-${index % 3}`,
-    state: index === 776 ? "down" : "up", is_live: index !== 776,
+    state: index === 776 ? "down" : "up", is_live: index !== 776, health: index === 887 ? "slow" : "healthy", slow_cause: "cpu",
     leader_count: index === 499 ? 900 : 300 + (index % 50), replica_count: 1000,
   }));
   await page.route("**/api/status", (route) => route.fulfill({ json: { time_ms: Date.now(), status } }));
@@ -147,6 +147,7 @@ testPage("1000 stores can be paged and sorted and filtered", async (page) => {
   await waitForText(page, "#figures", "999 / 1,000");
   assert.equal(await rows.count(), 12);
   assert.match(await rows.first().innerText(), /store-777\./);
+  assert.match(await rows.nth(1).innerText(), /store-888\..*up, slow \(cpu\)/s);
   await page.locator("#stores").getByRole("button", { name: "Next" }).click();
   await waitForText(page, "#stores", "13–24 of 1,000");
   await page.locator("#stores").getByRole("button", { name: "Leaders" }).click();

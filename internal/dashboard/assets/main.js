@@ -113,8 +113,9 @@ function renderCharts() {
 function renderStores() {
   const query = storeFilter.value.trim().toLowerCase();
   const matches = stores.filter((store) =>
-    [String(store.node_id), store.address, store.zone, store.state].some((text) => text.toLowerCase().includes(query)));
-  matches.sort((a, b) => Number(a.state === "up") - Number(b.state === "up") || a.node_id - b.node_id);
+    [String(store.node_id), store.address, store.zone, store.state, store.health].some((text) => text.toLowerCase().includes(query)));
+  matches.sort((a, b) => Number(a.state === "up") - Number(b.state === "up") ||
+    Number(b.health === "slow") - Number(a.health === "slow") || a.node_id - b.node_id);
   storeTable.setRows(matches);
 }
 

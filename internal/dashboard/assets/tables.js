@@ -6,9 +6,12 @@ import { Table } from "./table.js";
 /** @import { Column } from "./table.js" */
 
 /** @param {ClusterNode} node */
-function renderState({ state, is_live: isLive, maintenance_ttl_ms: maintenanceTTLMS }) {
+function renderState({ state, is_live: isLive, maintenance_ttl_ms: maintenanceTTLMS, health, slow_cause: slowCause }) {
   if (maintenanceTTLMS > 0) {
     return createElement("span", "badge warning", `${state}, maintenance`);
+  }
+  if (health === "slow" || health === "recovering") {
+    return createElement("span", "badge warning", health === "slow" ? `${state}, slow (${slowCause})` : `${state}, ${health}`);
   }
   const color = state === "up" ? "good" : isLive || state === "replaced" ? "warning" : "bad";
   return createElement("span", `badge ${color}`, state === "draining" && !isLive ? "draining, down" : state);

@@ -50,9 +50,8 @@ type Store struct {
 	SpareBytes   int64  // What new replicas may take without endangering writes. It can be negative.
 	UsedBytes    uint64 // The disk space of its replicas.
 
-	ReplicationLatency time.Duration // Recent mean from a proposal to its application, or 0 if unknown.
-	// LeaderPenalty is added to the store's leader score, as a fraction of the mean score. Executor.RunRound sets it.
-	LeaderPenalty float64
+	// LeaderReduction is the fraction of the mean leader score that the store must stay below the others, from 0 to 1.
+	LeaderReduction float64
 }
 
 // IsReplicating reports whether the store's replicas count toward the replica count.

@@ -50,7 +50,6 @@ type ExecutorConfig struct {
 type Executor struct {
 	config     ExecutorConfig
 	goroutines sync.WaitGroup
-	penalties  penaltyController // Owned by RunRound.
 
 	mutex    sync.Mutex
 	inFlight map[kv.RangeID]runningAction
@@ -95,7 +94,6 @@ func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.Plac
 		InFlight: map[kv.RangeID]Action{}, Deferred: map[kv.RangeID]bool{},
 		FailedTargets: map[kv.RangeID][]kv.NodeID{},
 	}
-	e.penalties.updatePenalties(stores, cluster.Now)
 	isTarget, unreachablePeers := map[kv.NodeID]bool{0: true}, map[kv.NodeID][]kv.NodeID{}
 	for _, store := range stores {
 		isTarget[store.NodeID], unreachablePeers[store.NodeID] = store.IsUp && !store.IsInMaintenance, store.UnreachablePeers

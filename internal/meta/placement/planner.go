@@ -187,7 +187,7 @@ func (p *planner) computeScores(ranges []rangeState) {
 	}
 	for index := range p.stores {
 		store := &p.stores[index]
-		store.replicaScore, store.leaderScore = 0, store.LeaderPenalty*meanLeaderScore
+		store.replicaScore, store.leaderScore = 0, store.LeaderReduction*meanLeaderScore
 	}
 	for index := range ranges {
 		state := &ranges[index]

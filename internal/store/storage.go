@@ -40,7 +40,7 @@ func (s *store) openEngine(fs vfs.FS) (ranges []*mvcc.Range, err error) {
 		Config: engine.Config{
 			FS: fs, Directory: s.directory.GetNodePath("engine"), Logger: s.logger, OnFailure: s.stop,
 			MemoryLimit: admission.GetMemoryShares(s.config.MemoryLimit).Engine, MaxOpenTableCount: s.config.MaxOpenTableCount,
-			IsBusy: s.listener.IsBusy, WasOverloaded: s.listener.WasOverloaded, GetWorkTime: s.config.GetWorkTime,
+			IsBusy: s.load.IsBusy, WasOverloaded: s.shedder.WasOverloaded, GetWorkTime: s.config.GetWorkTime,
 			IsDiskFull: s.isDiskFull.Load, ReserveSize: s.directory.GetReserveSize(),
 		},
 	})

@@ -82,7 +82,7 @@ func newStore(config node.Config, directory *datadir.Directory, listener *transp
 	s.waiters.New = newWaiter
 	s.reporter.wake = make(chan struct{}, 1)
 	s.statistics = newStatistics(s.metrics)
-	s.scans = newScanLimiter(&s.statistics.commits)
+	s.initializeAdmission()
 	s.registerDiskMetrics()
 	s.renewCallContext()
 	return s
@@ -136,6 +136,7 @@ func (s *store) closeComponents() {
 		err = s.saveStopRecord()
 	}
 	s.listener.Close() // Waits for the handlers.
+	s.shedder.Close()
 	s.tasks.Wait()
 	if s.executor != nil {
 		s.executor.Close()

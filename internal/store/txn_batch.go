@@ -56,7 +56,7 @@ func (s *store) GetCallContext() context.Context { return s.getCallContext() }
 func (s *store) GetExpectedLockTime() time.Duration { return s.statistics.getExpectedLockTime() }
 
 // AddQueuedBatches implements groupcommit.Host.
-func (s *store) AddQueuedBatches(delta int) { s.listener.AddExemptRequests(delta) }
+func (s *store) AddQueuedBatches(delta int) { s.load.AddExemptRequests(delta) }
 
 // RecordGroup implements groupcommit.Host. The group's prewrite and commit have already accounted for one batch.
 func (s *store) RecordGroup(homeKey []byte, batchCount int) {

@@ -24,7 +24,7 @@ type Handler[Request, Response any] struct {
 	ServeWithMemory func(ctx context.Context, request *Request, response *Response, memory *ReplyMemory) error
 	// ServeInline, if not nil, is tried first for remote requests, on the connection's reader goroutine. It must not
 	// block. It returns true if it has called, or will call, responder.Reply, and false to pass the request to Serve.
-	// The requests that it retains are bounded only if it calls responder.RefuseIfOverloaded first.
+	// The requests that it retains are bounded only if an admission.Shedder has admitted them.
 	ServeInline func(request *Request, responder Responder) bool
 
 	// ResetRequest and ResetResponse, if not nil, let the server reuse the messages of remote calls. Each empties its

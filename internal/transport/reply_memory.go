@@ -63,8 +63,8 @@ func (m *ReplyMemory) IsReserved() bool { return m.reservedSize > 0 }
 func (m *ReplyMemory) Reserve(ctx context.Context, size int) error {
 	m.releaseServerBytes()
 	m.releaseConnectionBytes()
-	m.server.AddExemptRequests(1)
-	defer m.server.AddExemptRequests(-1)
+	m.server.load.AddExemptRequests(1)
+	defer m.server.load.AddExemptRequests(-1)
 	timeout := replyMemoryTimeout
 	var err error
 	if m.connection != nil {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/retry"
 )
 
@@ -35,19 +36,20 @@ type ServerConfig struct {
 // Server dispatches incoming frames. Handlers may be registered or replaced at any time; a method without one
 // answers CODE_UNAVAILABLE, and its one-way messages are discarded.
 type Server struct {
-	config       ServerConfig
-	listener     net.Listener
-	clusterID    atomic.Uint64
-	handlers     [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
-	receivers    [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
-	observers    [math.MaxUint8 + 1]atomic.Pointer[func([]byte)]
-	workers      workerPool
-	admission    admissionControl
-	connections  *connectionLimit
-	replySize    atomic.Int64 // Of the large replies that wait for a write.
-	maxReplySize int64
-	replyMemory  *replyMemoryQueue
-	warnings     *rate.Limiter
+	config          ServerConfig
+	listener        net.Listener
+	clusterID       atomic.Uint64
+	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
+	receivers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
+	observers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte)]
+	workers         workerPool
+	load            admission.Load
+	maxPendingCount int
+	connections     *connectionLimit
+	replySize       atomic.Int64 // Of the large replies that wait for a write.
+	maxReplySize    int64
+	replyMemory     *replyMemoryQueue
+	warnings        *rate.Limiter
 
 	ctx        context.Context // Ends at Close.
 	cancel     context.CancelFunc
@@ -69,7 +71,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	server.connections = newConnectionLimit(min(cmp.Or(config.MaxConnectionCount, maxConnections), maxConnections))
 	server.replyMemory = newReplyMemoryQueue(server.getReplyMemorySize())
 	server.workers.initialize(server.ctx, &server.goroutines, budget)
-	server.admission.initialize(budget.handlerCount/2, config.Address)
+	server.maxPendingCount = budget.handlerCount / 2
 	server.goroutines.Go(server.acceptConnections)
 	return server, nil
 }

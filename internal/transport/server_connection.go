@@ -41,7 +41,7 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 	c := &serverConnection{server: s, socket: newDirectSocket(socket), ctx: ctx, pacing: detectPacing(socket)}
 	c.queue, c.replyMemory = newSendQueue(&c.mutex), s.newConnectionReplyMemory()
 	c.queue.sharedSize = &s.replySize
-	s.admission.recordConnection(c.pacing != nil)
+	s.load.RecordConnection(c.pacing != nil)
 	s.goroutines.Add(1)
 	context.AfterFunc(ctx, func() {
 		defer s.goroutines.Done()
@@ -109,7 +109,7 @@ func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error
 	case FrameRequest:
 		responder := Responder{connection: c, id: header.ID, method: header.Method}
 		if isQueuedWork(header.Method) {
-			c.server.admission.arrivalCount.Add(1)
+			c.server.load.RecordArrival()
 		}
 		if err := c.authorizeFrame(header); err != nil {
 			responder.Reply(nil, err)
@@ -151,7 +151,7 @@ func (r Responder) GetContext() context.Context { return r.connection.ctx }
 // It encodes response before it returns.
 func (r Responder) Reply(response Message, err error) {
 	if isQueuedWork(r.method) {
-		r.connection.server.admission.replyCount.Add(1)
+		r.connection.server.load.RecordReply()
 	}
 	kind := FrameReply
 	if err != nil {

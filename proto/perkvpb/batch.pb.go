@@ -224,6 +224,7 @@ type ExecuteBatchRequest struct {
 	// If not empty, the home key instead of the key at home_index. Unrelated batches that name the same key commit as one
 	// group, which takes a lock record on it and leaves its value unchanged.
 	SharedHomeKey []byte `protobuf:"bytes,7,opt,name=shared_home_key,json=sharedHomeKey,proto3" json:"shared_home_key,omitempty"`
+	IsLowPriority bool   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +306,13 @@ func (x *ExecuteBatchRequest) GetSharedHomeKey() []byte {
 		return x.SharedHomeKey
 	}
 	return nil
+}
+
+func (x *ExecuteBatchRequest) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
 }
 
 // ExecuteBatchResponse has one of commit_ts, failure and is_redirected.
@@ -965,7 +973,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x18\n" +
-	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\x92\x02\n" +
+	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\xbb\x02\n" +
 	"\x13ExecuteBatchRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12=\n" +
 	"\n" +
@@ -976,7 +984,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\thome_rank\x18\x04 \x01(\rR\bhomeRank\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x06R\bpriority\x12!\n" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
-	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\"\x9d\x02\n" +
+	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\x9d\x02\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +

@@ -59,6 +59,7 @@ func (m *ExecuteBatchRequest) CloneVT() *ExecuteBatchRequest {
 	r.HomeRank = m.HomeRank
 	r.Priority = m.Priority
 	r.MayRedirect = m.MayRedirect
+	r.IsLowPriority = m.IsLowPriority
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*BatchOperation, len(rhs))
 		for k, v := range rhs {
@@ -397,6 +398,9 @@ func (this *ExecuteBatchRequest) EqualVT(that *ExecuteBatchRequest) bool {
 		return false
 	}
 	if string(this.SharedHomeKey) != string(that.SharedHomeKey) {
+		return false
+	}
+	if this.IsLowPriority != that.IsLowPriority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -805,6 +809,18 @@ func (m *ExecuteBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.SharedHomeKey) > 0 {
 		i -= len(m.SharedHomeKey)
@@ -1533,6 +1549,9 @@ func (m *ExecuteBatchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsLowPriority {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2123,6 +2142,26 @@ func (m *ExecuteBatchRequest) UnmarshalVT(dAtA []byte) error {
 				m.SharedHomeKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3906,6 +3945,26 @@ func (m *ExecuteBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SharedHomeKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

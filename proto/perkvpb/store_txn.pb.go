@@ -136,6 +136,7 @@ type GetRequest struct {
 	IsBackground bool                   `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // Bulk read: yields to other requests and does not fill the version cache.
 	// The caller of a single key needs a current value, not a repeatable one, so an undecided transaction is not pushed.
 	SkipsPush     bool `protobuf:"varint,4,opt,name=skips_push,json=skipsPush,proto3" json:"skips_push,omitempty"`
+	IsLowPriority bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,13 @@ func (x *GetRequest) GetIsBackground() bool {
 func (x *GetRequest) GetSkipsPush() bool {
 	if x != nil {
 		return x.SkipsPush
+	}
+	return false
+}
+
+func (x *GetRequest) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
 	}
 	return false
 }
@@ -261,7 +269,9 @@ type ScanRequest struct {
 	IsReverse     bool                   `protobuf:"varint,5,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
 	IsKeyOnly     bool                   `protobuf:"varint,6,opt,name=is_key_only,json=isKeyOnly,proto3" json:"is_key_only,omitempty"`
 	IsBackground  bool                   `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	MaxCommitTs   uint64                 `protobuf:"varint,8,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"` // If not 0, a row is omitted if its value committed later.
+	MaxCommitTs   uint64                 `protobuf:"varint,8,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`         // If not 0, a row is omitted if its value committed later.
+	IsLowPriority bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	PriorRowCount uint64                 `protobuf:"varint,271,opt,name=prior_row_count,json=priorRowCount,proto3" json:"prior_row_count,omitempty"` // The rows of the scan's earlier pages. A store serves shorter scans first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +358,20 @@ func (x *ScanRequest) GetIsBackground() bool {
 func (x *ScanRequest) GetMaxCommitTs() uint64 {
 	if x != nil {
 		return x.MaxCommitTs
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
+}
+
+func (x *ScanRequest) GetPriorRowCount() uint64 {
+	if x != nil {
+		return x.PriorRowCount
 	}
 	return 0
 }
@@ -521,8 +545,10 @@ type PrewriteRequest struct {
 	// Only the primary's leader fetches the commit timestamp, when it serves the commit. Until then readers ignore the
 	// locks without a wait or a push. All prewrites of a transaction must agree.
 	IsLeaderTimed bool `protobuf:"varint,9,opt,name=is_leader_timed,json=isLeaderTimed,proto3" json:"is_leader_timed,omitempty"`
-	IsLarge       bool `protobuf:"varint,10,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`      // The transaction has many keys, so it may not use the lock memory that is kept for small ones.
-	IsDryRun      bool `protobuf:"varint,11,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"` // The leader only checks that it has the space and the capacity for the mutations.
+	IsLarge       bool `protobuf:"varint,10,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`                      // The transaction has many keys, so it may not use the lock memory that is kept for small ones.
+	IsDryRun      bool `protobuf:"varint,11,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`                 // The leader only checks that it has the space and the capacity for the mutations.
+	IsLowPriority bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	IsPreemptible bool `protobuf:"varint,271,opt,name=is_preemptible,json=isPreemptible,proto3" json:"is_preemptible,omitempty"`   // A writer of normal priority may roll the transaction back instead of waiting for its locks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +656,20 @@ func (x *PrewriteRequest) GetIsLarge() bool {
 func (x *PrewriteRequest) GetIsDryRun() bool {
 	if x != nil {
 		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetIsPreemptible() bool {
+	if x != nil {
+		return x.IsPreemptible
 	}
 	return false
 }
@@ -752,6 +792,7 @@ func (x *PauseWritesRequest) GetSpan() *KeySpan {
 type PrewriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommitTs      uint64                 `protobuf:"varint,1,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"` // Not 0 if the transaction has already committed.
+	IsPaced       bool                   `protobuf:"varint,270,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`  // The store has other work, so the next low-priority requests should be small.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +832,13 @@ func (x *PrewriteResponse) GetCommitTs() uint64 {
 		return x.CommitTs
 	}
 	return 0
+}
+
+func (x *PrewriteResponse) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
+	}
+	return false
 }
 
 // CommitRequest decides a transaction. keys[0] is the primary; the other keys commit in the same log entry.
@@ -1054,6 +1102,7 @@ func (x *LockResolution) GetKeys() [][]byte {
 type ResolveLocksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resolutions   []*LockResolution      `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	IsLowPriority bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1142,13 @@ func (x *ResolveLocksRequest) GetResolutions() []*LockResolution {
 		return x.Resolutions
 	}
 	return nil
+}
+
+func (x *ResolveLocksRequest) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
 }
 
 // CheckStatusRequest asks the primary for a transaction's outcome. An expired primary lock is rolled back.
@@ -1446,8 +1502,9 @@ func (x *ResolveBatchResponse) GetSequence() uint32 {
 type LoadRowsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`                                // Strictly ascending keys, each followed by its value, both with uvarint lengths.
-	FillsCache    bool                   `protobuf:"varint,3,opt,name=fills_cache,json=fillsCache,proto3" json:"fills_cache,omitempty"` // Small rows enter the version cache, as those of a transaction do.
+	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`                                             // Strictly ascending keys, each followed by its value, both with uvarint lengths.
+	FillsCache    bool                   `protobuf:"varint,3,opt,name=fills_cache,json=fillsCache,proto3" json:"fills_cache,omitempty"`              // Small rows enter the version cache, as those of a transaction do.
+	IsLowPriority bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,21 +1560,29 @@ func (x *LoadRowsRequest) GetFillsCache() bool {
 	return false
 }
 
+func (x *LoadRowsRequest) GetIsLowPriority() bool {
+	if x != nil {
+		return x.IsLowPriority
+	}
+	return false
+}
+
 var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"}\n" +
+	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xa6\x01\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
 	"\ris_background\x18\x03 \x01(\bR\fisBackground\x12\x1d\n" +
 	"\n" +
-	"skips_push\x18\x04 \x01(\bR\tskipsPush\";\n" +
+	"skips_push\x18\x04 \x01(\bR\tskipsPush\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\";\n" +
 	"\vGetResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x14\n" +
-	"\x05found\x18\x02 \x03(\bR\x05found\"\xfa\x01\n" +
+	"\x05found\x18\x02 \x03(\bR\x05found\"\xcc\x02\n" +
 	"\vScanRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1527,7 +1592,9 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"is_reverse\x18\x05 \x01(\bR\tisReverse\x12\x1e\n" +
 	"\vis_key_only\x18\x06 \x01(\bR\tisKeyOnly\x12#\n" +
 	"\ris_background\x18\a \x01(\bR\fisBackground\x12\"\n" +
-	"\rmax_commit_ts\x18\b \x01(\x04R\vmaxCommitTs\"t\n" +
+	"\rmax_commit_ts\x18\b \x01(\x04R\vmaxCommitTs\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12'\n" +
+	"\x0fprior_row_count\x18\x8f\x02 \x01(\x04R\rpriorRowCount\"t\n" +
 	"\fScanResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +
@@ -1540,7 +1607,7 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\x93\x03\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xe4\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1555,16 +1622,19 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\bis_large\x18\n" +
 	" \x01(\bR\aisLarge\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\v \x01(\bR\bisDryRun\"f\n" +
+	"is_dry_run\x18\v \x01(\bR\bisDryRun\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12&\n" +
+	"\x0eis_preemptible\x18\x8f\x02 \x01(\bR\risPreemptible\"f\n" +
 	"\x18ReserveLockMemoryRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\"[\n" +
 	"\x12PauseWritesRequest\x12\x19\n" +
 	"\bpause_id\x18\x01 \x01(\x04R\apauseId\x12*\n" +
-	"\x04span\x18\x02 \x01(\v2\x16.perkv.cluster.KeySpanR\x04span\"/\n" +
+	"\x04span\x18\x02 \x01(\v2\x16.perkv.cluster.KeySpanR\x04span\"K\n" +
 	"\x10PrewriteResponse\x12\x1b\n" +
-	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\"|\n" +
+	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12\x1a\n" +
+	"\bis_paced\x18\x8e\x02 \x01(\bR\aisPaced\"|\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
@@ -1584,9 +1654,10 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x0eLockResolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"V\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x7f\n" +
 	"\x13ResolveLocksRequest\x12?\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\"\x90\x02\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\x90\x02\n" +
 	"\x12CheckStatusRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +
 	"primaryKey\x12\x19\n" +
@@ -1615,12 +1686,13 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\bbatch_id\x18\x02 \x01(\x04R\abatchId\"O\n" +
 	"\x14ResolveBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\rR\bsequence\"_\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x88\x01\n" +
 	"\x0fLoadRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vfills_cache\x18\x03 \x01(\bR\n" +
-	"fillsCache*p\n" +
+	"fillsCache\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority*p\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x16\n" +

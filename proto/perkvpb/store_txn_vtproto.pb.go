@@ -28,6 +28,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.ReadTs = m.ReadTs
 	r.IsBackground = m.IsBackground
 	r.SkipsPush = m.SkipsPush
+	r.IsLowPriority = m.IsLowPriority
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -89,6 +90,8 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IsKeyOnly = m.IsKeyOnly
 	r.IsBackground = m.IsBackground
 	r.MaxCommitTs = m.MaxCommitTs
+	r.IsLowPriority = m.IsLowPriority
+	r.PriorRowCount = m.PriorRowCount
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -193,6 +196,8 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.IsLeaderTimed = m.IsLeaderTimed
 	r.IsLarge = m.IsLarge
 	r.IsDryRun = m.IsDryRun
+	r.IsLowPriority = m.IsLowPriority
+	r.IsPreemptible = m.IsPreemptible
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -264,6 +269,7 @@ func (m *PrewriteResponse) CloneVT() *PrewriteResponse {
 	}
 	r := new(PrewriteResponse)
 	r.CommitTs = m.CommitTs
+	r.IsPaced = m.IsPaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -385,6 +391,7 @@ func (m *ResolveLocksRequest) CloneVT() *ResolveLocksRequest {
 		return (*ResolveLocksRequest)(nil)
 	}
 	r := new(ResolveLocksRequest)
+	r.IsLowPriority = m.IsLowPriority
 	if rhs := m.Resolutions; rhs != nil {
 		tmpContainer := make([]*LockResolution, len(rhs))
 		for k, v := range rhs {
@@ -525,6 +532,7 @@ func (m *LoadRowsRequest) CloneVT() *LoadRowsRequest {
 	r := new(LoadRowsRequest)
 	r.ReadTs = m.ReadTs
 	r.FillsCache = m.FillsCache
+	r.IsLowPriority = m.IsLowPriority
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -563,6 +571,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		return false
 	}
 	if this.SkipsPush != that.SkipsPush {
+		return false
+	}
+	if this.IsLowPriority != that.IsLowPriority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -637,6 +648,12 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if this.MaxCommitTs != that.MaxCommitTs {
+		return false
+	}
+	if this.IsLowPriority != that.IsLowPriority {
+		return false
+	}
+	if this.PriorRowCount != that.PriorRowCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -782,6 +799,12 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 	if this.IsDryRun != that.IsDryRun {
 		return false
 	}
+	if this.IsLowPriority != that.IsLowPriority {
+		return false
+	}
+	if this.IsPreemptible != that.IsPreemptible {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -846,6 +869,9 @@ func (this *PrewriteResponse) EqualVT(that *PrewriteResponse) bool {
 		return false
 	}
 	if this.CommitTs != that.CommitTs {
+		return false
+	}
+	if this.IsPaced != that.IsPaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1001,6 +1027,9 @@ func (this *ResolveLocksRequest) EqualVT(that *ResolveLocksRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.IsLowPriority != that.IsLowPriority {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1167,6 +1196,9 @@ func (this *LoadRowsRequest) EqualVT(that *LoadRowsRequest) bool {
 	if this.FillsCache != that.FillsCache {
 		return false
 	}
+	if this.IsLowPriority != that.IsLowPriority {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1206,6 +1238,18 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SkipsPush {
 		i--
@@ -1328,6 +1372,25 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PriorRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PriorRowCount))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MaxCommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCommitTs))
@@ -1566,6 +1629,30 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPreemptible {
+		i--
+		if m.IsPreemptible {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsDryRun {
 		i--
 		if m.IsDryRun {
@@ -1782,6 +1869,18 @@ func (m *PrewriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPaced {
+		i--
+		if m.IsPaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTs))
@@ -2041,6 +2140,18 @@ func (m *ResolveLocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Resolutions) > 0 {
 		for iNdEx := len(m.Resolutions) - 1; iNdEx >= 0; iNdEx-- {
@@ -2382,6 +2493,18 @@ func (m *LoadRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLowPriority {
+		i--
+		if m.IsLowPriority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.FillsCache {
 		i--
 		if m.FillsCache {
@@ -2427,6 +2550,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	}
 	if m.SkipsPush {
 		n += 2
+	}
+	if m.IsLowPriority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2482,6 +2608,12 @@ func (m *ScanRequest) SizeVT() (n int) {
 	}
 	if m.MaxCommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCommitTs))
+	}
+	if m.IsLowPriority {
+		n += 3
+	}
+	if m.PriorRowCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PriorRowCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2589,6 +2721,12 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	if m.IsDryRun {
 		n += 2
 	}
+	if m.IsLowPriority {
+		n += 3
+	}
+	if m.IsPreemptible {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2637,6 +2775,9 @@ func (m *PrewriteResponse) SizeVT() (n int) {
 	_ = l
 	if m.CommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTs))
+	}
+	if m.IsPaced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2742,6 +2883,9 @@ func (m *ResolveLocksRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsLowPriority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2876,6 +3020,9 @@ func (m *LoadRowsRequest) SizeVT() (n int) {
 	if m.FillsCache {
 		n += 2
 	}
+	if m.IsLowPriority {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3000,6 +3147,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsPush = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3385,6 +3552,45 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PriorRowCount", wireType)
+			}
+			m.PriorRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PriorRowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4082,6 +4288,46 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDryRun = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPreemptible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPreemptible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4366,6 +4612,26 @@ func (m *PrewriteResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4958,6 +5224,26 @@ func (m *ResolveLocksRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5767,6 +6053,26 @@ func (m *LoadRowsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FillsCache = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5908,6 +6214,26 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsPush = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6286,6 +6612,45 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxCommitTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PriorRowCount", wireType)
+			}
+			m.PriorRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PriorRowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6969,6 +7334,46 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDryRun = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPreemptible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPreemptible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7253,6 +7658,26 @@ func (m *PrewriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7839,6 +8264,26 @@ func (m *ResolveLocksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8636,6 +9081,26 @@ func (m *LoadRowsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FillsCache = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowPriority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

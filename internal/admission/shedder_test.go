@@ -1,4 +1,4 @@
-package transport
+package admission
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 // queueModel is a server that finishes capacity requests in each control interval.
 type queueModel struct {
-	limits                 admissionLimits
+	limits                 sheddingLimits
 	capacity, pendingCount float64
 	runQueueDelay          time.Duration // While a backlog exists.
 }
@@ -22,7 +22,7 @@ func (m *queueModel) offerLoad(offeredCount float64, intervalCount int) (finishe
 		}
 		finishedCount, refusedCount = min(m.pendingCount+admittedCount, m.capacity), offeredCount-admittedCount
 		m.pendingCount += admittedCount - finishedCount
-		sample := loadSample{
+		sample := requestSample{
 			duration: controlInterval, admittedCount: admittedCount, finishedCount: finishedCount, pendingCount: m.pendingCount,
 		}
 		if m.pendingCount > 0 {
@@ -36,7 +36,7 @@ func (m *queueModel) offerLoad(offeredCount float64, intervalCount int) (finishe
 func TestOP5AdmissionHoldsTheTargetDelayAtFullThroughput(t *testing.T) {
 	const capacity = 10_000
 	for _, loadFactor := range []float64{1.2, 3, 10} {
-		m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: 10 * time.Millisecond}
+		m := queueModel{limits: sheddingLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: 10 * time.Millisecond}
 		m.offerLoad(loadFactor*capacity, 50)
 		for range 50 {
 			finishedCount, _ := m.offerLoad(loadFactor*capacity, 1)
@@ -55,7 +55,7 @@ func TestOP5AdmissionHoldsTheTargetDelayAtFullThroughput(t *testing.T) {
 
 func TestAdmissionResumesSoonAfterTheClientsBackOff(t *testing.T) {
 	const capacity, intervalCount = 10_000, 4
-	m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: 10 * time.Millisecond}
+	m := queueModel{limits: sheddingLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: 10 * time.Millisecond}
 	m.offerLoad(30*capacity, 50)
 	if finishedCount, _ := m.offerLoad(capacity, intervalCount); finishedCount < 0.9*capacity {
 		t.Errorf("finished_count=%g after %d intervals: expected 90%% of %d", finishedCount, intervalCount, capacity)
@@ -76,15 +76,15 @@ func TestOverloadIsReportedAfterwardsForItsDurationUpToABound(t *testing.T) {
 		{"one minute", 10_000, saturatedRunQueueDelay, time.Minute, maxOverloadHoldTime},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var server Server
+			var shedder Shedder
 			for range test.duration / controlInterval {
 				time.Sleep(controlInterval)
-				server.admission.recordOverload(loadSample{
+				shedder.recordOverload(requestSample{
 					duration: controlInterval, pendingCount: test.pendingCount, runQueueDelay: test.runQueueDelay,
 				})
 			}
 			endTime := time.Now()
-			for server.WasOverloaded() {
+			for shedder.WasOverloaded() {
 				time.Sleep(time.Millisecond)
 			}
 			if holdTime := time.Since(endTime); holdTime != test.expectedHoldTime {
@@ -95,16 +95,16 @@ func TestOverloadIsReportedAfterwardsForItsDurationUpToABound(t *testing.T) {
 }
 
 func TestRequestsThatWaitWithIdleCPUsCauseNoRefusal(t *testing.T) {
-	m := queueModel{limits: admissionLimits{admittedShare: 1}, capacity: 100}
+	m := queueModel{limits: sheddingLimits{admittedShare: 1}, capacity: 100}
 	if _, refusedCount := m.offerLoad(1000, 20); refusedCount > 0 {
 		t.Errorf("refused_count=%g: expected 0", refusedCount)
 	}
 }
 
 func TestSlowServerWithFewRequestsRefusesNothing(t *testing.T) {
-	limits := admissionLimits{admittedShare: 1}
+	limits := sheddingLimits{admittedShare: 1}
 	for range 100 {
-		limits.updateLimits(loadSample{
+		limits.updateLimits(requestSample{
 			duration: controlInterval, runQueueDelay: time.Second, admittedCount: 20, finishedCount: 10,
 			pendingCount: minOverloadPendingCount,
 		})

@@ -2,14 +2,10 @@ package admission
 
 import (
 	"cmp"
-	"runtime"
 	"time"
 )
 
 const (
-	controlInterval   = 100 * time.Millisecond
-	probesPerInterval = 5
-
 	// minLimit is also the number of calls in flight that starts the controller.
 	minLimit = 512
 	// maxRunQueueDelay is the wait of a runnable goroutine from which the client's own CPUs count as overloaded.
@@ -177,9 +173,7 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		case <-l.closed:
 			return sample, false
 		}
-		yieldTime := time.Now()
-		runtime.Gosched() // Returns after the goroutines that were already runnable.
-		runQueueDelay := time.Since(yieldTime)
+		runQueueDelay := measureRunQueueDelay()
 		if runQueueDelay > probesPerInterval*maxRunQueueDelay && l.readProgress().finishedCount != l.lastProgress.finishedCount {
 			l.setFirstLimit(state) // The remaining probes would take as long, and cannot lower the mean enough.
 		}

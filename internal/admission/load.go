@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// The Limiter of a client and the Shedder of a store each probe their load probesPerInterval times in every
+// controlInterval, and only while many calls are in flight.
+const (
+	controlInterval   = 100 * time.Millisecond
+	probesPerInterval = 5
+)
+
+const (
+	// saturatedRunQueueDelay is the mean wait of a runnable goroutine from which a server's CPUs count as saturated.
+	saturatedRunQueueDelay = time.Millisecond
+	// minBusyPendingCount keeps background work from yielding to itself.
+	minBusyPendingCount = 16
+)
+
+// measureRunQueueDelay returns the time that the goroutines which are runnable now take to be scheduled.
+func measureRunQueueDelay() time.Duration {
+	yieldTime := time.Now()
+	runtime.Gosched()
+	return time.Since(yieldTime)
+}
+
+// Load is the load signal of a server: the requests that wait for its capacity. The transport updates it, and the
+// Shedder and the pacers read it. Its zero value is ready, and it is safe for concurrent use.
+type Load struct {
+	slowConnectionExcess atomic.Int64 // The accepted connections on a slow network, less the others.
+
+	_            [64]byte // The counters change with every request.
+	arrivalCount atomic.Int64
+	_            [64]byte
+	replyCount   atomic.Int64
+	exemptCount  atomic.Int64
+	_            [64]byte
+}
+
+// RecordConnection records an accepted connection.
+func (l *Load) RecordConnection(isNetworkSlow bool) {
+	if isNetworkSlow {
+		l.slowConnectionExcess.Add(1)
+	} else {
+		l.slowConnectionExcess.Add(-1)
+	}
+}
+
+// RecordArrival records a request, which is pending until RecordReply.
+func (l *Load) RecordArrival() { l.arrivalCount.Add(1) }
+
+// RecordReply ends a request of RecordArrival.
+func (l *Load) RecordReply() { l.replyCount.Add(1) }
+
+// AddExemptRequests changes the number of pending requests whose wait is no sign of overload, such as those in the
+// queue of a hot key or of a Pacer. The caller bounds them.
+func (l *Load) AddExemptRequests(delta int) { l.exemptCount.Add(int64(delta)) }
+
+// GetPendingCount returns the number of pending requests that are not exempt.
+func (l *Load) GetPendingCount() int64 {
+	replyCount := l.replyCount.Load()
+	return l.arrivalCount.Load() - replyCount - l.exemptCount.Load()
+}
+
+// IsBusy reports whether requests are waiting for the server's CPUs at this moment, so that background work should
+// yield. It waits for the runnable goroutines.
+func (l *Load) IsBusy() bool {
+	return l.GetPendingCount() >= minBusyPendingCount && measureRunQueueDelay() >= saturatedRunQueueDelay
+}

@@ -172,11 +172,18 @@ func (s *Snapshot) validateScan(start, end []byte, options ScanOptions) error {
 	if options.Limit < 0 {
 		return newError(ErrInvalidArgument, "scan limit=%d: expected 0 (no limit) or more", options.Limit)
 	}
-	// The successor of the longest key is a valid bound.
+	if err := validateBounds(start, end); err != nil {
+		return err
+	}
+	return s.checkOpen()
+}
+
+// validateBounds accepts the successor of the longest key too.
+func validateBounds(start, end []byte) error {
 	if size := max(len(start), len(end)); size > kv.MaxKeySize+1 {
 		return newError(ErrTooLarge, "scan bound has %d bytes: the limit for a key is %d bytes (4 KiB)", size, kv.MaxKeySize)
 	}
-	return s.checkOpen()
+	return nil
 }
 
 func (s *Snapshot) scanRows(

@@ -19,6 +19,8 @@ type Config struct {
 	Comparer    *pebble.Comparer // The first byte of a key is its column. No table spans two columns.
 	MemoryLimit int64            // At least MinMemoryLimit. The memtables and the block cache take 11/20 of it.
 	Logger      *slog.Logger
+	// BlockPropertyCollectors summarize the keys of each new table and of its blocks.
+	BlockPropertyCollectors []func() pebble.BlockPropertyCollector
 	// OnFlushEnd, if not nil, is called under Pebble's mutex.
 	OnFlushEnd func(pebble.FlushInfo)
 	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.

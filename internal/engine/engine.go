@@ -43,6 +43,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	d.lifetime, d.cancel = context.WithCancel(ctx)
 	d.health = newHealthMonitor(d.lifetime, config)
 	d.Options = NewPebbleOptions(config.MemoryLimit, config.Comparer)
+	d.Options.BlockPropertyCollectors = config.BlockPropertyCollectors
 	d.health.attachOptions(d.Options, d.TableFS)
 	d.Options.MaxOpenFiles = cmp.Or(config.MaxOpenTableCount, d.Options.MaxOpenFiles)
 	config.limitCompactions(d.Options)

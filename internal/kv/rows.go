@@ -10,9 +10,10 @@ import (
 // A row block holds rows in strictly ascending key order, each a key and a value with uvarint lengths.
 
 // AppendRow appends a row to block.
-func AppendRow(block, key, value []byte) []byte {
-	block = append(binary.AppendUvarint(block, uint64(len(key))), key...)
-	return append(binary.AppendUvarint(block, uint64(len(value))), value...)
+func AppendRow(block, key, value []byte) []byte { return appendField(appendField(block, key), value) }
+
+func appendField(data, field []byte) []byte {
+	return append(binary.AppendUvarint(data, uint64(len(field))), field...)
 }
 
 // CutRow returns the first row of block and the remaining rows, which all alias block. key is nil if the row is

@@ -215,6 +215,7 @@ func (r *Range) commitPendingBatch() error {
 	s.maxCommitTS, s.maxRollbackTS = max(s.maxCommitTS, a.maxCommitTS), max(s.maxRollbackTS, a.maxRollbackTS)
 	s.oldestGarbageTS = min(s.oldestGarbageTS, a.oldestGarbageTS)
 	r.garbage.recordWrites(a, s.versions.count)
+	r.recordChanges(batch)
 	r.engine.db.CountAppliedBatch()
 	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
 }

@@ -47,7 +47,7 @@ const (
 )
 
 // Config configures an Engine. MemoryLimit also covers the version cache and the recent-write tables, and OpenEngine
-// sets Comparer and OnFlushEnd.
+// sets Comparer, BlockPropertyCollectors and OnFlushEnd.
 type Config struct {
 	engine.Config
 	ClusterID uint64
@@ -57,6 +57,7 @@ type Config struct {
 func (c *Config) setDefaults() {
 	c.SetDefaults()
 	c.Comparer = newComparer()
+	c.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newCommitTimeCollector}
 }
 
 // Engine is the storage of one store. It is safe for concurrent use.
@@ -70,6 +71,7 @@ type Engine struct {
 	memTableFilter                                     memTableFilter
 	readerPool                                         syncutil.Pool[pointReader]
 	batchIndexes                                       batchIndexCache
+	changeLogs                                         changeLogSet
 
 	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
 	deferredCheckpoints sync.Map     // The keys are the done channels of those that are not written yet.

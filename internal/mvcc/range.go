@@ -33,7 +33,8 @@ type Range struct {
 	lockPageCount int // In the last checkpoint.
 	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
 	publishedCommitTS atomic.Uint64
-	flushNumber       atomic.Uint64 // Of the flush that covers the range's last write.
+	flushNumber       atomic.Uint64             // Of the flush that covers the range's last write.
+	changeLog         atomic.Pointer[changeLog] // Nil unless a change feed reads the range.
 
 	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
 	mutex      syncutil.IOMutex

@@ -42,3 +42,11 @@ func (r *Router) NotifyStore(store Store, method transport.Method, request, resp
 		peer.StartCall(method, request, response, timeout, func(error) {})
 	}
 }
+
+// GetTarget returns the presumed leader of the range, for a request that concerns many ranges of one store.
+func (r *Route) GetTarget() Store { return Store{r.target.Load()} }
+
+// RecordResult updates the cache from the result that store gave for route, and returns the error for the caller.
+func (r *Router) RecordResult(route *Route, store Store, err error) error {
+	return r.recordResult(route, store.node, err)
+}

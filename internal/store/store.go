@@ -100,6 +100,7 @@ func (s *store) startComponents(ctx context.Context, recorded *pb.LogPosition) e
 	s.startAdmission()
 	s.startTransactions()
 	s.startStorage()
+	s.startFeed()
 	s.startRanges()
 	s.startRecovery()
 	s.logger.Info("store is serving", "address", s.config.AdvertiseAddress, "replica_count", len(s.replicas.listReplicas()))

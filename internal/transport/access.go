@@ -27,7 +27,7 @@ func getRequiredRole(method Method) security.Role {
 	switch method {
 	case MethodGet, MethodScan, MethodGetTimestamps, MethodLocateRanges, MethodGetCluster, MethodGetNodes,
 		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps,
-		MethodForward, MethodPing:
+		MethodForward, MethodPing, MethodReadChanges:
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,

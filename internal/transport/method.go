@@ -25,6 +25,8 @@ const (
 	MethodPauseWrites       Method = 24 // PauseWritesRequest, Empty.
 	MethodReserveLockMemory Method = 27 // ReserveLockMemoryRequest, Empty.
 
+	MethodReadChanges Method = 53 // ReadChangesRequest, ReadChangesResponse.
+
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
 	MethodProbeStore       Method = 29 // Empty, NodeRecord: the address and registration token of the store.
 	MethodGetMetaPositions Method = 31 // MetaPositionsRequest, LogPositions.

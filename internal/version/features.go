@@ -21,3 +21,6 @@ var WitnessQuorum = newSafetyFix(Version2, "old disks on the meta members cannot
 
 // OutcomeColumn is storage format 4, in which version GC saves the outcomes of the commit records that it deletes.
 var OutcomeColumn = newSafetyFix(Version2, "a commit token resolves for the outcome retention, not only for the GC retention")
+
+// ChangeFeed is transport.MethodReadChanges.
+var ChangeFeed = Feature{Version2}

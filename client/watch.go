@@ -1,0 +1,138 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/perkv/perkv/internal/feed"
+	"github.com/perkv/perkv/internal/kv"
+)
+
+// Change is one committed write. Batches that commit as one group share CommitTS, and a key that several of them wrote
+// shows its last value.
+type Change struct {
+	// Value is nil for a delete. PreviousValue is nil if the key had no value, or without WatchOptions.IncludePreviousValue.
+	Key, Value, PreviousValue []byte
+	IsDeleted                 bool
+	CommitTS                  Timestamp
+}
+
+// ChangeBatch is one step of a change feed. The caller owns its bytes.
+type ChangeBatch struct {
+	// Changes is ordered by CommitTS, and then by key. A transaction's changes within the span are never split. It is empty
+	// while the span is idle.
+	Changes []Change
+	// ResolvedTS is the cursor: every change at or before it has been delivered. Resuming after it repeats none.
+	ResolvedTS Timestamp
+}
+
+// WatchOptions configure WatchChanges.
+type WatchOptions struct {
+	// After and Until select the commits in (After, Until]. Zero means now, and no end. Until may be in the future.
+	After, Until         Timestamp
+	IncludePreviousValue bool
+	// HoldName, if set, names a hold that keeps the consumer's cursor readable, and requires HoldTTL. The hold starts at
+	// After, and moves to the ResolvedTS of a batch only once the loop body has finished with it and continues. It expires
+	// HoldTTL after the feed last ran. Each consumer needs its own name.
+	HoldName string
+	HoldTTL  time.Duration
+}
+
+// errWatchStopped reports that the consumer has left its loop.
+var errWatchStopped = errors.New("the consumer has stopped")
+
+// WatchChanges streams the committed changes of [start, end); an empty end is unbounded. It ends after a batch whose
+// ResolvedTS is options.Until, or with an error, such as that of ctx. A cursor below the GC safe point yields
+// ErrSnapshotTooOld, never a gap. "Now" is the start of the iteration.
+//
+// It reads nothing while the loop body runs. A backlog of over 32 MiB is sorted in a temporary file.
+func (c *Client) WatchChanges(ctx context.Context, start, end []byte, options WatchOptions) iter.Seq2[ChangeBatch, error] {
+	start, end = cloneKeyValue(start, end)
+	return func(yield func(ChangeBatch, error) bool) {
+		err := c.watchChanges(ctx, start, end, options, func(batch ChangeBatch) bool { return yield(batch, nil) })
+		if err != nil && !errors.Is(err, errWatchStopped) {
+			yield(ChangeBatch{}, err)
+		}
+	}
+}
+
+func (c *Client) watchChanges(ctx context.Context, start, end []byte, options WatchOptions, yield func(ChangeBatch) bool) error {
+	if err := cmp.Or(c.checkOpen(), validateWatch(start, end, options)); err != nil {
+		return err
+	}
+	changeFeed, err := feed.NewFeed(c.connection.Router, c.connection.Meta, feed.Config{
+		StartKey: start, EndKey: end, IncludesPreviousValue: options.IncludePreviousValue, ConsumerName: options.HoldName,
+	})
+	if err != nil {
+		return convertError(err)
+	}
+	afterTS, err := c.selectWatchStart(ctx, options)
+	if err != nil {
+		return err
+	}
+	var hold *watchHold
+	if options.HoldName != "" {
+		hold, err = c.startWatchHold(ctx, options.HoldName, afterTS, options.HoldTTL)
+		if err != nil {
+			return err
+		}
+		defer hold.stopUpdates()
+	}
+	return convertError(changeFeed.Watch(ctx, kv.Timestamp(afterTS), kv.Timestamp(options.Until), func(batch feed.Batch) error {
+		if err := c.checkOpen(); err != nil {
+			return err
+		}
+		if !hold.runConsumer(batch.ResolvedTS, func() bool { return yield(convertChangeBatch(batch)) }) {
+			return errWatchStopped
+		}
+		return nil
+	}))
+}
+
+func validateWatch(start, end []byte, options WatchOptions) error {
+	switch {
+	case len(end) > 0 && bytes.Compare(start, end) > 0:
+		return newError(ErrInvalidArgument, "watch start=%.64q is above end=%.64q: expected start <= end", start, end)
+	case options.HoldName == "" && options.HoldTTL != 0:
+		return newError(ErrInvalidArgument, "watch has HoldTTL=%v and no HoldName: expected both or neither", options.HoldTTL)
+	case options.HoldName != "" && options.HoldTTL < time.Millisecond:
+		return newError(ErrInvalidArgument, "watch has HoldName=%.64q and HoldTTL=%v: expected a HoldTTL of at least 1ms",
+			options.HoldName, options.HoldTTL)
+	}
+	return validateBounds(start, end)
+}
+
+// selectWatchStart returns options.After, or the current timestamp if that is 0.
+func (c *Client) selectWatchStart(ctx context.Context, options WatchOptions) (Timestamp, error) {
+	afterTS := options.After
+	if afterTS == 0 {
+		currentTS, err := c.connection.Meta.GetTimestamp(ctx)
+		if err != nil {
+			return 0, convertError(err)
+		}
+		afterTS = Timestamp(currentTS)
+	} else if err := c.validatePastTimestamp(ctx, afterTS); err != nil {
+		return 0, convertError(err)
+	}
+	if options.Until != 0 && options.Until < afterTS {
+		return 0, newError(ErrInvalidArgument, "watch ends at until=%d (%s), before it starts at after=%d (%s): "+
+			"expected after <= until, where after defaults to now", options.Until, options.Until.GetTime().UTC().Format(time.RFC3339),
+			afterTS, afterTS.GetTime().UTC().Format(time.RFC3339))
+	}
+	return afterTS, nil
+}
+
+func convertChangeBatch(batch feed.Batch) ChangeBatch {
+	converted := ChangeBatch{ResolvedTS: Timestamp(batch.ResolvedTS)}
+	if len(batch.Changes) > 0 {
+		converted.Changes = make([]Change, len(batch.Changes))
+	}
+	for index, change := range batch.Changes {
+		converted.Changes[index] = Change{change.Key, change.Value, change.PreviousValue, change.Value == nil, Timestamp(change.CommitTS)}
+	}
+	return converted
+}

@@ -1,0 +1,178 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxParallelStoreCount = 32 // It bounds the pages in flight.
+	maxRequestKeySize     = 1 << 20
+)
+
+var errMalformedPage = errors.New("a store sent a malformed page of changes")
+
+// routedSpan is an unread span inside one cached range.
+type routedSpan struct {
+	span  *pb.ChangeSpan
+	route *routing.Route
+}
+
+// intervalRead is the state of one call of ReadInterval.
+type intervalRead struct {
+	feed             *Feed
+	afterTS, untilTS kv.Timestamp
+
+	mutex       sync.Mutex // It serializes addBlock, and guards the fields below it.
+	addBlock    func(block []byte) error
+	failedSpans []*pb.ChangeSpan
+	lastFailure error
+}
+
+// ReadInterval passes each change in (afterTS, untilTS] to addBlock exactly once, in change blocks of package kv, which
+// addBlock may retain. The oracle has reached untilTS. It sends one request at a time to each store, for all of its ranges,
+// and retries routing errors and failovers until ctx ends.
+func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, addBlock func(block []byte) error) error {
+	if !kv.IsBeforeEnd(f.config.StartKey, f.config.EndKey) {
+		return nil
+	}
+	read := &intervalRead{feed: f, afterTS: afterTS, untilTS: untilTS, addBlock: addBlock}
+	spans, backoff := []*pb.ChangeSpan{{StartKey: f.config.StartKey, EndKey: f.config.EndKey}}, routing.NewBackoff()
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		spansByStore, spanCount, err := f.routeSpans(ctx, spans)
+		if err != nil {
+			return err
+		}
+		if isFirstAttempt {
+			f.rangeCount = spanCount
+		}
+		stores, storeContext := errgroup.WithContext(ctx)
+		stores.SetLimit(maxParallelStoreCount)
+		for store, storeSpans := range spansByStore {
+			stores.Go(func() error { return read.readStore(storeContext, store, storeSpans) })
+		}
+		if err := stores.Wait(); err != nil && ctx.Err() == nil || err == nil && len(read.failedSpans) == 0 {
+			return err
+		}
+		if backoff.Wait(ctx) != nil {
+			return retry.NewError(ctx, fmt.Sprintf("read the changes after timestamp %d", afterTS), read.lastFailure)
+		}
+		spans, read.failedSpans = read.failedSpans, nil
+	}
+}
+
+// routeSpans divides spans at the bounds of ranges, and groups the parts by presumed leader.
+func (f *Feed) routeSpans(ctx context.Context, spans []*pb.ChangeSpan) (
+	spansByStore map[routing.Store][]routedSpan, spanCount int, err error,
+) {
+	spansByStore = make(map[routing.Store][]routedSpan)
+	for _, span := range spans {
+		for span != nil {
+			route, err := f.router.LocateKey(ctx, span.StartKey)
+			if err != nil {
+				return nil, 0, err
+			}
+			part := span
+			span = nil
+			if !kv.ContainsEndKey(route.Range, part.EndKey) {
+				span = &pb.ChangeSpan{StartKey: route.Range.EndKey, EndKey: part.EndKey}
+				part.EndKey = route.Range.EndKey
+			}
+			store := route.GetTarget()
+			spansByStore[store] = append(spansByStore[store], routedSpan{part, route})
+			spanCount++
+		}
+	}
+	return spansByStore, spanCount, nil
+}
+
+// readStore reads spans from store, page by page. It leaves those that need another route in r.failedSpans.
+func (r *intervalRead) readStore(ctx context.Context, store routing.Store, spans []routedSpan) error {
+	maxSpanCount := kv.MaxChangeSpanCount
+	for len(spans) > 0 {
+		request, response := r.newRequest(spans[:min(len(spans), maxSpanCount)]), new(pb.ReadChangesResponse)
+		err := r.feed.router.CallStore(ctx, store, transport.MethodReadChanges, request, response)
+		if err != nil {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return r.recordFailure(store, err, spans...)
+		}
+		if response.SpanCount == 0 || int(response.SpanCount) > len(request.Spans) {
+			return errMalformedPage
+		}
+		var unread []routedSpan
+		hasFailed := make([]bool, response.SpanCount)
+		for _, remainder := range response.Remainders {
+			if remainder.SpanIndex >= response.SpanCount || remainder.Span == nil {
+				return errMalformedPage
+			}
+			part := routedSpan{remainder.Span, spans[remainder.SpanIndex].route}
+			hasFailed[remainder.SpanIndex] = remainder.Error != nil
+			if remainder.Error == nil {
+				unread = append(unread, part)
+			} else if err := r.recordFailure(store, remainder.Error, part); err != nil {
+				return err
+			}
+		}
+		for index, served := range spans[:response.SpanCount] {
+			if !hasFailed[index] {
+				_ = r.feed.router.RecordResult(served.route, store, nil) // A success stays one.
+			}
+		}
+		if err := r.addPage(response.Changes); err != nil {
+			return err
+		}
+		spans = spans[max(int(response.SpanCount)-len(unread), 0):]
+		copy(spans, unread)
+		// The store confirms every span of a request, so one that it does not reach is a waste.
+		maxSpanCount = min(2*int(response.SpanCount), kv.MaxChangeSpanCount)
+	}
+	return nil
+}
+
+// newRequest returns the request for a non-empty prefix of spans.
+func (r *intervalRead) newRequest(spans []routedSpan) *pb.ReadChangesRequest {
+	request := &pb.ReadChangesRequest{
+		AfterTs: r.afterTS, UntilTs: r.untilTS, IncludesPreviousValue: r.feed.config.IncludesPreviousValue,
+		ConsumerId: r.feed.consumerID, ConsumerName: r.feed.config.ConsumerName, Spans: make([]*pb.ChangeSpan, 0, len(spans)),
+	}
+	for keySize := 0; len(request.Spans) < len(spans) && keySize < maxRequestKeySize; {
+		span := spans[len(request.Spans)].span
+		request.Spans, keySize = append(request.Spans, span), keySize+len(span.StartKey)+len(span.EndKey)
+	}
+	return request
+}
+
+// recordFailure schedules another attempt for spans, which failed on store with err. It returns an error that none can cure.
+func (r *intervalRead) recordFailure(store routing.Store, err error, spans ...routedSpan) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, failed := range spans {
+		r.lastFailure = r.feed.router.RecordResult(failed.route, store, err)
+		if !routing.IsTransient(r.lastFailure) {
+			return r.lastFailure
+		}
+		r.failedSpans = append(r.failedSpans, failed.span)
+	}
+	return nil
+}
+
+func (r *intervalRead) addPage(block []byte) error {
+	if len(block) == 0 {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.addBlock(block)
+}

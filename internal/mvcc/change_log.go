@@ -1,0 +1,172 @@
+package mvcc
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perkv/perkv/internal/kv"
+)
+
+const (
+	// The change logs of all ranges may use 1/changeLogMemoryDivisor of the memory limit.
+	changeLogMemoryDivisor = 32
+	// changeChunkSize is the size at which a chunk ends. A read decodes whole chunks, and a trim drops whole chunks.
+	changeChunkSize = 16 << 10
+	// changeLogRetention is the age of the changes that a log drops, and the time after which an unread log ends.
+	changeLogRetention = 10 * time.Second
+)
+
+// changeLog is a cache of the newest versions of a range, in the order of their application. It exists only while a
+// change feed reads the range, and it may drop any version: the feed then scans Pebble.
+//
+// Invariant: chunks hold every applied version of the range whose commit timestamp exceeds floorTS.
+type changeLog struct {
+	mutex    sync.Mutex
+	chunks   []changeChunk
+	floorTS  kv.Timestamp
+	readTime time.Time
+}
+
+// changeChunk holds record keys and commit records, each with a uvarint length. Its bytes are never overwritten.
+type changeChunk struct {
+	data        []byte
+	maxCommitTS kv.Timestamp
+}
+
+// changeLogSet tracks the change logs of an engine.
+type changeLogSet struct {
+	ranges sync.Map     // The keys are the ranges that have a log.
+	size   atomic.Int64 // The capacity of all chunks.
+}
+
+// GetChangeLogSize returns the memory that the change logs of all ranges use.
+func (e *Engine) GetChangeLogSize() int64 { return e.changeLogs.size.Load() }
+
+func (e *Engine) getChangeLogLimit() int64 { return e.config.MemoryLimit / changeLogMemoryDivisor }
+
+// openChangeLog returns the range's log, which it starts if necessary.
+func (r *Range) openChangeLog() *changeLog {
+	if log := r.changeLog.Load(); log != nil {
+		return log
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	log := r.changeLog.Load()
+	if log == nil {
+		log = &changeLog{floorTS: r.statistics.maxCommitTS, readTime: time.Now()}
+		r.changeLog.Store(log)
+		r.engine.changeLogs.ranges.Store(r, nil)
+	}
+	return log
+}
+
+// recordChanges adds the versions of the applier's batch to the range's log, if it has one. The caller holds r.mutex.
+func (r *Range) recordChanges(batch *pebble.Batch) {
+	log := r.changeLog.Load()
+	if log == nil {
+		return
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	set, recordedCount := &r.engine.changeLogs, int64(0)
+	if set.size.Load()+int64(batch.Len()) <= r.engine.getChangeLogLimit() {
+		reader := batch.Reader()
+		for {
+			// Apply has just built the batch. If it is malformed, recordedCount is too low.
+			kind, recordKey, value, isFound, _ := reader.Next()
+			if !isFound {
+				break
+			}
+			if kind == pebble.InternalKeyKindSet && recordKey[0] == columnWrite {
+				log.addVersion(set, recordKey, value)
+				recordedCount++
+			}
+		}
+	}
+	// The memory is exhausted, or the versions are in an ingested table.
+	if recordedCount != r.applier.versions.count {
+		log.raiseFloor(set, r.applier.maxCommitTS)
+	}
+}
+
+func (l *changeLog) addVersion(set *changeLogSet, recordKey, value []byte) {
+	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1].data) >= changeChunkSize {
+		l.chunks = append(l.chunks, changeChunk{})
+	}
+	chunk := &l.chunks[len(l.chunks)-1]
+	_, commitTS := splitRecordKey(recordKey)
+	previousCapacity := cap(chunk.data)
+	chunk.data, chunk.maxCommitTS = appendBytes(appendBytes(chunk.data, recordKey), value), max(chunk.maxCommitTS, commitTS)
+	if growth := cap(chunk.data) - previousCapacity; growth > 0 {
+		set.size.Add(int64(growth))
+	}
+}
+
+// raiseFloor gives up the versions at or below floorTS.
+func (l *changeLog) raiseFloor(set *changeLogSet, floorTS kv.Timestamp) {
+	l.floorTS = max(l.floorTS, floorTS)
+	l.chunks = slices.DeleteFunc(l.chunks, func(chunk changeChunk) bool {
+		if chunk.maxCommitTS <= l.floorTS {
+			set.size.Add(-int64(cap(chunk.data)))
+		}
+		return chunk.maxCommitTS <= l.floorTS
+	})
+}
+
+// appendChunks appends the chunks with a version above afterTS to chunks, and reports whether they hold all such versions.
+func (l *changeLog) appendChunks(chunks [][]byte, afterTS kv.Timestamp, now time.Time) (_ [][]byte, isComplete bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.readTime = now
+	if afterTS < l.floorTS {
+		return chunks, false
+	}
+	for _, chunk := range l.chunks {
+		if chunk.maxCommitTS > afterTS {
+			chunks = append(chunks, chunk.data)
+		}
+	}
+	return chunks, true
+}
+
+// TrimChangeLogs ends the logs that nothing reads, and drops the changes that are old at currentTS. It drops younger ones
+// too, until half of the logs' memory is free. It must not run concurrently with itself.
+func (e *Engine) TrimChangeLogs(currentTS kv.Timestamp) {
+	for retention := changeLogRetention; ; retention /= 2 {
+		retainedSpan := kv.Timestamp(retention.Milliseconds()) << kv.LogicalBits
+		for r := range e.changeLogs.ranges.Range {
+			r.(*Range).trimChangeLog(currentTS - min(currentTS, retainedSpan))
+		}
+		if e.GetChangeLogSize() <= e.getChangeLogLimit()/2 || retainedSpan == 0 {
+			return
+		}
+	}
+}
+
+func (r *Range) trimChangeLog(cutoffTS kv.Timestamp) {
+	log, set := r.changeLog.Load(), &r.engine.changeLogs
+	log.mutex.Lock()
+	var droppedTS kv.Timestamp // The floor of an idle range stays, so that a consumer that lags need not scan it.
+	for _, chunk := range log.chunks {
+		if chunk.maxCommitTS <= cutoffTS {
+			droppedTS = max(droppedTS, chunk.maxCommitTS)
+		}
+	}
+	isUnread := time.Since(log.readTime) > changeLogRetention
+	log.raiseFloor(set, droppedTS)
+	log.mutex.Unlock()
+	if !isUnread {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.changeLog.Store(nil)
+	set.ranges.Delete(r)
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.raiseFloor(set, maxTimestamp) // A reader may still have the log.
+}

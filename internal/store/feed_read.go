@@ -1,0 +1,207 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A request for changes is a read at its until_ts, in many ranges at once. It passes a lock under the same rules as a
+// scan does, so the versions at or below until_ts are final when it reads them. See journal/change-feed.md.
+
+const (
+	// changeLockTimeout bounds the time for which one request resolves locks. The next request continues that work.
+	changeLockTimeout     = time.Second
+	changeLogTrimInterval = time.Second
+)
+
+// startFeed begins to serve change feeds.
+func (s *store) startFeed() {
+	metrics := newFeedMetrics(s.metrics, s.engine)
+	transport.Handle(s.listener, transport.MethodReadChanges, transport.Handler[pb.ReadChangesRequest, pb.ReadChangesResponse]{
+		ServeWithMemory: func(
+			ctx context.Context, request *pb.ReadChangesRequest, response *pb.ReadChangesResponse, memory *transport.ReplyMemory,
+		) error {
+			read := changeRead{store: s, metrics: metrics, request: request, response: response, memory: memory}
+			return read.serveRequest(ctx)
+		},
+	})
+	s.runPeriodically(changeLogTrimInterval, func() {
+		s.engine.TrimChangeLogs(s.meta.GetHighestTimestamp())
+		metrics.expireConsumers()
+	})
+}
+
+// changeRead serves one request for changes.
+type changeRead struct {
+	store    *store
+	metrics  *feedMetrics
+	request  *pb.ReadChangesRequest
+	response *pb.ReadChangesResponse
+	memory   *transport.ReplyMemory
+	spans    []changeSpanState // One for each of request.Spans.
+}
+
+// changeSpanState is the result of resolving a span. If err is nil, view has every version at or below until_ts.
+type changeSpanState struct {
+	view         *rangeView
+	confirmation *waiter
+	hasLocks     bool
+	err          error
+}
+
+func (c *changeRead) serveRequest(ctx context.Context) error {
+	if err := validateChangeRequest(c.request); err != nil {
+		return err
+	}
+	if err := c.store.validateTimestamp(c.request.UntilTs); err != nil {
+		return err
+	}
+	if err := c.store.checkSafePoint(c.request.AfterTs); err != nil {
+		return err
+	}
+	c.metrics.recordRequest(c.request)
+	c.confirmSpans(ctx)
+	c.resolveLocks(ctx)
+	for size := mvcc.ChangePageSize; ; {
+		if err := c.memory.Reserve(ctx, size); err != nil {
+			return err
+		}
+		err := c.fillPage()
+		excess, isExcess := errors.AsType[*mvcc.SizeError](err)
+		if !isExcess {
+			if err != nil {
+				return c.store.checkEngineError(err)
+			}
+			return c.store.checkSafePoint(c.request.AfterTs)
+		}
+		size = excess.Size
+	}
+}
+
+func validateChangeRequest(request *pb.ReadChangesRequest) error {
+	if request.AfterTs > request.UntilTs || len(request.Spans) == 0 || len(request.Spans) > kv.MaxChangeSpanCount {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+			"request has after_ts=%d, until_ts=%d and %d spans: expected after_ts <= until_ts, and 1 to %d spans",
+			request.AfterTs, request.UntilTs, len(request.Spans), kv.MaxChangeSpanCount)
+	}
+	for _, span := range request.Spans {
+		if !kv.IsBeforeEnd(span.GetStartKey(), span.GetEndKey()) {
+			return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "span [%.64q, %.64q) is empty", span.StartKey, span.EndKey)
+		}
+	}
+	return nil
+}
+
+// confirmSpans finds the leader of each span, and has a quorum confirm it. The confirmations share their messages.
+func (c *changeRead) confirmSpans(ctx context.Context) {
+	c.spans = make([]changeSpanState, len(c.request.Spans))
+	options := mvcc.ReadOptions{ReadTS: c.request.UntilTs}
+	for index, span := range c.request.Spans {
+		state := &c.spans[index]
+		state.view, state.err = c.store.findLeader(ctx, span.StartKey)
+		if state.err != nil {
+			continue
+		}
+		if descriptor := state.view.descriptor; !kv.ContainsEndKey(descriptor, span.EndKey) {
+			state.err = c.store.newRangeMismatchError(state.view, c.store.replicas.findByKey(descriptor.EndKey))
+			continue
+		}
+		state.confirmation = state.view.startConfirmation()
+		state.hasLocks = len(state.view.columns.FindBlockingLocks(span.StartKey, span.EndKey, options)) > 0
+		if !state.view.isCurrent() {
+			state.err = errViewChanged
+		}
+	}
+	for index := range c.spans {
+		if state := &c.spans[index]; state.confirmation != nil {
+			state.err = cmp.Or(state.view.awaitResult(state.confirmation), state.err)
+		}
+	}
+}
+
+// resolveLocks waits until no lock of the confirmed spans can commit at or before until_ts.
+func (c *changeRead) resolveLocks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, changeLockTimeout)
+	defer cancel()
+	var ranges errgroup.Group
+	ranges.SetLimit(maxParallelRanges)
+	for index, span := range c.request.Spans {
+		if state := &c.spans[index]; state.err == nil && state.hasLocks {
+			ranges.Go(func() error {
+				state.err = c.resolveSpanLocks(ctx, state.view, span)
+				return nil
+			})
+		}
+	}
+	_ = ranges.Wait() // Each span has its own error.
+}
+
+func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span *pb.ChangeSpan) error {
+	err := ctx.Err()
+	if err == nil {
+		options := mvcc.ReadOptions{ReadTS: c.request.UntilTs}
+		err = view.runRead(ctx, c.memory, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
+			return view.columns.FindBlockingLocks(span.StartKey, span.EndKey, options), nil
+		})
+	}
+	if err != nil && ctx.Err() != nil {
+		return errViewChanged // The span is requested again, without a change of its route.
+	}
+	return err
+}
+
+// fillPage sets the response to the changes of the resolved spans, until the page is full.
+func (c *changeRead) fillPage() error {
+	page := mvcc.ChangePage{Request: c.request, MaxSize: c.memory.GetSize(), RunScan: c.store.scans.runPage}
+	defer page.Close()
+	c.response.Reset()
+	remainderSize := 0
+	for index, span := range c.request.Spans {
+		state, previousSize := &c.spans[index], len(page.Data)
+		var unread *pb.ChangeSpan
+		if state.err == nil {
+			var err error
+			unread, err = page.ReadSpan(state.view.columns, span)
+			if !state.view.holdsSpan(span) {
+				page.Data, state.err = page.Data[:previousSize], errViewChanged
+			} else if err != nil {
+				return err
+			}
+		}
+		c.response.SpanCount++
+		if state.err == nil && unread == nil {
+			continue
+		}
+		remainder := &pb.ChangeSpanRemainder{SpanIndex: uint32(index), Span: unread}
+		if state.err != nil {
+			remainder.Span = span
+			if !errors.Is(state.err, errViewChanged) {
+				remainder.Error = kv.ConvertError(state.err)
+			}
+		}
+		c.response.Remainders = append(c.response.Remainders, remainder)
+		remainderSize += remainder.SizeVT()
+		if unread != nil || remainderSize > mvcc.ChangePageSize {
+			break
+		}
+	}
+	c.response.Changes = page.Data
+	c.metrics.recordPage(&page)
+	return nil
+}
+
+// holdsSpan reports whether the replica of v has held the data of span without interruption since v. Unlike isCurrent, it
+// tolerates bulk loads, which commit after a resolved timestamp and would otherwise invalidate every long page.
+func (v *rangeView) holdsSpan(span *pb.ChangeSpan) bool {
+	current := v.view.Load()
+	return current.leadership == v.leadership && kv.ContainsEndKey(current.descriptor, span.EndKey)
+}

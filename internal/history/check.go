@@ -51,6 +51,7 @@ type Result struct {
 	ResolvedCount     int // Unknown outcomes that a later call resolved.
 	UnresolvedCount   int // Unknown outcomes that no call resolved.
 	ReadCount         int // Successful gets, multi-gets and scans.
+	ChangeCount       int // Changes that feeds delivered.
 	CheckedKeyCount   int // Results for one key that were compared with the committed versions.
 	UncheckedKeyCount int // Results for one key that depend on an unresolved or unordered batch.
 }
@@ -68,8 +69,8 @@ func (r *Result) GetError() error {
 
 func (r *Result) String() string {
 	return fmt.Sprintf("violations=%d commits=%d batch_commits=%d loads=%d aborts=%d resolved=%d unresolved=%d reads=%d "+
-		"checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
-		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.CheckedKeyCount, r.UncheckedKeyCount)
+		"changes=%d checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
+		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.ChangeCount, r.CheckedKeyCount, r.UncheckedKeyCount)
 }
 
 type checker struct {
@@ -81,6 +82,7 @@ type checker struct {
 	keys          map[Key]*keyHistory
 	sortedKeys    []Key
 	timeline      timeline
+	feedReads     []*Record // See deriveFeedReads.
 }
 
 // Check verifies records, in O(n log n) time plus the written keys that the scans span.
@@ -97,11 +99,13 @@ func Check(records []Record, options Options) *Result {
 	c.collectWrites()
 	c.checkTimestamps()
 	c.indexLoads()
+	c.deriveFeedReads()
 	c.inferCommits()
 	c.checkWriteConflicts()
 	c.replayCommits()
 	c.checkFailures()
 	c.checkReads()
+	c.checkFeeds()
 	c.checkFinalCoverage()
 	c.checkOutages()
 	c.checkReadLatency()
@@ -125,7 +129,7 @@ func validateRecord(record *Record) error {
 		if record.Status != StatusCommitted && record.Status != StatusAborted && record.Status != StatusUnknown {
 			return fmt.Errorf("unknown status %q", record.Status)
 		}
-	case KindRangeOutage:
+	case KindRangeOutage, KindChanges:
 		if record.Scan == nil {
 			return errors.New("scan is missing")
 		}

@@ -7,11 +7,13 @@ import (
 
 // checkReads compares every successful read with the committed versions at its timestamp.
 func (c *checker) checkReads() {
-	for _, read := range c.records[KindRead] {
+	for _, read := range slices.Concat(c.records[KindRead], c.feedReads) {
 		if read.Error != "" {
 			continue
 		}
-		c.result.ReadCount++
+		if read.Kind == KindRead {
+			c.result.ReadCount++
+		}
 		if read.Scan != nil && !c.checkScanOrder(read) {
 			continue
 		}
@@ -42,6 +44,9 @@ func describeRead(read *Record) string {
 	kind := "get"
 	if read.Scan != nil {
 		kind = fmt.Sprintf("scan %+v", *read.Scan)
+	}
+	if read.Kind == KindChanges {
+		kind = "the change feed's " + kind
 	}
 	return fmt.Sprintf("%s at ts=%d (invoke=%d return=%d)", kind, read.Timestamp, read.InvokeTime, read.ReturnTime)
 }

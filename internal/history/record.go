@@ -33,6 +33,7 @@ const (
 	KindBatch        Kind = "batch"         // ID, Operations.
 	KindLoad         Kind = "load"          // ID, Timestamp (the snapshot), Operations (inserts). Its outcome has no Timestamp.
 	KindOutcome      Kind = "outcome"       // ID, Status, Timestamp (the commit), Sequence, Values, Failure, Error.
+	KindChanges      Kind = "changes"       // Scan, AfterTS, Timestamp (the resolved one), Changes, Rows (the span after their replay).
 	KindRangeOutage  Kind = "range_outage"  // Scan: no range in that span had a live majority during the interval.
 	KindOracleOutage Kind = "oracle_outage" // The meta group had no live majority during the interval.
 	KindFault        Kind = "fault"         // Error describes a fault. Reads may be slow during the interval.
@@ -85,6 +86,8 @@ type Record struct {
 	Values     []Value  `json:"values,omitempty"`   // Nil if the front end did not report them.
 	Failure    *Failure `json:"failure,omitempty"`
 	Error      string   `json:"error,omitempty"`
+	AfterTS    uint64   `json:"after_ts,omitempty,string"` // The consumer's cursor before the batch of Changes.
+	Changes    []Change `json:"changes,omitempty"`
 }
 
 // Operation is one step of a transaction or batch.

@@ -119,7 +119,7 @@ func (c *checker) inferCommits() {
 		slices.SortFunc(history.unresolvedWrites, func(a, b keyWrite) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		history.findSoleWriters(key, soleWriters)
 	}
-	for _, read := range c.records[KindRead] {
+	for _, read := range slices.Concat(c.records[KindRead], c.feedReads) {
 		for _, row := range read.Rows {
 			// A read at or below the start timestamp saw its own buffered write, or is reported by checkReads.
 			if w := soleWriters[row]; w != nil && read.Timestamp > w.Timestamp {

@@ -112,9 +112,11 @@ func (r *round) runRound(clients []*client.Client) {
 			LateResolutionDelay: 2 * gcRetention, KeepsOutcomes: func() bool { return true },
 		}))
 	}
+	finishFeeds := r.startFeeds(drivers)
 	result := r.runWorkloads(clients[0], drivers)
 
 	r.waitUntilHealthy()
+	finishFeeds()
 	for _, d := range drivers {
 		r.waitUntil("the outcomes are resolved", d.ResolveOutcomes)
 	}
@@ -133,8 +135,8 @@ func (r *round) runRound(clients []*client.Client) {
 	t.Logf("round %d: wallet transfers=%d reads=%d errors=%d; history records=%d %v; replica_count=%d ranges=%d; so far incidents=%d %s",
 		r.index, result.TransferCount, result.ReadCount, result.ErrorCount, len(records), verdict, status.Settings.ReplicaCount,
 		status.RangeCount, len(status.Incidents), r.formatCounts())
-	if result.TransferCount == 0 || verdict.CommitCount == 0 || verdict.CheckedKeyCount == 0 {
-		t.Error("the round proves nothing: expected transfers, commits and checked keys")
+	if result.TransferCount == 0 || verdict.CommitCount == 0 || verdict.CheckedKeyCount == 0 || verdict.ChangeCount == 0 {
+		t.Error("the round proves nothing: expected transfers, commits, checked keys and changes")
 	}
 }
 

@@ -235,6 +235,7 @@ func (s *simulation) startDrivers() (stopDrivers func()) {
 // runWorkload runs the drivers through a phase with faults, and through one without, in which reads must be prompt.
 func (s *simulation) runWorkload(random *rand.Rand) {
 	faultPhase := history.Record{Kind: history.KindFault, InvokeTime: s.recorder.GetTime(), Error: "fault phase"}
+	finishFeeds := s.startFeeds()
 	stopDrivers := s.startDrivers()
 	s.injectFaults(random)
 	stopDrivers()
@@ -247,6 +248,7 @@ func (s *simulation) runWorkload(random *rand.Rand) {
 	stopDrivers = s.startDrivers()
 	time.Sleep(healthyPhaseDuration)
 	stopDrivers()
+	finishFeeds()
 }
 
 // waitUntilRecovered restarts failed nodes, as a service manager would, until the cluster is healthy.

@@ -1,10 +1,15 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, intrange, misspell, modernize, nolintlint, revive, unconvert, usetesting]
+  enable: [bodyclose, copyloopvar, errorlint, forbidigo, intrange, misspell, modernize, nolintlint, revive, unconvert, usetesting]
   settings:
     errorlint:
       errorf: false
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^pebble\.Iterator\.Value$
+          msg: it drops read errors, so use mvcc.readValue
     revive:
       rules:
         - name: context-as-argument

@@ -208,15 +208,19 @@ func (e *Engine) loadRanges() (ranges []*Range, err error) {
 		if _, isQuarantined := slices.BinarySearch(quarantinedIDs, getCheckpointRangeID(iterator.Key())); isQuarantined {
 			continue
 		}
+		value, err := readValue(iterator)
+		if err != nil {
+			return nil, err
+		}
 		if current != nil && bytes.Equal(iterator.Key(), getCheckpointKey(current.getRangeID(), current.lockPageCount+1)) {
-			locks, err := decodeLockPage(nil, iterator.Value())
+			locks, err := decodeLockPage(nil, value)
 			if err != nil {
 				return nil, err
 			}
 			current.restoreLocks(locks, 1)
 			continue
 		}
-		d := decoder{data: iterator.Value()}
+		d := decoder{data: value}
 		header := d.readCheckpointHeader()
 		if d.isMalformed || !bytes.Equal(iterator.Key(), getCheckpointKey(header.state.Range.RangeId, 0)) {
 			return nil, fmt.Errorf("%w: malformed checkpoint at key %q", ErrCorrupt, iterator.Key())

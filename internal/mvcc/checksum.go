@@ -84,9 +84,11 @@ func (h *rangeHasher) addFields(first, second []byte) {
 func (h *rangeHasher) addLongValue(key []byte, startTS kv.Timestamp) error {
 	// A missing value changes the checksum, which identifies the damaged replica.
 	found, err := h.reader.hasRecord(columnData, key, startTS)
-	if found {
-		h.addFields(key, h.reader.iterator.Value())
+	if !found {
+		return err
 	}
+	value, err := readValue(h.reader.iterator)
+	h.addFields(key, value)
 	return err
 }
 

@@ -80,7 +80,7 @@ func hasValueOrLaterVersion(iterator *pebble.Iterator, prefix []byte, readTS kv.
 	}
 	_, commitTS := splitRecordKey(iterator.Key())
 	var newest commitRecord
-	err := newest.decode(iterator.Value(), commitTS)
+	err := newest.load(iterator, commitTS)
 	return newest.hasValue() || commitTS > readTS, err
 }
 

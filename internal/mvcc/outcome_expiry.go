@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -82,9 +81,9 @@ func (e *Engine) trimBucket(ctx context.Context, bounds keyBounds, safePoint kv.
 			bounds.upper = resumeKey
 			break
 		}
-		value, readError := iterator.ValueAndErr()
+		value, readError := readValue(iterator)
 		outcome, decodeError := decodeOutcome(iterator.Key(), value)
-		if err := errors.Join(engine.ClassifyError(readError), decodeError, ctx.Err()); err != nil {
+		if err := errors.Join(readError, decodeError, ctx.Err()); err != nil {
 			return errors.Join(err, batch.Close())
 		}
 		pacer.CountRecord()

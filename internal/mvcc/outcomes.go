@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -225,9 +224,9 @@ func (p *pointReader) findOutcome(bucket outcomeBucket, prefix []byte, id kv.Tim
 	if foundID, isFound, err := p.seekKey(); !isFound || foundID != id {
 		return Outcome{}, err
 	}
-	value, err := p.iterator.ValueAndErr()
+	value, err := readValue(p.iterator)
 	if err != nil {
-		return Outcome{}, engine.ClassifyError(err)
+		return Outcome{}, err
 	}
 	return decodeOutcome(p.key, value)
 }

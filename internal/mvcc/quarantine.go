@@ -36,7 +36,11 @@ func (e *Engine) listCheckpoints(isSelected func(rangeID kv.RangeID, key, value 
 	}
 	defer closeIterator(iterator, &err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		if rangeID := getCheckpointRangeID(iterator.Key()); isSelected(rangeID, iterator.Key(), iterator.Value()) {
+		value, err := readValue(iterator)
+		if err != nil {
+			return nil, err
+		}
+		if rangeID := getCheckpointRangeID(iterator.Key()); isSelected(rangeID, iterator.Key(), value) {
 			rangeIDs = append(rangeIDs, rangeID)
 		}
 	}

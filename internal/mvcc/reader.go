@@ -82,7 +82,22 @@ func (p *pointReader) findCommitRecord(column byte, key []byte, timestamp kv.Tim
 		p.record = commitRecord{}
 		return err
 	}
-	return p.record.decode(p.iterator.Value(), commitTS)
+	return p.record.load(p.iterator, commitTS)
+}
+
+// readValue returns the value at iterator, which is valid until the iterator moves. It may read a block.
+func readValue(iterator *pebble.Iterator) ([]byte, error) {
+	value, err := iterator.ValueAndErr()
+	return value, engine.ClassifyError(err)
+}
+
+// load decodes the record at iterator, whose key has commitTS.
+func (c *commitRecord) load(iterator *pebble.Iterator, commitTS kv.Timestamp) error {
+	value, err := readValue(iterator)
+	if err != nil {
+		return err
+	}
+	return c.decode(value, commitTS)
 }
 
 func (p *pointReader) hasRecord(column byte, key []byte, timestamp kv.Timestamp) (bool, error) {
@@ -119,8 +134,8 @@ func (p *pointReader) readLongValue(key []byte, record *commitRecord, arena *byt
 	case err != nil:
 		return nil, err
 	case found:
-		value, err := p.iterator.ValueAndErr()
-		return arena.copyBytes(value), engine.ClassifyError(err)
+		value, err := readValue(p.iterator)
+		return arena.copyBytes(value), err
 	case record.commitTS < safePoint: // Replay rewrote a commit record that was collected with its value.
 		return nil, newTooOldError(safePoint)
 	}
@@ -144,7 +159,7 @@ func (p *pointReader) visitRecordsAfter(column byte, key []byte, timestamp kv.Ti
 		if !bytes.HasPrefix(p.key, prefix) {
 			break
 		}
-		if err := p.record.decode(p.iterator.Value(), commitTS); err != nil || !visit() || commitTS == newestTS {
+		if err := p.record.load(p.iterator, commitTS); err != nil || !visit() || commitTS == newestTS {
 			return err
 		}
 	}

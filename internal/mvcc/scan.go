@@ -140,7 +140,11 @@ func (s *scanner) scanForward() error {
 		switch {
 		case commitTS <= s.readTS:
 			stepCount = 0
-			if err := s.addVersion(prefix, s.iterator.Value(), commitTS); err != nil || s.lastKey != nil {
+			encoded, err := readValue(s.iterator)
+			if err != nil {
+				return err
+			}
+			if err := s.addVersion(prefix, encoded, commitTS); err != nil || s.lastKey != nil {
 				return err
 			}
 			s.iterator.NextPrefix()
@@ -172,7 +176,11 @@ func (s *scanner) scanBackward() error {
 				_, commitTS = splitRecordKey(s.iterator.Key())
 			}
 			if commitTS <= s.readTS {
-				visibleTS, encoded = commitTS, append(encoded[:0], s.iterator.Value()...)
+				value, err := readValue(s.iterator)
+				if err != nil {
+					return err
+				}
+				visibleTS, encoded = commitTS, append(encoded[:0], value...)
 			}
 			if stepCount == maxStepCount {
 				s.iterator.SeekLT(prefix)

@@ -140,7 +140,11 @@ func (c *rangeCapture) visitSection(ctx context.Context, bounds keyBounds, visit
 		if isNewKey {
 			previousPrefix = append(previousPrefix[:0], prefix...)
 		}
-		if err := visit(c.iterator.Key(), c.iterator.Value(), isNewKey); err != nil {
+		value, err := readValue(c.iterator)
+		if err != nil {
+			return err
+		}
+		if err := visit(c.iterator.Key(), value, isNewKey); err != nil {
 			return err
 		}
 	}

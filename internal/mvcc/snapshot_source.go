@@ -77,7 +77,11 @@ func (s *SnapshotSource) readRecords() error {
 	s.chunk = append(s.chunk[:0], chunkRecords)
 	for iterator := s.captured.iterator; len(s.chunk) < snapshotChunkSize; {
 		if iterator.Valid() {
-			s.chunk = appendBytes(appendBytes(s.chunk, iterator.Key()), iterator.Value())
+			value, err := readValue(iterator)
+			if err != nil {
+				return err
+			}
+			s.chunk = appendBytes(appendBytes(s.chunk, iterator.Key()), value)
 			iterator.Next()
 			continue
 		}

@@ -12,6 +12,8 @@ signature, field or format version are omitted.
 | `TestTransactionBeyondTheLockMemoryFailsAndReleasesIt` | `ErrTooLarge` instead of `ErrOverloaded` | A retry could never succeed. It still demands one exact error and the release. |
 | `TestBatchesAndSnapshotReads`, `TestDataCommandsReadWhatTheyWrote` | `TOO_LARGE` instead of a bare `resource_exhausted`; a JSON timestamp is a string | Both demanded a bug, and still compare exactly. |
 | `TestEachRoleMayCallExactlyItsMethods` | Five more methods; holds need their owner's secret | The five are new. No role gained an old method, and three more kinds of hold must be refused. |
+| `TestProposalsShareEntriesAndApplyInOrder`, `TestCommitIndexRidesOnAppendsAndGetsNoReply` | Followers may apply the last entry after 80 ms instead of 10 or 20; at most 2 frames for each proposal instead of 4 | The bound was that of the former commit index update, which now [waits for an append](eager-followers.md). It is still below a tick, so no heartbeat can meet it. The frame count is stricter. |
+| `TestFollowerCatchesUpAfterAnyLostMessage` | Two proposals instead of one | One now causes a single commit index update. It still demands two losses, and the same convergence after each proposal. |
 | Limiter tests, `limitClient` | `RecordRefusal` and `RequeueCall` | The same refusals, load and limits. |
 | `TestFilesOfTwoDriversPassTogetherAndRevealAForeignWrite` | A recorded write precedes the foreign one | The checker cannot know a value that unordered batches left. It still demands exactly one violation. |
 | `TestSnapshotsAndInsertsStayCorrectDuringLoadsAndFaults` | No 80 s for each lost frame, no larger memtables | Stricter: all eight rounds share the fixture's 5 min. |

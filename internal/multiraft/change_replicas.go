@@ -129,6 +129,7 @@ func (g *Group) proposeIfLive(next *pb.Membership, requiredIndex uint64, changes
 	if g.hasFollowerQuorum(voters, func(f *follower) bool { return f.isProvenLive() && f.match >= requiredIndex }) {
 		g.proposeMembership(next, changes...)
 	}
+	g.leader.sendDeferredAppends()
 	return nil
 }
 

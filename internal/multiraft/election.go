@@ -182,3 +182,14 @@ func (g *Group) admitPreVote(m *message) bool {
 	}
 	return true
 }
+
+// preemptOutdatedCandidate starts the first campaign without the rank delay if the pre-vote m comes from a replica with a shorter
+// log, such as a lazy follower. This replica rejects it, so it would otherwise delay the election by its turn.
+func (g *Group) preemptOutdatedCandidate(m *message) {
+	e := &g.election
+	if g.role == raft.StateFollower && (g.leaderID == 0 || e.isLeaderLost) && m.term == g.term+1 && g.log.IsMoreRecent(m.logTerm, m.index) &&
+		e.attemptCount == 0 && e.abstentionTicks == 0 && !e.isInProgress && g.stateMachine != nil && !g.host.isAvoidingLeadership() {
+		g.host.metrics.electionTimeoutCount.Inc()
+		g.startCampaign()
+	}
+}

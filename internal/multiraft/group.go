@@ -281,6 +281,7 @@ func (g *Group) handleRoleChange() {
 	previous := g.leader
 	hasLostLeadership := previous != nil && (g.role != raft.StateLeader || previous.term != g.term)
 	if hasLostLeadership {
+		previous.sendDeferredAppends()
 		g.leader = nil
 		g.blockedVoterMask.Store(0)
 		g.host.metrics.leaderCount.Dec()

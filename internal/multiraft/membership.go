@@ -93,7 +93,7 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) bool {
 	g.setMembership(membership)
 	if g.isLeader() {
 		for _, f := range g.leader.followers {
-			g.loop.sendMessage(new(g.newCommitNotice(f)))
+			f.sendCommitIndex(g.appliedIndex, g.appliedTerm)
 		}
 		g.updateFollowers()
 		g.requestTicks()
@@ -117,9 +117,7 @@ func (g *Group) applyOwnRemoval(entry *raftpb.Entry, change *raftpb.ConfChangeV2
 		return
 	}
 	for _, f := range g.leader.followers {
-		notice := g.newMessage(msgCommitNotice, f.replicaID)
-		notice.index, notice.logTerm, notice.commit = entry.GetIndex(), entry.GetTerm(), entry.GetIndex()
-		g.loop.sendMessage(&notice)
+		f.sendCommitIndex(entry.GetIndex(), entry.GetTerm())
 	}
 	g.isExcluded = true
 	g.raft.ApplyConfChange(change)

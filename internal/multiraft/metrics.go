@@ -9,6 +9,7 @@ type metrics struct {
 	replicaCount, leaderCount, logSize                    prometheus.Gauge
 	electionCount, entryCount, commandCount, snapshotSize prometheus.Counter
 	electionTimeoutCount, messageCount                    prometheus.Counter
+	fallbackCount, demotionCount                          prometheus.Counter
 	snapshotCount                                         *prometheus.CounterVec
 	syncLatency                                           prometheus.Histogram
 }
@@ -32,7 +33,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		commandCount: newCounter("proposed_commands_total", "Commands in the entries that local leaders proposed."),
 		messageCount: newCounter("sent_messages_total",
 			"Messages of single groups, such as appends, their responses and commit index updates. A frame holds many."),
-		snapshotSize: newCounter("snapshot_sent_bytes_total", "Bytes of snapshot data sent."),
+		fallbackCount: newCounter("fallback_appends_total",
+			"Deferred appends that were sent early, because the eager followers or the leader's sync delayed a commit."),
+		demotionCount: newCounter("peer_demotions_total", "Times that an eager follower lost its role because another responded first."),
+		snapshotSize:  newCounter("snapshot_sent_bytes_total", "Bytes of snapshot data sent."),
 		snapshotCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "perkv_raft_snapshots_total", Help: "Snapshots by result: sent, failed to send, or installed.",
 		}, []string{"result"}),

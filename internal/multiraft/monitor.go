@@ -64,7 +64,7 @@ func (h *Host) runMonitor() {
 		for _, l := range h.loops {
 			l.postTick(change)
 		}
-		h.confirmer.decayRoundTrips()
+		updateRanks(peers)
 		h.metrics.logSize.Set(float64(h.log.GetSize()))
 		// A ticker would deliver two ticks in quick succession after a delay.
 		if !h.waitForTick() {

@@ -34,7 +34,7 @@ func TestProposalsShareEntriesAndApplyInOrder(t *testing.T) {
 		for _, result := range results {
 			checkNoError(t, <-result)
 		}
-		c.waitForConvergence(1, 20*time.Millisecond)
+		c.waitForConvergence(1, idleConvergenceTime)
 		checkValues(t, c.findMachine(1, 3), expected...)
 		if leader.entryCount > 10 {
 			t.Errorf("entry_count=%d: expected at most 10", leader.entryCount)
@@ -98,9 +98,9 @@ func TestCommitIndexRidesOnAppendsAndGetsNoReply(t *testing.T) {
 		for range proposalCount {
 			checkNoError(t, leader.proposeValue("value"))
 		}
-		c.waitForConvergence(1, 10*time.Millisecond)
-		if count := frameCounts[methodMessages].Load(); count > 4*proposalCount+2 {
-			t.Errorf("frame_count=%d: expected 4 for each proposal and 2 commit notices", count)
+		c.waitForConvergence(1, idleConvergenceTime)
+		if count := frameCounts[methodMessages].Load(); count > 2*proposalCount+8 {
+			t.Errorf("frame_count=%d: expected 2 for each proposal, 3 merged appends with their replies, and 2 commit index updates", count)
 		}
 	})
 }
@@ -141,8 +141,10 @@ func TestFollowerCatchesUpAfterAnyLostMessage(t *testing.T) {
 				c.filterMessages(func(m *message) simnet.Action {
 					return simnet.Action{Drop: m.kind == kind && lossCount.Add(1) <= 2}
 				})
-				checkNoError(t, leader.proposeValue("value"))
-				c.waitForConvergence(1, time.Second)
+				for range 2 { // A proposal causes one commit index update: the lazy follower's is part of its append.
+					checkNoError(t, leader.proposeValue("value"))
+					c.waitForConvergence(1, time.Second)
+				}
 				if lossCount.Load() < 2 {
 					t.Errorf("loss_count=%d: expected at least 2", lossCount.Load())
 				}

@@ -96,6 +96,7 @@ func (g *Group) handleMessage(m *message) {
 			// The candidate has not learnt of this replica's demotion. If this log is the longer one, neither can win.
 			g.sendCommitHint(m.from)
 		}
+		defer g.preemptOutdatedCandidate(m)
 		if !g.admitPreVote(m) || g.isBelowVoteFloor(m.logTerm, m.index) || !g.syncSkippedTerms(m) {
 			return
 		}

@@ -31,7 +31,7 @@ func (f *follower) isBetterSuccessor(other *follower) bool {
 	if isSlow := f.peer.latency.isSlow.Load(); isSlow != other.peer.latency.isSlow.Load() {
 		return !isSlow
 	}
-	return f.match > other.match
+	return f.match+f.getDeferredCount() > other.match+other.getDeferredCount()
 }
 
 // yieldLeadership starts a transfer if this replica should not lead, and reports whether it has a successor.
@@ -58,6 +58,7 @@ func (g *Group) yieldLeadership() bool {
 func (g *Group) startTransfer(target *follower) {
 	if g.leader.transferTarget == nil && target.isCaughtUp() {
 		g.leader.transferTarget, g.leader.transferEndTick = target, g.loop.tickCount+transferTicks
+		g.leader.sendDeferredAppends()
 		g.continueTransfer()
 		g.requestTicks()
 	}
@@ -66,7 +67,7 @@ func (g *Group) startTransfer(target *follower) {
 // continueTransfer tells the target to campaign once every entry is applied, so that no outcome becomes unknown.
 func (g *Group) continueTransfer() {
 	if target := g.leader.transferTarget; target != nil && g.appliedIndex == g.lastIndex {
-		g.loop.sendMessage(new(g.newCommitNotice(target)))
+		target.sendCommitIndex(g.appliedIndex, g.appliedTerm)
 		g.raft.TransferLeader(g.replicaID) // Without the abort, Raft would not repeat a lost request.
 		g.raft.TransferLeader(target.replicaID)
 		g.markDirty()

@@ -86,7 +86,7 @@ func (l *leader) runPlacementRound(ctx context.Context) (hasWork bool, err error
 			return false, err
 		}
 	}
-	return l.executor.RunRound(ctx, stores, layout, replicaCount), nil
+	return l.executor.RunRound(ctx, stores, layout, current.GetSettings()), nil
 }
 
 // finishStoreRemovals skips a store whose record has changed since its removal check began.

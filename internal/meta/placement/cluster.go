@@ -65,19 +65,21 @@ func (s Store) isLost() bool { return s.IsLeaving && !s.IsReplicating() }
 
 // Cluster is the input of Plan, which does not modify it.
 type Cluster struct {
-	Now          time.Time
-	ReplicaCount int
-	Stores       []Store
-	Layout       *pb.PlacementLayout
-	Ranges       []*directory.Range // In key order.
-	InFlight     map[kv.RangeID]Action
-	Deferred     map[kv.RangeID]bool // Ranges whose last action failed a moment ago.
+	Now            time.Time
+	ReplicaCount   int
+	RangeSizeBytes uint64 // The size at which a range splits.
+	Stores         []Store
+	Layout         *pb.PlacementLayout
+	Ranges         []*directory.Range // In key order.
+	InFlight       map[kv.RangeID]Action
+	Deferred       map[kv.RangeID]bool // Ranges whose last action failed a moment ago.
 	// FailedTargets holds the stores to which recent actions have failed to copy a range. Its repair prefers others.
 	FailedTargets map[kv.RangeID][]kv.NodeID
 	// HasGap suspends the balancing of replicas while Ranges is incomplete, as after a restart of all nodes: the stores
 	// of the missing ranges would seem to have room.
 	HasGap bool
-	// ScatterSpans suspends cluster-wide balancing. The ranges of each span are balanced among themselves instead.
+	// ScatterSpans suspends cluster-wide balancing. The ranges of each span are balanced among themselves instead,
+	// together with those of the spans that overlap it.
 	ScatterSpans []*pb.KeySpan
 
 	endedActions []endedAction

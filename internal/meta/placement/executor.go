@@ -88,10 +88,10 @@ func NewExecutor(config ExecutorConfig) *Executor {
 
 // RunRound plans and starts actions, which run until ctx ends at the latest. It reports whether there is work, in
 // which case the next round should follow soon.
-func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.PlacementLayout, replicaCount int) bool {
+func (e *Executor) RunRound(ctx context.Context, stores []Store, layout *pb.PlacementLayout, settings *pb.ClusterSettings) bool {
 	cluster := &Cluster{
-		Now: time.Now(), ReplicaCount: replicaCount, Stores: stores, Layout: layout,
-		InFlight: map[kv.RangeID]Action{}, Deferred: map[kv.RangeID]bool{},
+		Now: time.Now(), ReplicaCount: int(settings.ReplicaCount), RangeSizeBytes: settings.RangeSizeBytes,
+		Stores: stores, Layout: layout, InFlight: map[kv.RangeID]Action{}, Deferred: map[kv.RangeID]bool{},
 		FailedTargets: map[kv.RangeID][]kv.NodeID{},
 	}
 	isTarget, unreachablePeers := map[kv.NodeID]bool{0: true}, map[kv.NodeID][]kv.NodeID{}

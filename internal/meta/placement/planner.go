@@ -27,18 +27,26 @@ const (
 	// Balancing moves no range into a group that holds groupRangeFactor times the mean, so that a store's ranges are
 	// spread over several of its groups.
 	groupRangeFactor = 2
-	// minMeanRangeSize keeps the sizes of small ranges from outweighing their number. It is well above the error of
-	// a reported size, which would otherwise move growing ranges back and forth.
-	minMeanRangeSize = 128 << 20
+	// The unit of size is the mean size of a range, and at least 1/minSizeUnitDivisor of the size at which it splits.
+	// That is well above the error of a reported size, which would otherwise move growing ranges back and forth.
+	minSizeUnitDivisor = 4
 	// Scores that differ by less than these fractions of the mean are balanced.
 	replicaTolerance = 0.02
 	scatterTolerance = 0.005
 )
 
+// replicaScore is what a store holds. Balancing lowers the sum of the squares of both fields, so that neither can
+// compensate for the other: empty ranges even out the counts, and large ones the sizes.
+type replicaScore struct{ count, size float64 }
+
+// project returns the score by which a range of relativeSize selects its stores. Moving that range from store A to
+// store B lowers the sum of the squares if A's result exceeds B's by more than the range's own.
+func (s replicaScore) project(relativeSize float64) float64 { return s.count + relativeSize*s.size }
+
 type storeState struct {
 	Store
 	groups              []int // Indexes into planner.groups.
-	replicaScore        float64
+	replicaScore        replicaScore
 	leaderScore         float64
 	copyCost            int
 	transferCount       int // In flight.
@@ -48,12 +56,12 @@ type storeState struct {
 // rangeState is a range as it will be once its action has finished.
 type rangeState struct {
 	*directory.Range
-	voters        []kv.NodeID
-	leader        kv.NodeID
-	replicaWeight float64
-	leaderWeight  float64
-	hasLearner    bool
-	isBusy        bool // No action may start.
+	voters       []kv.NodeID
+	leader       kv.NodeID
+	relativeSize float64 // In the unit of minSizeUnitDivisor.
+	leaderWeight float64
+	hasLearner   bool
+	isBusy       bool // No action may start.
 }
 
 // rangeStatePool holds the largest allocation of a plan, 11 MB for 150,000 ranges.
@@ -75,7 +83,7 @@ type planner struct {
 	groupRangeCounts          []int            // While balancing: the ranges in each group.
 	largestRange              *directory.Range // The voter sets of groupScores have space for it.
 	groupRangeLimit           int
-	meanReplicaScore          float64
+	meanReplicaScore          replicaScore
 	leaderTolerance           float64
 	transferRateLimit         int
 	isEveryRangeAvailable     func() bool // Caches checkAvailability, which few plans need.
@@ -102,9 +110,8 @@ func Plan(cluster *Cluster) []Action {
 		}
 		p.balanceLeaders(ranges)
 	}
-	for _, span := range cluster.ScatterSpans {
+	for _, scattered := range selectSpans(ranges, cluster.ScatterSpans) {
 		p.isScattering = true
-		scattered := selectSpan(ranges, span)
 		p.computeScores(scattered)
 		p.balanceReplicas(scattered, listCopysets(scattered), scatterTolerance)
 		p.balanceLeaders(scattered)
@@ -179,7 +186,7 @@ func (p *planner) computeScores(ranges []rangeState) {
 		}
 	}
 	rangeCount, storeCount := float64(max(len(ranges), 1)), float64(max(len(p.nodeIDs), 1))
-	sizeWeight := 1 / max(totalSize/rangeCount, minMeanRangeSize)
+	sizeWeight := 1 / max(totalSize/rangeCount, float64(p.cluster.RangeSizeBytes/minSizeUnitDivisor), 1)
 	loadWeight := p.computeLoadWeight(rangeCount/storeCount, totalLoad/storeCount)
 	meanLeaderScore := (rangeCount + loadWeight*totalLoad) / storeCount
 	if p.isScattering {
@@ -187,15 +194,16 @@ func (p *planner) computeScores(ranges []rangeState) {
 	}
 	for index := range p.stores {
 		store := &p.stores[index]
-		store.replicaScore, store.leaderScore = 0, store.LeaderReduction*meanLeaderScore
+		store.replicaScore, store.leaderScore = replicaScore{}, store.LeaderReduction*meanLeaderScore
 	}
 	for index := range ranges {
 		state := &ranges[index]
-		state.replicaWeight = 1 + sizeWeight*float64(state.SizeBytes)
+		state.relativeSize = sizeWeight * float64(state.SizeBytes)
 		state.leaderWeight = 1 + loadWeight*state.GetLoad(p.cluster.Now)
 		p.addScores(state, 1)
 	}
-	p.meanReplicaScore = (rangeCount + sizeWeight*totalSize) * float64(p.replicaCount) / storeCount
+	storeShare := float64(p.replicaCount) / storeCount
+	p.meanReplicaScore = replicaScore{count: storeShare * rangeCount, size: storeShare * sizeWeight * totalSize}
 	clear(p.groupRangeCounts)
 	p.groupRangeLimit = groupRangeFactor*len(ranges)/max(len(p.groups), 1) + 1
 	for index := range p.groups {
@@ -203,9 +211,16 @@ func (p *planner) computeScores(ranges []rangeState) {
 	}
 }
 
+// getMoveThreshold returns the difference of two projected scores above which a replica of state should move:
+// its own projected score, plus tolerance times the mean.
+func (p *planner) getMoveThreshold(state *rangeState, tolerance float64) float64 {
+	return replicaScore{1, state.relativeSize}.project(state.relativeSize) + tolerance*p.meanReplicaScore.project(state.relativeSize)
+}
+
 func (p *planner) addScores(state *rangeState, sign float64) {
 	for _, nodeID := range state.voters {
-		p.getStore(nodeID).replicaScore += sign * state.replicaWeight
+		score := &p.getStore(nodeID).replicaScore
+		score.count, score.size = score.count+sign, score.size+sign*state.relativeSize
 	}
 	p.getStore(state.leader).leaderScore += sign * state.leaderWeight
 }
@@ -230,14 +245,24 @@ func listCopysets(ranges []rangeState) []*copyset {
 	return copysets
 }
 
-// selectSpan returns the ranges that overlap span.
-func selectSpan(ranges []rangeState, span *pb.KeySpan) []rangeState {
-	ranges = ranges[sort.Search(len(ranges), func(index int) bool {
-		return kv.IsBeforeEnd(span.StartKey, ranges[index].Descriptor.EndKey)
-	}):]
-	return ranges[:sort.Search(len(ranges), func(index int) bool {
-		return len(span.EndKey) > 0 && bytes.Compare(ranges[index].Descriptor.StartKey, span.EndKey) >= 0
-	})]
+// selectSpans returns the ranges that overlap each of spans. It joins the spans that share a range, because separate
+// balances would move that range back and forth.
+func selectSpans(ranges []rangeState, spans []*pb.KeySpan) (selections [][]rangeState) {
+	spans = slices.SortedFunc(slices.Values(spans), func(a, b *pb.KeySpan) int { return bytes.Compare(a.StartKey, b.StartKey) })
+	startIndex, endIndex := 0, 0 // Of the last selection.
+	for _, span := range spans {
+		firstIndex := sort.Search(len(ranges), func(index int) bool {
+			return kv.IsBeforeEnd(span.StartKey, ranges[index].Descriptor.EndKey)
+		})
+		if firstIndex >= endIndex {
+			startIndex, selections = firstIndex, append(selections, nil)
+		}
+		endIndex = max(endIndex, firstIndex, sort.Search(len(ranges), func(index int) bool {
+			return len(span.EndKey) > 0 && bytes.Compare(ranges[index].Descriptor.StartKey, span.EndKey) >= 0
+		}))
+		selections[len(selections)-1] = ranges[startIndex:endIndex]
+	}
+	return selections
 }
 
 func getCopyCost(entry *directory.Range) int {

@@ -14,7 +14,10 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-const fullRangeSize = 200 << 20
+const (
+	defaultRangeSize = 256 << 20
+	fullRangeSize    = 200 << 20
+)
 
 func TestScatterSpreadsRangesFromThreeStores(t *testing.T) {
 	testtier.RequireIntegration(t)

@@ -26,10 +26,11 @@ const (
 
 // voterQuery describes the voter set that selectVoters looks for.
 type voterQuery struct {
-	current     []kv.NodeID // Stores that need no copy. Their scores are lowered by discount.
-	discount    float64
-	zoneLimit   int
-	copiedRange *directory.Range // A store needs space for it to be added to current.
+	current      []kv.NodeID // Stores that need no copy. Their scores are lowered by discount.
+	discount     float64
+	relativeSize float64 // The scores are projected on it.
+	zoneLimit    int
+	copiedRange  *directory.Range // A store needs space for it to be added to current.
 	// isOptional excludes the stores that cannot receive a snapshot now, and other groups that hold many ranges.
 	isOptional bool
 	// provisionalLimit is the number of provisional stores that may be added to current.
@@ -55,10 +56,11 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 		}
 	}
 	getScore := func(nodeID kv.NodeID) float64 {
+		score := p.stores[nodeID].replicaScore.project(query.relativeSize)
 		if slices.Contains(query.current, nodeID) {
-			return p.stores[nodeID].replicaScore - query.discount
+			return score - query.discount
 		}
-		return p.stores[nodeID].replicaScore
+		return score
 	}
 	slices.SortFunc(p.candidates, func(a, b kv.NodeID) int { return cmp.Compare(getScore(a), getScore(b)) })
 	score := 0.0
@@ -80,7 +82,7 @@ func (p *planner) selectVoters(nodeIDs []kv.NodeID, query voterQuery) ([]kv.Node
 
 func (p *planner) updateGroupScore(groupIndex int) {
 	_, p.groupScores[groupIndex] = p.selectVoters(p.groups[groupIndex],
-		voterQuery{zoneLimit: p.zoneLimit, isOptional: true, copiedRange: p.largestRange})
+		voterQuery{relativeSize: 1, zoneLimit: p.zoneLimit, isOptional: true, copiedRange: p.largestRange})
 }
 
 // selectGroupVoters applies selectVoters to the groups of query.current and to the group with the lowest score, and
@@ -223,10 +225,11 @@ func (p *planner) hasLeftoverLearner(state *rangeState) bool {
 func (p *planner) repairRange(state *rangeState, reason Reason) bool {
 	// The discount exceeds every score, so a group keeps as many of the current voters as it can.
 	query := voterQuery{
-		current:     state.voters,
-		discount:    p.meanReplicaScore * float64(len(p.stores)),
-		zoneLimit:   p.zoneLimit,
-		copiedRange: state.Range,
+		current:      state.voters,
+		discount:     p.meanReplicaScore.project(state.relativeSize) * float64(len(p.stores)),
+		relativeSize: state.relativeSize,
+		zoneLimit:    p.zoneLimit,
+		copiedRange:  state.Range,
 
 		provisionalLimit: (min(len(state.voters), p.replicaCount) - 1) / 2,
 	}
@@ -331,7 +334,7 @@ func (p *planner) checkAvailability() bool {
 // selectRepairVoters returns the sorted voters for state, or nil. In a repair, redundancy matters more than the layout,
 // then the zones, and then the progress of a drain. A faulty store is the last choice.
 func (p *planner) selectRepairVoters(state *rangeState, reason Reason, query voterQuery) []kv.NodeID {
-	voters, _ := p.selectGroupVoters(query, state.replicaWeight+repairCopyPenalty*p.meanReplicaScore)
+	voters, _ := p.selectGroupVoters(query, p.getMoveThreshold(state, repairCopyPenalty))
 	if voters != nil || reason != ReasonRepair {
 		return voters
 	}
@@ -355,7 +358,7 @@ func (p *planner) selectRepairVoters(state *rangeState, reason Reason, query vot
 }
 
 // balanceReplicas moves ranges from the copysets with the highest scores, one range of each copyset in turn. A move
-// must lower the score of each swapped replica by more than the range's weight plus tolerance, on average.
+// must lower the score of each swapped replica by more than getMoveThreshold, on average.
 func (p *planner) balanceReplicas(ranges []rangeState, copysets []*copyset, tolerance float64) {
 	for index := range ranges {
 		if ranges[index].isBusy {
@@ -372,36 +375,53 @@ func (p *planner) balanceReplicas(ranges []rangeState, copysets []*copyset, tole
 	})
 	for len(copysets) > 0 && p.copyCount < maxActionCount {
 		for _, set := range copysets {
-			set.score = p.sumReplicaScores(set.voters)
+			set.score = p.sumReplicaScores(set.voters, 1)
 		}
 		slices.SortStableFunc(copysets, func(a, b *copyset) int { return cmp.Compare(b.score, a.score) })
-		copysets = slices.DeleteFunc(copysets, func(set *copyset) bool { return !p.moveRange(set, tolerance) })
+		copysets = slices.DeleteFunc(copysets, func(set *copyset) bool { return !p.moveAnyRange(set, tolerance) })
 	}
 }
 
-func (p *planner) sumReplicaScores(nodeIDs []kv.NodeID) (score float64) {
+func (p *planner) sumReplicaScores(nodeIDs []kv.NodeID, relativeSize float64) (score float64) {
 	for _, nodeID := range nodeIDs {
-		score += p.getStore(nodeID).replicaScore
+		score += p.getStore(nodeID).replicaScore.project(relativeSize)
 	}
 	return score
 }
 
-// moveRange plans the move of one range of set, and reports whether it did.
-func (p *planner) moveRange(set *copyset, tolerance float64) bool {
-	state := p.takeMovableRange(set)
-	if state == nil || p.copyCount >= maxActionCount {
+// moveAnyRange plans the move of one range of set, and reports whether it did. If a typical range gains nothing, the
+// largest may still even out the sizes, or the smallest the counts.
+func (p *planner) moveAnyRange(set *copyset, tolerance float64) bool {
+	typical := p.takeMovableRange(set)
+	if typical == nil || p.copyCount >= maxActionCount {
 		return false
 	}
-	discount := state.replicaWeight + tolerance*p.meanReplicaScore
+	if p.moveRange(set, typical, tolerance) {
+		return true
+	}
+	smallest, largest := typical, typical
+	for _, state := range set.ranges {
+		if state.relativeSize > largest.relativeSize && p.isMovable(state) {
+			largest = state
+		} else if state.relativeSize < smallest.relativeSize && p.isMovable(state) {
+			smallest = state
+		}
+	}
+	return largest != typical && p.moveRange(set, largest, tolerance) || smallest != typical && p.moveRange(set, smallest, tolerance)
+}
+
+// moveRange plans the move of state, a range of set, if that improves the balance. It reports whether it did.
+func (p *planner) moveRange(set *copyset, state *rangeState, tolerance float64) bool {
+	discount := p.getMoveThreshold(state, tolerance)
 	voters, score := p.selectGroupVoters(voterQuery{
-		current: set.voters, discount: discount, zoneLimit: p.zoneLimit, isOptional: true,
+		current: set.voters, discount: discount, relativeSize: state.relativeSize, zoneLimit: p.zoneLimit, isOptional: true,
 		excluded: p.getStore(state.leader).UnreachablePeers, copiedRange: state.Range,
 	}, discount)
-	if score+minGain >= p.sumReplicaScores(set.voters)-discount*float64(len(set.voters)) {
+	if score+minGain >= p.sumReplicaScores(set.voters, state.relativeSize)-discount*float64(len(set.voters)) {
 		return false
 	}
 	if len(p.groups) == 1 {
-		voters = p.selectSingleSwap(set.voters, voters)
+		voters = p.selectSingleSwap(set.voters, voters, state.relativeSize)
 	}
 	p.addGroupRanges(set.voters, -1)
 	p.addGroupRanges(voters, 1)
@@ -411,12 +431,12 @@ func (p *planner) moveRange(set *copyset, tolerance float64) bool {
 
 // selectSingleSwap returns current after the best one of the swaps that lead to target. Moving whole voter sets would
 // divide a small cluster into sets that share no range, and leader transfers could not move load between those.
-func (p *planner) selectSingleSwap(current, target []kv.NodeID) []kv.NodeID {
+func (p *planner) selectSingleSwap(current, target []kv.NodeID, relativeSize float64) []kv.NodeID {
 	best, bestGain := target, 0.0
 	for _, removed := range subtractNodes(current, target) {
 		kept := subtractNodes(current, []kv.NodeID{removed})
 		for _, added := range subtractNodes(target, current) {
-			gain := p.stores[removed].replicaScore - p.stores[added].replicaScore
+			gain := p.stores[removed].replicaScore.project(relativeSize) - p.stores[added].replicaScore.project(relativeSize)
 			if gain > bestGain && p.countInZone(kept, added) < p.zoneLimit {
 				best, bestGain = slices.Sorted(slices.Values(append(kept, added))), gain
 			}
@@ -432,11 +452,15 @@ func (p *planner) takeMovableRange(set *copyset) *rangeState {
 		index := int(hashRange(set.ranges[lastIndex], lastIndex) % uint64(len(set.ranges)))
 		state := set.ranges[index]
 		set.ranges[index], set.ranges = set.ranges[lastIndex], set.ranges[:lastIndex]
-		if p.isBalanceable(state) && p.hasCopyBudget(state.leader, ReasonBalance) {
+		if p.isMovable(state) {
 			return state
 		}
 	}
 	return nil
+}
+
+func (p *planner) isMovable(state *rangeState) bool {
+	return p.isBalanceable(state) && p.hasCopyBudget(state.leader, ReasonBalance)
 }
 
 func hashRange(state *rangeState, seed int) uint64 {

@@ -24,7 +24,9 @@ type simulation struct {
 }
 
 func newSimulation(t testing.TB, storeCount, zoneCount int) *simulation {
-	s := &simulation{t: t, Cluster: Cluster{Now: time.Unix(1e9, 0), ReplicaCount: 3, InFlight: map[kv.RangeID]Action{}}}
+	s := &simulation{t: t, Cluster: Cluster{
+		Now: time.Unix(1e9, 0), ReplicaCount: 3, RangeSizeBytes: defaultRangeSize, InFlight: map[kv.RangeID]Action{},
+	}}
 	s.addStores(storeCount, zoneCount)
 	return s
 }

@@ -7,33 +7,45 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
 	loadInterval = 500 * time.Millisecond
-	// sampleInterval is the mean number of requests for each one that is sampled. The others share no cache line.
+	// sampleInterval is the mean number of requests for each one that the statistics sample.
 	sampleInterval = 32
-	// writeWeight is the cost of a written key relative to a read one.
-	writeWeight          = 4
-	writtenKeysPerSample = 64
-	// splitLoadPerCPU is the load, for each CPU of the store, above which a range splits.
+	// Load is the cost of the requests in a second, and the unit of cost is one key of a point read. A written key
+	// costs writtenKeyCost, and each scannedRowsPerCost rows and bytesPerCost bytes cost one unit more.
+	writtenKeyCost     = 4
+	scannedRowsPerCost = 8
+	bytesPerCost       = 4 << 10
+	continuationCost   = 2048 // See recordScanPage.
+	// splitLoadPerCPU is the load, for each CPU that the store may use, above which a range splits.
 	splitLoadPerCPU = 20_000
-	maxSampledKeys  = 128
+	// A request's key is sampled with a probability of its cost divided by costPerSampledKey.
+	costPerSampledKey              = 64
+	minSampledKeys, maxSampledKeys = 16, 128
+	// minReportedLoadChange keeps the many ranges that have an occasional request out of the heartbeats.
+	minReportedLoadChange = 8
 	// smoothedIntervalCount is the length of the moving average under sustained load. Noise in it moves leaders.
 	smoothedIntervalCount = 10
 )
 
-// loadMeter estimates the load of a range, and the key that halves it, from sampled requests.
+// loadMeter measures the load of a range, and estimates the key that halves it from sampled requests.
 type loadMeter struct {
+	// cost counts every request of the current interval, because the noise of a sample would move leaders.
+	cost               atomic.Int64
+	continuationCredit atomic.Int64 // The cost of background pages that still counts in this interval.
+
 	mutex        sync.Mutex
-	weight       int      // In the current interval.
 	sampleCount  int      // In the current interval.
 	keys         [][]byte // A uniform sample of the current interval.
-	rate         float64  // Smoothed weight per second.
-	activeCount  int      // Consecutive intervals with a sample, up to smoothedIntervalCount.
+	rate         float64  // Smoothed cost per second.
+	activeCount  int      // Consecutive intervals with a request, up to smoothedIntervalCount.
 	reportedRate float64
 	medianKey    []byte // Of the previous interval, if its load was high.
 }
@@ -42,28 +54,58 @@ func isSampled() bool { return rand.Uint32N(sampleInterval) == 0 }
 
 // recordRead accounts for a read of keys, and returns its latency sample.
 func (r *replica) recordRead(keys [][]byte) requestSample {
-	sample := r.store.statistics.reads.startSample()
-	if sample.meter != nil {
-		r.load.addSample(keys[rand.IntN(len(keys))], len(keys)*sampleInterval)
+	r.load.addCost(keys[rand.IntN(len(keys))], len(keys))
+	return r.store.statistics.reads.startSample()
+}
+
+func getValueCost(values [][]byte) int {
+	size := 0
+	for _, value := range values {
+		size += len(value)
 	}
-	return sample
+	return size / bytesPerCost
+}
+
+// recordValues accounts for the values that a read has returned. key stands for the read.
+func (r *replica) recordValues(key []byte, values [][]byte) {
+	r.load.addCost(key, getValueCost(values))
+}
+
+// recordScanPage accounts for the rows of page. The later pages of a scan are background requests. They count only up
+// to continuationCost for each scan that has begun in the range and in this interval, so that frequent long scans are
+// load, but an export that passes through the range moves no leader.
+func (r *replica) recordScanPage(request *pb.ScanRequest, page *pb.ScanResponse) {
+	cost := len(page.Keys)/scannedRowsPerCost + getValueCost(page.Values)
+	if request.IsBackground {
+		cost = int(min(int64(cost), max(r.load.continuationCredit.Add(-int64(cost))+int64(cost), 0)))
+	} else if page.HasMore {
+		r.load.continuationCredit.Store(max(r.load.continuationCredit.Load(), 0) + continuationCost)
+	}
+	r.load.addCost(request.StartKey, cost)
+}
+
+// recordWrittenSize accounts for a write of size bytes, which key stands for.
+func (r *replica) recordWrittenSize(key []byte, size int) {
+	r.load.addCost(key, writtenKeyCost*(size/bytesPerCost))
 }
 
 // recordWrite accounts for a write of keys.
 func (r *replica) recordWrite(keys [][]byte) {
-	// A request is sampled in proportion to its keys, so that a few large groups weigh as much as their batches.
-	if rand.IntN(writtenKeysPerSample) < len(keys) {
-		r.load.addSample(keys[rand.IntN(len(keys))], writeWeight*max(len(keys), writtenKeysPerSample))
-	}
+	r.load.addCost(keys[rand.IntN(len(keys))], writtenKeyCost*len(keys))
 	if isSampled() {
 		r.store.statistics.recordWrittenKeys(keys)
 	}
 }
 
-func (m *loadMeter) addSample(key []byte, weight int) {
+func (m *loadMeter) addCost(key []byte, cost int) {
+	if cost == 0 {
+		return
+	}
+	if m.cost.Add(int64(cost)); rand.IntN(costPerSampledKey) >= cost {
+		return
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.weight += weight
 	m.sampleCount++
 	if len(m.keys) < maxSampledKeys {
 		m.keys = append(m.keys, bytes.Clone(key))
@@ -78,15 +120,16 @@ func (m *loadMeter) addSample(key []byte, weight int) {
 func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (isChanged bool, splitKey []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	rate, keys, candidate := float64(m.weight)/elapsed.Seconds(), m.keys, m.medianKey
-	m.weight, m.sampleCount, m.keys, m.medianKey = 0, 0, nil, nil
+	rate, keys, candidate := float64(m.cost.Swap(0))/elapsed.Seconds(), m.keys, m.medianKey
+	m.sampleCount, m.keys, m.medianKey = 0, nil, nil
+	m.continuationCredit.Store(0)
 	if m.activeCount = min(m.activeCount+1, smoothedIntervalCount); rate == 0 {
 		m.activeCount = 0
 	}
 	if m.rate += (rate - m.rate) / float64(max(m.activeCount, 2)); m.rate < 1 {
 		m.rate = 0
 	}
-	if rate > splitRate && len(keys) >= maxSampledKeys/2 {
+	if rate > splitRate && len(keys) >= minSampledKeys {
 		slices.SortFunc(keys, bytes.Compare)
 		isBalanced := func(key []byte) bool {
 			leftCount, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
@@ -98,7 +141,8 @@ func (m *loadMeter) finishInterval(elapsed time.Duration, splitRate float64) (is
 			m.medianKey = kv.GetNextKey(m.medianKey) // A hot median key may balance the halves from the left one.
 		}
 	}
-	if isChanged = math.Abs(m.rate-m.reportedRate) > m.reportedRate/8; isChanged {
+	isChanged = math.Abs(m.rate-m.reportedRate) > max(m.reportedRate/8, minReportedLoadChange) || m.rate == 0 && m.reportedRate != 0
+	if isChanged {
 		m.reportedRate = m.rate
 	}
 	return isChanged, splitKey
@@ -110,10 +154,13 @@ func (m *loadMeter) getRate() float64 {
 	return m.rate
 }
 
+// getSplitLoad returns the load above which a range splits. GOMAXPROCS follows --max-procs and the CPU quota.
+func getSplitLoad() float64 { return float64(splitLoadPerCPU * runtime.GOMAXPROCS(0)) }
+
 // measureRanges ends a load interval: it splits large and busy ranges, and marks changed ones for the next heartbeat.
 func (s *store) measureRanges() {
 	elapsed := s.statistics.finishInterval()
-	splitRate := float64(splitLoadPerCPU * runtime.NumCPU())
+	splitRate := getSplitLoad()
 	for view := range s.replicas.listViews() {
 		isLoadChanged, splitKey := view.load.finishInterval(elapsed, splitRate)
 		if !view.isReady() {

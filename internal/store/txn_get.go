@@ -95,6 +95,9 @@ func (s *store) serveGet(
 			return locks, err
 		})
 		if err != errViewChanged { //nolint:errorlint // Never wrapped.
+			if !request.IsBackground {
+				view.recordValues(request.Keys[0], response.Values)
+			}
 			sample.finishSample()
 			return err
 		}

@@ -39,6 +39,7 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 				return err
 			}
 			view.recordWrite(keys)
+			view.recordWrittenSize(keys[0], size)
 			headerSize := len(effects.Data)
 			response.CommitTs, lock, err = view.columns.EvaluatePrewrite(effects, request, s.meta.GetHighestTimestamp()+1)
 			if response.CommitTs != 0 {

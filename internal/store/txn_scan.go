@@ -63,6 +63,9 @@ func (s *store) scanRange(
 		}
 		return locks, err
 	})
+	if err == nil {
+		view.recordScanPage(clamped, &response.ScanResponse)
+	}
 	if err == nil && !response.HasMore && boundary != nil {
 		response.HasMore, response.ResumeKey = true, boundary
 	}

@@ -92,7 +92,7 @@ func TestLoadSplitsOnlyWhereItHalvesTheRequests(t *testing.T) {
 		var meter loadMeter
 		hasSplit := false
 		for sampleIndex := range 10 * samplesPerInterval {
-			meter.addSample(fmt.Appendf(nil, "%06d", test.drawKey(sampleIndex)), sampleInterval)
+			meter.addCost(fmt.Appendf(nil, "%06d", test.drawKey(sampleIndex)), costPerSampledKey)
 			if (sampleIndex+1)%samplesPerInterval == 0 {
 				_, splitKey := meter.finishInterval(time.Second, 1)
 				hasSplit = hasSplit || splitKey != nil

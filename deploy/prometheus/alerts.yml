@@ -84,6 +84,22 @@ groups:
           summary: "{{ $value }} ranges have too few replicas."
           description: "If the count does not fall, restart the stores that are down or add stores."
 
+      - alert: PerkvZoneLossNotSurvivable
+        expr: max by (job) (perkv_meta_zone_problems) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "One zone holds, or may hold, the majority of some ranges or of meta."
+          description: "`perkv status` names it. Give every store a --zone, and spread the stores and the meta members over three zones."
+
+      - alert: PerkvOracleClockOffset
+        expr: max by (job) (abs(perkv_meta_oracle_offset_seconds)) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The oracle's timestamps differ from the meta members' clocks by {{ $value | humanizeDuration }}."
+          description: "Synchronize the clocks. An oracle that is ahead stays so until the clocks have caught up."
+
       - alert: PerkvDiskSpaceLow
         expr: perkv_store_available_bytes / (perkv_store_available_bytes + perkv_storage_disk_bytes) < 0.2
         for: 10m

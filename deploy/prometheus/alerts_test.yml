@@ -39,6 +39,10 @@ tests:
       - {series: 'perkv_meta_down_stores{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-healthy",address="s1:7400"}', values: 0.06+0x2 stale}
       - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-faulty",address="s1:7400"}', values: 0.06+0x1700}
+      - {series: 'perkv_meta_zone_problems{job="perkv-healthy"}', values: 0+0x1700}
+      - {series: 'perkv_meta_zone_problems{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_oracle_offset_seconds{job="perkv-healthy"}', values: 0.6+0x1700}
+      - {series: 'perkv_meta_oracle_offset_seconds{job="perkv-faulty"}', values: -3600+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_store_is_disk_full{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_store_available_bytes{job="perkv-healthy"}', values: 50+0x1700}
@@ -75,6 +79,8 @@ tests:
           - {labels: '{alertname="PerkvStoresDown",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvNodeSlow",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvRangesUnderReplicated",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvZoneLossNotSurvivable",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvOracleClockOffset",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvDiskSpaceLow",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvOverloaded",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}

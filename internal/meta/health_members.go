@@ -34,6 +34,7 @@ const (
 type memberHealth struct {
 	verdictTable                             // On the members.
 	slowNodeIDs  atomic.Pointer[[]kv.NodeID] // The slow_node_ids of the latest leader. The slice is immutable.
+	clockOffset  atomic.Int64                // See recordClockOffsets.
 
 	mutex      sync.Mutex
 	roundTrips map[kv.NodeID]*health.Sampler // To the probed stores.
@@ -125,20 +126,26 @@ func (m *member) runMemberHealth(ctx context.Context) {
 	}
 }
 
-// collectMemberMeasurements queries the other members. It also copies the leader's slow_node_ids.
+// collectMemberMeasurements queries the other members. It also records their clocks and the leader's slow_node_ids.
 func (m *member) collectMemberMeasurements(ctx context.Context) (measurements health.Measurements) {
 	ctx, cancel := context.WithTimeout(ctx, healthQueryTimeout)
 	defer cancel()
 	current, reports := m.machine.getState(), map[kv.NodeID]*pb.HealthReport{}
+	var clockOffsets []time.Duration
+	queryTime := m.server.config.GetWallTime()
 	for _, response := range m.server.probeMembers(ctx, m.listPeerAddresses()) {
 		if !response.GetIsStarted() || response.ClusterId != current.Genesis.ClusterId {
 			continue
 		}
 		reports[response.Member.GetNodeId()] = response.HealthReport
+		if response.WallTimeMs != 0 {
+			clockOffsets = append(clockOffsets, time.UnixMilli(response.WallTimeMs).Sub(queryTime))
+		}
 		if response.IsLeader && m.leader.Load() == nil {
 			m.memberHealth.slowNodeIDs.Store(new(response.Cluster.GetSlowNodeIds()))
 		}
 	}
+	m.memberHealth.recordClockOffsets(clockOffsets)
 	reports[m.nodeID] = m.createHealthReport()
 	getEndpoint := func(nodeID kv.NodeID) health.Endpoint {
 		return health.Endpoint{ID: nodeID, Zone: current.GetNode(nodeID).GetZone()}

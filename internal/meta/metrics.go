@@ -58,6 +58,10 @@ func newMetrics(s *Server) *metrics {
 			}
 			return storeCount
 		})
+	addLeaderGauge("zone_problems", "Reasons why the loss of one zone could stop a cluster that uses zones.",
+		func(l *leader) float64 { return float64(len(listZoneProblems(l.getState()))) })
+	addLeaderGauge("oracle_offset_seconds", "How far the oracle's timestamps are ahead of the clocks of most meta members.",
+		func(l *leader) float64 { return l.getOracleOffset().Seconds() })
 	addLeaderGauge("gc_safe_point_seconds", "Unix time of the GC safe point. Before the first, of the cluster's creation.",
 		func(l *leader) float64 {
 			current := l.getState()

@@ -64,6 +64,8 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b.addMembers(liveMembers, l.listLaggingMembers(), l.server.pool)
 	b.addStores(&l.directory, stores)
 	b.addNodeHealth(l.listVerdicts())
+	b.Problems = append(b.Problems, listZoneProblems(b.current)...)
+	b.addOracleOffset(l.getOracleOffset())
 	b.addMaintenance(l.clock.readUptimeMs())
 	b.addSafePoints(l.clock.readUptimeMs(), l.gcRound.findGap(b.current.ReadSafePoint))
 	if len(b.Problems) == 0 { // That permits the next change of a node, and a store counts as up for downDelayMs after it stops.

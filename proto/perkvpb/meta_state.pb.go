@@ -1887,6 +1887,7 @@ type ProbeMemberResponse struct {
 	DiskFault            string                 `protobuf:"bytes,10,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`                            // "slow", "full" or empty.
 	HasJoinedRecently    bool                   `protobuf:"varint,11,opt,name=has_joined_recently,json=hasJoinedRecently,proto3" json:"has_joined_recently,omitempty"` // Idle clients may not know the receiver's address yet.
 	HealthReport         *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
+	WallTimeMs           int64                  `protobuf:"varint,281,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`                         // The Unix time on the receiver's clock.
 	LoggedState          *MetaState             `protobuf:"bytes,20,opt,name=logged_state,json=loggedState,proto3" json:"logged_state,omitempty"`                          // The membership, nodes and positions at the end of the receiver's log.
 	FormerNodeIds        []uint32               `protobuf:"varint,38,rep,packed,name=former_node_ids,json=formerNodeIds,proto3" json:"former_node_ids,omitempty"`          // Ids that the receiver has retired. They never vote again.
 	Wait                 string                 `protobuf:"bytes,39,opt,name=wait,proto3" json:"wait,omitempty"`                                                           // Names the absent member that this one waits for after its restart, if any.
@@ -2014,6 +2015,13 @@ func (x *ProbeMemberResponse) GetHealthReport() *HealthReport {
 		return x.HealthReport
 	}
 	return nil
+}
+
+func (x *ProbeMemberResponse) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
 }
 
 func (x *ProbeMemberResponse) GetLoggedState() *MetaState {
@@ -2307,7 +2315,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\ris_disk_stale\x18\x15 \x01(\bR\visDiskStale\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12\x1f\n" +
 	"\vleader_term\x18x \x01(\x04R\n" +
-	"leaderTerm\"\xb5\b\n" +
+	"leaderTerm\"\xd8\b\n" +
 	"\x13ProbeMemberResponse\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.perkv.cluster.NodeRecordR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2324,7 +2332,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"disk_fault\x18\n" +
 	" \x01(\tR\tdiskFault\x12.\n" +
 	"\x13has_joined_recently\x18\v \x01(\bR\x11hasJoinedRecently\x12A\n" +
-	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12;\n" +
+	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12!\n" +
+	"\fwall_time_ms\x18\x99\x02 \x01(\x03R\n" +
+	"wallTimeMs\x12;\n" +
 	"\flogged_state\x18\x14 \x01(\v2\x18.perkv.cluster.MetaStateR\vloggedState\x12&\n" +
 	"\x0fformer_node_ids\x18& \x03(\rR\rformerNodeIds\x12\x12\n" +
 	"\x04wait\x18' \x01(\tR\x04wait\x12\"\n" +

@@ -771,6 +771,7 @@ func (m *ProbeMemberResponse) CloneVT() *ProbeMemberResponse {
 	r.DiskFault = m.DiskFault
 	r.HasJoinedRecently = m.HasJoinedRecently
 	r.HealthReport = m.HealthReport.CloneVT()
+	r.WallTimeMs = m.WallTimeMs
 	r.LoggedState = m.LoggedState.CloneVT()
 	r.Wait = m.Wait
 	r.IsDiskStale = m.IsDiskStale
@@ -2292,6 +2293,9 @@ func (this *ProbeMemberResponse) EqualVT(that *ProbeMemberResponse) bool {
 		}
 	}
 	if !this.HealthReport.EqualVT(that.HealthReport) {
+		return false
+	}
+	if this.WallTimeMs != that.WallTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4224,6 +4228,13 @@ func (m *ProbeMemberResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeMs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HealthReport != nil {
 		size, err := m.HealthReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5444,6 +5455,9 @@ func (m *ProbeMemberResponse) SizeVT() (n int) {
 	if m.HealthReport != nil {
 		l = m.HealthReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WallTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10556,6 +10570,25 @@ func (m *ProbeMemberResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
+			}
+			m.WallTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15824,6 +15857,25 @@ func (m *ProbeMemberResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeMs", wireType)
+			}
+			m.WallTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,7 @@ type commandLine struct {
 	Put    putCommand    `cmd:"" group:"Data" help:"Set a key and print the commit timestamp."`
 	Delete deleteCommand `cmd:"" group:"Data" help:"Delete a key and print the commit timestamp."`
 	Scan   scanCommand   `cmd:"" group:"Data" help:"List the keys and values of a span at one snapshot."`
+	Watch  watchCommand  `cmd:"" group:"Data" help:"Print the changes of a span in commit order."`
 
 	Status   statusCommand   `cmd:"" group:"Administration" help:"Show nodes, ranges, locks and the safe point."`
 	Range    rangeCommand    `cmd:"" group:"Administration" help:"List, split, move and check ranges."`

@@ -10,7 +10,9 @@ import (
 // EscapeBytes returns data as one line of printable text. A backslash is doubled, and each byte of anything else that
 // is not printable UTF-8 becomes \xNN.
 func EscapeBytes(data []byte) string {
+	const hexDigits = "0123456789abcdef"
 	var text strings.Builder
+	text.Grow(len(data))
 	for len(data) > 0 {
 		character, size := utf8.DecodeRune(data)
 		switch {
@@ -20,7 +22,7 @@ func EscapeBytes(data []byte) string {
 			text.WriteRune(character)
 		default:
 			size = 1
-			fmt.Fprintf(&text, `\x%02x`, data[0])
+			text.Write([]byte{'\\', 'x', hexDigits[data[0]>>4], hexDigits[data[0]&15]})
 		}
 		data = data[size:]
 	}

@@ -40,6 +40,7 @@ type requestCharge struct {
 	chargedSize  int64
 	readCharges  []*admission.MemoryCharge
 
+	callerRole     security.Role
 	isExecuteCalls bool
 	callOverhead   int64 // The part of chargedSize that admitCalls adds.
 }
@@ -81,7 +82,8 @@ func (c *requestCharge) releaseBytes() {
 
 func getRequiredRole(procedure string) security.Role {
 	switch procedure {
-	case pb.GatewayGetValuesProcedure, pb.GatewayScanRangeProcedure, pb.GatewayScanPageProcedure:
+	case pb.GatewayGetValuesProcedure, pb.GatewayScanRangeProcedure, pb.GatewayScanPageProcedure,
+		pb.GatewayWatchChangesProcedure, pb.GatewayWatchPageProcedure:
 		return security.RoleReadOnly
 	}
 	if strings.HasPrefix(procedure, reflectionPrefix) {
@@ -95,7 +97,7 @@ func (s *service) admitRequest(procedure string, role security.Role, origins []s
 	if err := s.checkPermission(procedure, role, origins); err != nil {
 		return err
 	}
-	charge.isExecuteCalls = procedure == pb.GatewayExecuteCallsProcedure
+	charge.callerRole, charge.isExecuteCalls = role, procedure == pb.GatewayExecuteCallsProcedure
 	return charge.chargeBytes(requestOverhead)
 }
 

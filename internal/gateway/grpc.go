@@ -65,6 +65,8 @@ func (s *service) newGRPCServer() *grpc.Server {
 		describeUnaryMethod(s, pb.GatewayResolveCommitProcedure, s.ResolveCommit),
 		describeUnaryMethod(s, pb.GatewayExecuteCallsProcedure, s.ExecuteCalls),
 		describeMethod(pb.GatewayScanRangeProcedure, s.serveScanStream),
+		describeUnaryMethod(s, pb.GatewayWatchPageProcedure, s.WatchPage),
+		describeMethod(pb.GatewayWatchChangesProcedure, s.serveWatchStream),
 	}}, nil)
 	reflection.Register(server)
 	return server
@@ -93,16 +95,28 @@ func describeUnaryMethod[Request, Response any](
 	})
 }
 
-// serveScanStream limits the time to send each message.
 func (s *service) serveScanStream(_ any, stream grpc.ServerStream) error {
 	ctx, request := stream.Context(), &pb.ScanRequest{}
 	if err := stream.RecvMsg(request); err != nil {
 		return err
 	}
-	return s.streamPages(ctx, request, convertToStatus, func(page *pb.ScanResponse) error {
-		defer time.AfterFunc(transferTimeout, ctx.Value(cancelKey{}).(context.CancelFunc)).Stop()
-		return stream.SendMsg(grpcreply.NewReply(ctx, page))
-	})
+	return s.streamPages(ctx, request, convertToStatus, func(page *pb.ScanResponse) error { return sendGRPCMessage(stream, page) })
+}
+
+func (s *service) serveWatchStream(_ any, stream grpc.ServerStream) error {
+	request := &pb.WatchRequest{}
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.streamChanges(stream.Context(), request, convertToStatus,
+		func(page *pb.WatchResponse) error { return sendGRPCMessage(stream, page) })
+}
+
+// sendGRPCMessage limits the time to send one message of a stream.
+func sendGRPCMessage(stream grpc.ServerStream, message proto.Message) error {
+	ctx := stream.Context()
+	defer time.AfterFunc(transferTimeout, ctx.Value(cancelKey{}).(context.CancelFunc)).Stop()
+	return stream.SendMsg(grpcreply.NewReply(ctx, message))
 }
 
 func (s *service) admitStream(

@@ -73,7 +73,7 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 			_ = errorWriter.Write(writer, request, convertError(err)) // It fails only if the caller has gone.
 			return
 		}
-		if request.URL.Path == pb.GatewayScanRangeProcedure {
+		if request.URL.Path == pb.GatewayScanRangeProcedure || request.URL.Path == pb.GatewayWatchChangesProcedure {
 			ctx = context.WithValue(ctx, responseControllerKey{}, http.NewResponseController(writer))
 		}
 		request = request.WithContext(ctx)
@@ -126,16 +126,26 @@ func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// ScanRange limits the time to send each message.
 func (s *service) ScanRange(
 	ctx context.Context, request *pb.ScanRequest, stream *connect.ServerStream[pb.ScanResponse],
 ) error {
+	return s.streamPages(ctx, request, convertError, newHTTPSender(ctx, stream, s.config.RequestTimeout))
+}
+
+func (s *service) WatchChanges(
+	ctx context.Context, request *pb.WatchRequest, stream *connect.ServerStream[pb.WatchResponse],
+) error {
+	return s.streamChanges(ctx, request, convertError, newHTTPSender(ctx, stream, s.config.RequestTimeout))
+}
+
+// newHTTPSender limits the time to send each message of stream. The deadline also covers the error that may follow the
+// next read, which takes up to readTimeout.
+func newHTTPSender[Message any](ctx context.Context, stream *connect.ServerStream[Message], readTimeout time.Duration) func(*Message) error {
 	controller := ctx.Value(responseControllerKey{}).(*http.ResponseController)
-	return s.streamPages(ctx, request, convertError, func(page *pb.ScanResponse) error {
-		// The deadline also covers the error that may follow the next read.
-		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout + s.config.RequestTimeout)); err != nil {
+	return func(message *Message) error {
+		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout + readTimeout)); err != nil {
 			return err
 		}
-		return stream.Send(page)
-	})
+		return stream.Send(message)
+	}
 }

@@ -4,7 +4,7 @@
 //  1. An error with a pb.ErrorDetail whose reason is not REASON_COMMIT_UNKNOWN means that the call commits nothing.
 //  2. The gateway reaches the cluster with its own certificate, so it checks the caller's role itself. A procedure
 //     that getRequiredRole does not list requires the client role.
-//  3. Requests in flight, open transactions and the bytes of both are bounded.
+//  3. Requests in flight, open transactions and the bytes of both are bounded. So are change feeds.
 //  4. An uncompressed request with the client role that is refused ends the transactions that it would have changed.
 //  5. A transaction commits only if the gateway has buffered as many mutations as its caller has sent.
 package gateway
@@ -54,6 +54,7 @@ type Config struct {
 type service struct {
 	config       Config
 	transactions *transactionTable
+	feeds        feedTable
 	inFlightSize atomic.Int64 // The sum of every requestCharge.
 	readBudget   admission.MemoryBudget
 	client       atomic.Pointer[client.Client]
@@ -143,6 +144,7 @@ func (s *service) getClient(ctx context.Context) (*client.Client, error) {
 
 func (s *service) releaseResources() {
 	s.transactions.stopTimers()
+	s.feeds.closeFeeds()
 	s.connectSlot <- struct{}{} // Never released, so that no late request connects.
 	if database := s.client.Load(); database != nil {
 		_ = database.Close() // It never fails.

@@ -133,40 +133,39 @@ func (l *changeLog) appendChunks(chunks [][]byte, afterTS kv.Timestamp, now time
 	return chunks, true
 }
 
-// TrimChangeLogs ends the logs that nothing reads, and drops the changes that are old at currentTS. It drops younger ones
-// too, until half of the logs' memory is free. It must not run concurrently with itself.
-func (e *Engine) TrimChangeLogs(currentTS kv.Timestamp) {
+// TrimChangeLogs ends the logs that nothing reads, and drops the old chunks of the others. It drops younger ones too, until
+// half of the logs' memory is free. It must not run concurrently with itself.
+func (e *Engine) TrimChangeLogs() {
 	for retention := changeLogRetention; ; retention /= 2 {
-		retainedSpan := kv.Timestamp(retention.Milliseconds()) << kv.LogicalBits
-		for r := range e.changeLogs.ranges.Range {
-			r.(*Range).trimChangeLog(currentTS - min(currentTS, retainedSpan))
+		for key := range e.changeLogs.ranges.Range {
+			if r := key.(*Range); !r.changeLog.Load().trimChunks(&e.changeLogs, retention) {
+				r.closeChangeLog()
+			}
 		}
-		if e.GetChangeLogSize() <= e.getChangeLogLimit()/2 || retainedSpan == 0 {
+		if e.GetChangeLogSize() <= e.getChangeLogLimit()/2 || retention < time.Millisecond {
 			return
 		}
 	}
 }
 
-func (r *Range) trimChangeLog(cutoffTS kv.Timestamp) {
-	log, set := r.changeLog.Load(), &r.engine.changeLogs
-	log.mutex.Lock()
-	var droppedTS kv.Timestamp // The floor of an idle range stays, so that a consumer that lags need not scan it.
-	for _, chunk := range log.chunks {
-		if chunk.maxCommitTS <= cutoffTS {
-			droppedTS = max(droppedTS, chunk.maxCommitTS)
-		}
+// trimChunks drops the chunks that are older than the newest by retention, and reports whether the log is still read.
+func (l *changeLog) trimChunks(set *changeLogSet, retention time.Duration) (isRead bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var newestTS kv.Timestamp
+	for _, chunk := range l.chunks {
+		newestTS = max(newestTS, chunk.maxCommitTS)
 	}
-	isUnread := time.Since(log.readTime) > changeLogRetention
-	log.raiseFloor(set, droppedTS)
-	log.mutex.Unlock()
-	if !isUnread {
-		return
-	}
+	l.raiseFloor(set, newestTS-min(newestTS, kv.Timestamp(retention.Milliseconds())<<kv.LogicalBits))
+	return time.Since(l.readTime) <= changeLogRetention
+}
+
+func (r *Range) closeChangeLog() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.changeLog.Store(nil)
-	set.ranges.Delete(r)
+	log := r.changeLog.Swap(nil)
+	r.engine.changeLogs.ranges.Delete(r)
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	log.raiseFloor(set, maxTimestamp) // A reader may still have the log.
+	log.raiseFloor(&r.engine.changeLogs, maxTimestamp) // A reader may still have the log.
 }

@@ -35,7 +35,7 @@ func (s *store) startFeed() {
 		},
 	})
 	s.runPeriodically(changeLogTrimInterval, func() {
-		s.engine.TrimChangeLogs(s.meta.GetHighestTimestamp())
+		s.engine.TrimChangeLogs()
 		metrics.expireConsumers()
 	})
 }
@@ -60,9 +60,6 @@ type changeSpanState struct {
 
 func (c *changeRead) serveRequest(ctx context.Context) error {
 	if err := validateChangeRequest(c.request); err != nil {
-		return err
-	}
-	if err := c.store.validateTimestamp(c.request.UntilTs); err != nil {
 		return err
 	}
 	if err := c.store.checkSafePoint(c.request.AfterTs); err != nil {

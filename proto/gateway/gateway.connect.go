@@ -55,6 +55,10 @@ const (
 	GatewayRollbackTransactionProcedure = "/perkv.v1.Gateway/RollbackTransaction"
 	// GatewayResolveCommitProcedure is the fully-qualified name of the Gateway's ResolveCommit RPC.
 	GatewayResolveCommitProcedure = "/perkv.v1.Gateway/ResolveCommit"
+	// GatewayWatchChangesProcedure is the fully-qualified name of the Gateway's WatchChanges RPC.
+	GatewayWatchChangesProcedure = "/perkv.v1.Gateway/WatchChanges"
+	// GatewayWatchPageProcedure is the fully-qualified name of the Gateway's WatchPage RPC.
+	GatewayWatchPageProcedure = "/perkv.v1.Gateway/WatchPage"
 	// GatewayExecuteCallsProcedure is the fully-qualified name of the Gateway's ExecuteCalls RPC.
 	GatewayExecuteCallsProcedure = "/perkv.v1.Gateway/ExecuteCalls"
 )
@@ -79,6 +83,10 @@ type GatewayClient interface {
 	RollbackTransaction(context.Context, *RollbackTransactionRequest) (*RollbackTransactionResponse, error)
 	// ResolveCommit returns the final outcome of a commit, on any gateway. An undecided one is rolled back.
 	ResolveCommit(context.Context, *ResolveCommitRequest) (*ResolveCommitResponse, error)
+	// WatchChanges streams the committed changes of a span. It takes no hold, because it cannot know what the caller has processed.
+	WatchChanges(context.Context, *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error)
+	// WatchPage returns the next message of that stream. Its after_ts tells the hold what the caller has processed.
+	WatchPage(context.Context, *WatchRequest) (*WatchResponse, error)
 	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
 	// HTTP request for each. The calls are neither ordered nor atomic together.
 	ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error)
@@ -149,6 +157,18 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(gatewayMethods.ByName("ResolveCommit")),
 			connect.WithClientOptions(opts...),
 		),
+		watchChanges: connect.NewClient[WatchRequest, WatchResponse](
+			httpClient,
+			baseURL+GatewayWatchChangesProcedure,
+			connect.WithSchema(gatewayMethods.ByName("WatchChanges")),
+			connect.WithClientOptions(opts...),
+		),
+		watchPage: connect.NewClient[WatchRequest, WatchResponse](
+			httpClient,
+			baseURL+GatewayWatchPageProcedure,
+			connect.WithSchema(gatewayMethods.ByName("WatchPage")),
+			connect.WithClientOptions(opts...),
+		),
 		executeCalls: connect.NewClient[ExecuteCallsRequest, ExecuteCallsResponse](
 			httpClient,
 			baseURL+GatewayExecuteCallsProcedure,
@@ -169,6 +189,8 @@ type gatewayClient struct {
 	commitTransaction   *connect.Client[CommitTransactionRequest, CommitTransactionResponse]
 	rollbackTransaction *connect.Client[RollbackTransactionRequest, RollbackTransactionResponse]
 	resolveCommit       *connect.Client[ResolveCommitRequest, ResolveCommitResponse]
+	watchChanges        *connect.Client[WatchRequest, WatchResponse]
+	watchPage           *connect.Client[WatchRequest, WatchResponse]
 	executeCalls        *connect.Client[ExecuteCallsRequest, ExecuteCallsResponse]
 }
 
@@ -249,6 +271,20 @@ func (c *gatewayClient) ResolveCommit(ctx context.Context, req *ResolveCommitReq
 	return nil, err
 }
 
+// WatchChanges calls perkv.v1.Gateway.WatchChanges.
+func (c *gatewayClient) WatchChanges(ctx context.Context, req *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error) {
+	return c.watchChanges.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// WatchPage calls perkv.v1.Gateway.WatchPage.
+func (c *gatewayClient) WatchPage(ctx context.Context, req *WatchRequest) (*WatchResponse, error) {
+	response, err := c.watchPage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ExecuteCalls calls perkv.v1.Gateway.ExecuteCalls.
 func (c *gatewayClient) ExecuteCalls(ctx context.Context, req *ExecuteCallsRequest) (*ExecuteCallsResponse, error) {
 	response, err := c.executeCalls.CallUnary(ctx, connect.NewRequest(req))
@@ -278,6 +314,10 @@ type GatewayHandler interface {
 	RollbackTransaction(context.Context, *RollbackTransactionRequest) (*RollbackTransactionResponse, error)
 	// ResolveCommit returns the final outcome of a commit, on any gateway. An undecided one is rolled back.
 	ResolveCommit(context.Context, *ResolveCommitRequest) (*ResolveCommitResponse, error)
+	// WatchChanges streams the committed changes of a span. It takes no hold, because it cannot know what the caller has processed.
+	WatchChanges(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error
+	// WatchPage returns the next message of that stream. Its after_ts tells the hold what the caller has processed.
+	WatchPage(context.Context, *WatchRequest) (*WatchResponse, error)
 	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
 	// HTTP request for each. The calls are neither ordered nor atomic together.
 	ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error)
@@ -344,6 +384,18 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(gatewayMethods.ByName("ResolveCommit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayWatchChangesHandler := connect.NewServerStreamHandlerSimple(
+		GatewayWatchChangesProcedure,
+		svc.WatchChanges,
+		connect.WithSchema(gatewayMethods.ByName("WatchChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayWatchPageHandler := connect.NewUnaryHandlerSimple(
+		GatewayWatchPageProcedure,
+		svc.WatchPage,
+		connect.WithSchema(gatewayMethods.ByName("WatchPage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayExecuteCallsHandler := connect.NewUnaryHandlerSimple(
 		GatewayExecuteCallsProcedure,
 		svc.ExecuteCalls,
@@ -370,6 +422,10 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 			gatewayRollbackTransactionHandler.ServeHTTP(w, r)
 		case GatewayResolveCommitProcedure:
 			gatewayResolveCommitHandler.ServeHTTP(w, r)
+		case GatewayWatchChangesProcedure:
+			gatewayWatchChangesHandler.ServeHTTP(w, r)
+		case GatewayWatchPageProcedure:
+			gatewayWatchPageHandler.ServeHTTP(w, r)
 		case GatewayExecuteCallsProcedure:
 			gatewayExecuteCallsHandler.ServeHTTP(w, r)
 		default:
@@ -415,6 +471,14 @@ func (UnimplementedGatewayHandler) RollbackTransaction(context.Context, *Rollbac
 
 func (UnimplementedGatewayHandler) ResolveCommit(context.Context, *ResolveCommitRequest) (*ResolveCommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.ResolveCommit is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) WatchChanges(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.WatchChanges is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) WatchPage(context.Context, *WatchRequest) (*WatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.WatchPage is not implemented"))
 }
 
 func (UnimplementedGatewayHandler) ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error) {

@@ -1532,6 +1532,245 @@ func (x *ResolveCommitResponse) GetCommitTs() uint64 {
 	return 0
 }
 
+type WatchRequest struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	StartKey             []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey               []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`     // Exclusive. Empty means unbounded.
+	AfterTs              uint64                 `protobuf:"varint,3,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"` // The last resolved_ts. 0 means now.
+	UntilTs              uint64                 `protobuf:"varint,4,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"` // The resolved_ts of the last message. 0 means no end.
+	IncludePreviousValue bool                   `protobuf:"varint,5,opt,name=include_previous_value,json=includePreviousValue,proto3" json:"include_previous_value,omitempty"`
+	SkipCount            uint32                 `protobuf:"varint,6,opt,name=skip_count,json=skipCount,proto3" json:"skip_count,omitempty"` // The last pending_count, if the caller has kept those changes.
+	// Only for WatchPage: a hold that keeps after_ts readable until hold_ttl_ms after the last call. It requires the client role.
+	HoldName      string `protobuf:"bytes,7,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
+	HoldTtlMs     uint64 `protobuf:"varint,8,opt,name=hold_ttl_ms,json=holdTtlMs,proto3" json:"hold_ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WatchRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetAfterTs() uint64 {
+	if x != nil {
+		return x.AfterTs
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetUntilTs() uint64 {
+	if x != nil {
+		return x.UntilTs
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetIncludePreviousValue() bool {
+	if x != nil {
+		return x.IncludePreviousValue
+	}
+	return false
+}
+
+func (x *WatchRequest) GetSkipCount() uint32 {
+	if x != nil {
+		return x.SkipCount
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetHoldName() string {
+	if x != nil {
+		return x.HoldName
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetHoldTtlMs() uint64 {
+	if x != nil {
+		return x.HoldTtlMs
+	}
+	return 0
+}
+
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	PreviousValue []byte                 `protobuf:"bytes,3,opt,name=previous_value,json=previousValue,proto3,oneof" json:"previous_value,omitempty"` // Absent if the key had no value, or without include_previous_value.
+	IsDeleted     bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	CommitTs      uint64                 `protobuf:"varint,5,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_gateway_gateway_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Change) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetPreviousValue() []byte {
+	if x != nil {
+		return x.PreviousValue
+	}
+	return nil
+}
+
+func (x *Change) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *Change) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+type WatchResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Changes    []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`                          // By commit_ts, and then by key.
+	ResolvedTs uint64                 `protobuf:"varint,2,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"` // Every change at or before it has been sent.
+	// 0 unless a commit exceeds one message (3 MiB). It then counts the changes of that commit that have been sent so far,
+	// which are above resolved_ts. The commit is complete in the first message whose pending_count is 0.
+	PendingCount  uint32 `protobuf:"varint,3,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *WatchResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetResolvedTs() uint64 {
+	if x != nil {
+		return x.ResolvedTs
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Request:
@@ -1551,7 +1790,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1802,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1815,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -1730,7 +1969,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1981,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1994,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CallResult) GetResponse() isCallResult_Response {
@@ -1915,7 +2154,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_gateway_gateway_proto_msgTypes[24]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2166,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[24]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2179,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallError) GetMessage() string {
@@ -1966,7 +2205,7 @@ type ExecuteCallsRequest struct {
 
 func (x *ExecuteCallsRequest) Reset() {
 	*x = ExecuteCallsRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[25]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2217,7 @@ func (x *ExecuteCallsRequest) String() string {
 func (*ExecuteCallsRequest) ProtoMessage() {}
 
 func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[25]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2230,7 @@ func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteCallsRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteCallsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExecuteCallsRequest) GetCalls() []*Call {
@@ -2010,7 +2249,7 @@ type ExecuteCallsResponse struct {
 
 func (x *ExecuteCallsResponse) Reset() {
 	*x = ExecuteCallsResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[26]
+	mi := &file_gateway_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2261,7 @@ func (x *ExecuteCallsResponse) String() string {
 func (*ExecuteCallsResponse) ProtoMessage() {}
 
 func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[26]
+	mi := &file_gateway_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2274,7 @@ func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteCallsResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteCallsResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExecuteCallsResponse) GetResults() []*CallResult {
@@ -2056,7 +2295,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2307,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2320,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ErrorDetail) GetReason() Reason {
@@ -2116,7 +2355,7 @@ type FailedOperation struct {
 
 func (x *FailedOperation) Reset() {
 	*x = FailedOperation{}
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2367,7 @@ func (x *FailedOperation) String() string {
 func (*FailedOperation) ProtoMessage() {}
 
 func (x *FailedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2380,7 @@ func (x *FailedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedOperation.ProtoReflect.Descriptor instead.
 func (*FailedOperation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FailedOperation) GetIndex() uint32 {
@@ -2259,7 +2498,30 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\fcommit_token\x18\x01 \x01(\tR\vcommitToken\"R\n" +
 	"\x15ResolveCommitResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\xe4\x04\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"\x8c\x02\n" +
+	"\fWatchRequest\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x19\n" +
+	"\bafter_ts\x18\x03 \x01(\x04R\aafterTs\x12\x19\n" +
+	"\buntil_ts\x18\x04 \x01(\x04R\auntilTs\x124\n" +
+	"\x16include_previous_value\x18\x05 \x01(\bR\x14includePreviousValue\x12\x1d\n" +
+	"\n" +
+	"skip_count\x18\x06 \x01(\rR\tskipCount\x12\x1b\n" +
+	"\thold_name\x18\a \x01(\tR\bholdName\x12\x1e\n" +
+	"\vhold_ttl_ms\x18\b \x01(\x04R\tholdTtlMs\"\xab\x01\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12*\n" +
+	"\x0eprevious_value\x18\x03 \x01(\fH\x00R\rpreviousValue\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12\x1b\n" +
+	"\tcommit_ts\x18\x05 \x01(\x04R\bcommitTsB\x11\n" +
+	"\x0f_previous_value\"\x81\x01\n" +
+	"\rWatchResponse\x12*\n" +
+	"\achanges\x18\x01 \x03(\v2\x10.perkv.v1.ChangeR\achanges\x12\x1f\n" +
+	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
+	"resolvedTs\x12#\n" +
+	"\rpending_count\x18\x03 \x01(\rR\fpendingCount\"\xe4\x04\n" +
 	"\x04Call\x12;\n" +
 	"\n" +
 	"get_values\x18\x01 \x01(\v2\x1a.perkv.v1.GetValuesRequestH\x00R\tgetValues\x124\n" +
@@ -2316,7 +2578,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x17REASON_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12 \n" +
 	"\x1cREASON_TRANSACTION_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xad\x06\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xae\a\n" +
 	"\aGateway\x12D\n" +
 	"\tGetValues\x12\x1a.perkv.v1.GetValuesRequest\x1a\x1b.perkv.v1.GetValuesResponse\x12<\n" +
 	"\tScanRange\x12\x15.perkv.v1.ScanRequest\x1a\x16.perkv.v1.ScanResponse0\x01\x129\n" +
@@ -2326,7 +2588,9 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x0fBufferMutations\x12 .perkv.v1.BufferMutationsRequest\x1a!.perkv.v1.BufferMutationsResponse\x12\\\n" +
 	"\x11CommitTransaction\x12\".perkv.v1.CommitTransactionRequest\x1a#.perkv.v1.CommitTransactionResponse\x12b\n" +
 	"\x13RollbackTransaction\x12$.perkv.v1.RollbackTransactionRequest\x1a%.perkv.v1.RollbackTransactionResponse\x12P\n" +
-	"\rResolveCommit\x12\x1e.perkv.v1.ResolveCommitRequest\x1a\x1f.perkv.v1.ResolveCommitResponse\x12M\n" +
+	"\rResolveCommit\x12\x1e.perkv.v1.ResolveCommitRequest\x1a\x1f.perkv.v1.ResolveCommitResponse\x12A\n" +
+	"\fWatchChanges\x12\x16.perkv.v1.WatchRequest\x1a\x17.perkv.v1.WatchResponse0\x01\x12<\n" +
+	"\tWatchPage\x12\x16.perkv.v1.WatchRequest\x1a\x17.perkv.v1.WatchResponse\x12M\n" +
 	"\fExecuteCalls\x12\x1d.perkv.v1.ExecuteCallsRequest\x1a\x1e.perkv.v1.ExecuteCallsResponseB0Z.github.com/perkv/perkv/proto/gateway;gatewaypbb\x06proto3"
 
 var (
@@ -2342,7 +2606,7 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Reason)(0),                         // 0: perkv.v1.Reason
 	(*Empty)(nil),                       // 1: perkv.v1.Empty
@@ -2367,13 +2631,16 @@ var file_gateway_gateway_proto_goTypes = []any{
 	(*RollbackTransactionResponse)(nil), // 20: perkv.v1.RollbackTransactionResponse
 	(*ResolveCommitRequest)(nil),        // 21: perkv.v1.ResolveCommitRequest
 	(*ResolveCommitResponse)(nil),       // 22: perkv.v1.ResolveCommitResponse
-	(*Call)(nil),                        // 23: perkv.v1.Call
-	(*CallResult)(nil),                  // 24: perkv.v1.CallResult
-	(*CallError)(nil),                   // 25: perkv.v1.CallError
-	(*ExecuteCallsRequest)(nil),         // 26: perkv.v1.ExecuteCallsRequest
-	(*ExecuteCallsResponse)(nil),        // 27: perkv.v1.ExecuteCallsResponse
-	(*ErrorDetail)(nil),                 // 28: perkv.v1.ErrorDetail
-	(*FailedOperation)(nil),             // 29: perkv.v1.FailedOperation
+	(*WatchRequest)(nil),                // 23: perkv.v1.WatchRequest
+	(*Change)(nil),                      // 24: perkv.v1.Change
+	(*WatchResponse)(nil),               // 25: perkv.v1.WatchResponse
+	(*Call)(nil),                        // 26: perkv.v1.Call
+	(*CallResult)(nil),                  // 27: perkv.v1.CallResult
+	(*CallError)(nil),                   // 28: perkv.v1.CallError
+	(*ExecuteCallsRequest)(nil),         // 29: perkv.v1.ExecuteCallsRequest
+	(*ExecuteCallsResponse)(nil),        // 30: perkv.v1.ExecuteCallsResponse
+	(*ErrorDetail)(nil),                 // 31: perkv.v1.ErrorDetail
+	(*FailedOperation)(nil),             // 32: perkv.v1.FailedOperation
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
 	2,  // 0: perkv.v1.GetValuesResponse.values:type_name -> perkv.v1.Value
@@ -2390,54 +2657,59 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	2,  // 11: perkv.v1.BeginTransactionResponse.values:type_name -> perkv.v1.Value
 	12, // 12: perkv.v1.BufferMutationsRequest.mutations:type_name -> perkv.v1.Mutation
 	12, // 13: perkv.v1.CommitTransactionRequest.mutations:type_name -> perkv.v1.Mutation
-	4,  // 14: perkv.v1.Call.get_values:type_name -> perkv.v1.GetValuesRequest
-	6,  // 15: perkv.v1.Call.scan_page:type_name -> perkv.v1.ScanRequest
-	10, // 16: perkv.v1.Call.execute_batch:type_name -> perkv.v1.ExecuteBatchRequest
-	13, // 17: perkv.v1.Call.begin_transaction:type_name -> perkv.v1.BeginTransactionRequest
-	15, // 18: perkv.v1.Call.buffer_mutations:type_name -> perkv.v1.BufferMutationsRequest
-	17, // 19: perkv.v1.Call.commit_transaction:type_name -> perkv.v1.CommitTransactionRequest
-	19, // 20: perkv.v1.Call.rollback_transaction:type_name -> perkv.v1.RollbackTransactionRequest
-	21, // 21: perkv.v1.Call.resolve_commit:type_name -> perkv.v1.ResolveCommitRequest
-	5,  // 22: perkv.v1.CallResult.get_values:type_name -> perkv.v1.GetValuesResponse
-	7,  // 23: perkv.v1.CallResult.scan_page:type_name -> perkv.v1.ScanResponse
-	11, // 24: perkv.v1.CallResult.execute_batch:type_name -> perkv.v1.ExecuteBatchResponse
-	14, // 25: perkv.v1.CallResult.begin_transaction:type_name -> perkv.v1.BeginTransactionResponse
-	16, // 26: perkv.v1.CallResult.buffer_mutations:type_name -> perkv.v1.BufferMutationsResponse
-	18, // 27: perkv.v1.CallResult.commit_transaction:type_name -> perkv.v1.CommitTransactionResponse
-	20, // 28: perkv.v1.CallResult.rollback_transaction:type_name -> perkv.v1.RollbackTransactionResponse
-	22, // 29: perkv.v1.CallResult.resolve_commit:type_name -> perkv.v1.ResolveCommitResponse
-	25, // 30: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
-	28, // 31: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
-	23, // 32: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
-	24, // 33: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
-	0,  // 34: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
-	29, // 35: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
-	2,  // 36: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
-	4,  // 37: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
-	6,  // 38: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
-	6,  // 39: perkv.v1.Gateway.ScanPage:input_type -> perkv.v1.ScanRequest
-	10, // 40: perkv.v1.Gateway.ExecuteBatch:input_type -> perkv.v1.ExecuteBatchRequest
-	13, // 41: perkv.v1.Gateway.BeginTransaction:input_type -> perkv.v1.BeginTransactionRequest
-	15, // 42: perkv.v1.Gateway.BufferMutations:input_type -> perkv.v1.BufferMutationsRequest
-	17, // 43: perkv.v1.Gateway.CommitTransaction:input_type -> perkv.v1.CommitTransactionRequest
-	19, // 44: perkv.v1.Gateway.RollbackTransaction:input_type -> perkv.v1.RollbackTransactionRequest
-	21, // 45: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
-	26, // 46: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
-	5,  // 47: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
-	7,  // 48: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
-	7,  // 49: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
-	11, // 50: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
-	14, // 51: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
-	16, // 52: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
-	18, // 53: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
-	20, // 54: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
-	22, // 55: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
-	27, // 56: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
-	47, // [47:57] is the sub-list for method output_type
-	37, // [37:47] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	24, // 14: perkv.v1.WatchResponse.changes:type_name -> perkv.v1.Change
+	4,  // 15: perkv.v1.Call.get_values:type_name -> perkv.v1.GetValuesRequest
+	6,  // 16: perkv.v1.Call.scan_page:type_name -> perkv.v1.ScanRequest
+	10, // 17: perkv.v1.Call.execute_batch:type_name -> perkv.v1.ExecuteBatchRequest
+	13, // 18: perkv.v1.Call.begin_transaction:type_name -> perkv.v1.BeginTransactionRequest
+	15, // 19: perkv.v1.Call.buffer_mutations:type_name -> perkv.v1.BufferMutationsRequest
+	17, // 20: perkv.v1.Call.commit_transaction:type_name -> perkv.v1.CommitTransactionRequest
+	19, // 21: perkv.v1.Call.rollback_transaction:type_name -> perkv.v1.RollbackTransactionRequest
+	21, // 22: perkv.v1.Call.resolve_commit:type_name -> perkv.v1.ResolveCommitRequest
+	5,  // 23: perkv.v1.CallResult.get_values:type_name -> perkv.v1.GetValuesResponse
+	7,  // 24: perkv.v1.CallResult.scan_page:type_name -> perkv.v1.ScanResponse
+	11, // 25: perkv.v1.CallResult.execute_batch:type_name -> perkv.v1.ExecuteBatchResponse
+	14, // 26: perkv.v1.CallResult.begin_transaction:type_name -> perkv.v1.BeginTransactionResponse
+	16, // 27: perkv.v1.CallResult.buffer_mutations:type_name -> perkv.v1.BufferMutationsResponse
+	18, // 28: perkv.v1.CallResult.commit_transaction:type_name -> perkv.v1.CommitTransactionResponse
+	20, // 29: perkv.v1.CallResult.rollback_transaction:type_name -> perkv.v1.RollbackTransactionResponse
+	22, // 30: perkv.v1.CallResult.resolve_commit:type_name -> perkv.v1.ResolveCommitResponse
+	28, // 31: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
+	31, // 32: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
+	26, // 33: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
+	27, // 34: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
+	0,  // 35: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
+	32, // 36: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
+	2,  // 37: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
+	4,  // 38: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
+	6,  // 39: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
+	6,  // 40: perkv.v1.Gateway.ScanPage:input_type -> perkv.v1.ScanRequest
+	10, // 41: perkv.v1.Gateway.ExecuteBatch:input_type -> perkv.v1.ExecuteBatchRequest
+	13, // 42: perkv.v1.Gateway.BeginTransaction:input_type -> perkv.v1.BeginTransactionRequest
+	15, // 43: perkv.v1.Gateway.BufferMutations:input_type -> perkv.v1.BufferMutationsRequest
+	17, // 44: perkv.v1.Gateway.CommitTransaction:input_type -> perkv.v1.CommitTransactionRequest
+	19, // 45: perkv.v1.Gateway.RollbackTransaction:input_type -> perkv.v1.RollbackTransactionRequest
+	21, // 46: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
+	23, // 47: perkv.v1.Gateway.WatchChanges:input_type -> perkv.v1.WatchRequest
+	23, // 48: perkv.v1.Gateway.WatchPage:input_type -> perkv.v1.WatchRequest
+	29, // 49: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
+	5,  // 50: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
+	7,  // 51: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
+	7,  // 52: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
+	11, // 53: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
+	14, // 54: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
+	16, // 55: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
+	18, // 56: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
+	20, // 57: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
+	22, // 58: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
+	25, // 59: perkv.v1.Gateway.WatchChanges:output_type -> perkv.v1.WatchResponse
+	25, // 60: perkv.v1.Gateway.WatchPage:output_type -> perkv.v1.WatchResponse
+	30, // 61: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
+	50, // [50:62] is the sub-list for method output_type
+	38, // [38:50] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_gateway_gateway_proto_init() }
@@ -2471,7 +2743,8 @@ func file_gateway_gateway_proto_init() {
 	}
 	file_gateway_gateway_proto_msgTypes[14].OneofWrappers = []any{}
 	file_gateway_gateway_proto_msgTypes[16].OneofWrappers = []any{}
-	file_gateway_gateway_proto_msgTypes[22].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[23].OneofWrappers = []any{}
+	file_gateway_gateway_proto_msgTypes[25].OneofWrappers = []any{
 		(*Call_GetValues)(nil),
 		(*Call_ScanPage)(nil),
 		(*Call_ExecuteBatch)(nil),
@@ -2481,7 +2754,7 @@ func file_gateway_gateway_proto_init() {
 		(*Call_RollbackTransaction)(nil),
 		(*Call_ResolveCommit)(nil),
 	}
-	file_gateway_gateway_proto_msgTypes[23].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[26].OneofWrappers = []any{
 		(*CallResult_GetValues)(nil),
 		(*CallResult_ScanPage)(nil),
 		(*CallResult_ExecuteBatch)(nil),
@@ -2498,7 +2771,7 @@ func file_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

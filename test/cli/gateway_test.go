@@ -27,6 +27,12 @@ func checkRoleOnOtherGatewayServers(t *testing.T, cluster *localcluster.Cluster,
 	if canWrite && err != nil || !canWrite && connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("HTTP/1.1: error is %v: expected can_write=%t", err, canWrite)
 	}
+	_, err = jsonClient.WatchPage(t.Context(), &pb.WatchRequest{})
+	requireSuccess(t, err)
+	_, err = jsonClient.WatchPage(t.Context(), &pb.WatchRequest{HoldName: "feed", HoldTtlMs: 1})
+	if canWrite && err != nil || !canWrite && connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("WatchPage with a hold: error is %v: expected can_write=%t", err, canWrite)
+	}
 
 	connection, err := grpc.NewClient(cluster.GatewayAddress, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
 	requireSuccess(t, err)

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/security"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+// feedPosition is a pb.WatchRequest that can be compared.
+type feedPosition struct {
+	startKey, endKey string
+	options          client.WatchOptions
+	skipCount        uint32
+}
+
+func decodeWatchRequest(request *pb.WatchRequest) (feedPosition, error) {
+	switch {
+	case request.SkipCount > 0 && request.AfterTs == 0:
+		return feedPosition{}, fmt.Errorf("%w: skip_count=%d requires after_ts", client.ErrInvalidArgument, request.SkipCount)
+	case (request.HoldName == "") != (request.HoldTtlMs == 0):
+		return feedPosition{}, fmt.Errorf("%w: hold_name=%.64q hold_ttl_ms=%d: expected both or neither",
+			client.ErrInvalidArgument, request.HoldName, request.HoldTtlMs)
+	}
+	return feedPosition{string(request.StartKey), string(request.EndKey), client.WatchOptions{
+		After: client.Timestamp(request.AfterTs), Until: client.Timestamp(request.UntilTs),
+		IncludePreviousValue: request.IncludePreviousValue, HoldName: request.HoldName,
+		HoldTTL: time.Duration(min(request.HoldTtlMs, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond,
+	}, request.SkipCount}, nil
+}
+
+// openFeed returns a feed at the position of request. The caller passes it to s.feeds.parkFeed or closeFeed.
+func (s *service) openFeed(ctx context.Context, request *pb.WatchRequest) (*changeFeed, error) {
+	position, err := decodeWatchRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.feeds.takeFeed(database, position)
+}
+
+// WatchPage continues the feed of the previous call if this gateway still has it, which saves sorting a backlog again.
+func (s *service) WatchPage(ctx context.Context, request *pb.WatchRequest) (*pb.WatchResponse, error) {
+	role := ctx.Value(requestChargeKey{}).(*requestCharge).callerRole
+	if request.HoldName != "" && s.config.TLS != nil && role < security.RoleClient {
+		return nil, fmt.Errorf("%w: hold_name requires the %s role: the certificate has the %s role",
+			client.ErrPermissionDenied, security.RoleClient, role)
+	}
+	feed, err := s.openFeed(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	page, err := feed.readPage(ctx)
+	if err != nil || feed.hasEnded() {
+		s.feeds.closeFeed(feed)
+	} else {
+		s.feeds.parkFeed(feed, s.config.IdleTimeout)
+	}
+	return page, err
+}
+
+// streamChanges sends a message at least once in each RequestTimeout. It returns the error of sendPage, or what
+// convertReadError makes of a failed read.
+func (s *service) streamChanges(
+	ctx context.Context, request *pb.WatchRequest, convertReadError func(error) error, sendPage func(*pb.WatchResponse) error,
+) error {
+	if request.HoldName != "" {
+		return convertReadError(fmt.Errorf("%w: WatchChanges cannot tell which messages the caller has processed, "+
+			"so it takes no hold_name: use WatchPage", client.ErrInvalidArgument))
+	}
+	openContext, cancel := context.WithTimeout(ctx, s.config.RequestTimeout)
+	feed, err := s.openFeed(openContext, request)
+	cancel()
+	if err != nil {
+		return convertReadError(err)
+	}
+	defer s.feeds.closeFeed(feed)
+	for {
+		readContext, cancel := context.WithTimeout(ctx, s.config.RequestTimeout)
+		page, err := feed.readPage(readContext)
+		cancel()
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return convertReadError(err)
+		}
+		if err := sendPage(page); err != nil || feed.hasEnded() {
+			return err
+		}
+	}
+}

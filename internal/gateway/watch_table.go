@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/client"
+)
+
+// maxFeedCount bounds the memory of the feeds, each of which sorts its backlog.
+const maxFeedCount = 64
+
+// feedTable holds the open change feeds. Between two calls of WatchPage, a feed is parked: it is then only a cache, which
+// a new feed may displace.
+type feedTable struct {
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex
+	open     map[*changeFeed]struct{}
+	parked   []*changeFeed // In the order of their last use.
+	isClosed bool
+}
+
+// takeFeed returns a parked feed that is at position, or else a new one.
+func (t *feedTable) takeFeed(database *client.Client, position feedPosition) (*changeFeed, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index := slices.IndexFunc(t.parked, func(feed *changeFeed) bool { return feed.position == position }); index >= 0 {
+		feed := t.parked[index]
+		t.unparkFeed(feed)
+		return feed, nil
+	}
+	if len(t.open) == maxFeedCount && len(t.parked) > 0 {
+		t.removeFeed(t.parked[0])
+	}
+	switch {
+	case t.isClosed:
+		return nil, fmt.Errorf("%w: the gateway is stopping", client.ErrUnavailable)
+	case len(t.open) == maxFeedCount:
+		return nil, fmt.Errorf("%w: the gateway serves %d change feeds, which is its limit: use another gateway",
+			client.ErrOverloaded, maxFeedCount)
+	case t.open == nil:
+		t.open = make(map[*changeFeed]struct{})
+	}
+	feed, run := newChangeFeed(database, position)
+	t.open[feed] = struct{}{}
+	t.goroutines.Go(run)
+	return feed, nil
+}
+
+// parkFeed keeps feed for the next call, up to idleTimeout.
+func (t *feedTable) parkFeed(feed *changeFeed, idleTimeout time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(idleTimeout, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if feed.idleTimer == timer { // Otherwise a call has taken the feed.
+			t.removeFeed(feed)
+		}
+	})
+	feed.idleTimer, t.parked = timer, append(t.parked, feed)
+}
+
+func (t *feedTable) unparkFeed(feed *changeFeed) {
+	if index := slices.Index(t.parked, feed); index >= 0 {
+		feed.idleTimer.Stop()
+		feed.idleTimer, t.parked = nil, slices.Delete(t.parked, index, index+1)
+	}
+}
+
+func (t *feedTable) removeFeed(feed *changeFeed) {
+	t.unparkFeed(feed)
+	delete(t.open, feed)
+	feed.cancel()
+}
+
+func (t *feedTable) closeFeed(feed *changeFeed) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeFeed(feed)
+}
+
+// closeFeeds ends every feed, and waits for their goroutines.
+func (t *feedTable) closeFeeds() {
+	t.mutex.Lock()
+	t.isClosed = true
+	for feed := range t.open {
+		t.removeFeed(feed)
+	}
+	t.mutex.Unlock()
+	t.goroutines.Wait()
+}

@@ -105,18 +105,22 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if err != nil {
 		return BatchResult{}, convertError(err)
 	}
-	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize {
+	ctx = c.priority.applyTo(ctx)
+	request.IsLowPriority = admission.IsLowPriority(ctx)
+	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize ||
+		needsChunks(ctx, operations, size) {
 		return c.executeBatchLocally(ctx, request.Operations)
 	}
 	if crashPoint := coordinator.GetCrashPoint(ctx); crashPoint != 0 {
 		return c.executeCrashingBatch(ctx, request.Operations, crashPoint)
 	}
-	if err := c.startCall(ctx, true); err != nil {
+	ticket, err := c.startCall(ctx, true)
+	if err != nil {
 		return BatchResult{}, err
 	}
 	response.Values = make([][]byte, 0, len(operations))
 	err = c.batchSender.SendBatch(ctx, request, response)
-	c.limiter.FinishCall()
+	ticket.finishCall()
 	if err == nil {
 		return decodeBatchResponse(request.Operations, response)
 	}

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
@@ -39,6 +41,24 @@ type Config struct {
 	// ClusterID is the id that `perkv status` prints. If it is set, the client ignores every endpoint of another cluster.
 	// If it is empty, the client uses the cluster that most of the answering endpoints belong to.
 	ClusterID string
+	// Name identifies the application to operators: `perkv status` shows it in the hold of the client's open snapshots.
+	// It is optional, and has at most 64 bytes of printable text.
+	Name string
+	// Priority applies to the calls whose context has none. See WithPriority.
+	Priority Priority
+}
+
+const maxNameSize = 64
+
+func (c *Config) validateOptions() error {
+	if c.Priority > PriorityLow {
+		return newError(ErrInvalidArgument, "Config.Priority=%d: expected PriorityNormal or PriorityLow", c.Priority)
+	}
+	isUnprintable := func(character rune) bool { return !unicode.IsGraphic(character) }
+	if len(c.Name) > maxNameSize || !utf8.ValidString(c.Name) || strings.ContainsFunc(c.Name, isUnprintable) {
+		return newError(ErrInvalidArgument, "Config.Name=%.100q: expected at most %d bytes of printable UTF-8", c.Name, maxNameSize)
+	}
+	return nil
 }
 
 // Client is a connection to one cluster. It is safe for concurrent use.
@@ -48,6 +68,7 @@ type Client struct {
 	holder         *snapshotHolder
 	batchSender    *batch.Sender
 	limiter        *admission.Limiter
+	priority       priorityDefault
 	isClosed       atomic.Bool
 	closeOnce      sync.Once
 }
@@ -55,6 +76,9 @@ type Client struct {
 // NewClient connects to the cluster. It tries each endpoint once, and fails with ErrUnavailable, naming each cause,
 // if none is reachable, the cluster is not initialized, or none belongs to config.ClusterID.
 func NewClient(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validateOptions(); err != nil {
+		return nil, err
+	}
 	endpoints := make([]string, len(config.Endpoints))
 	for index, endpoint := range config.Endpoints {
 		endpoints[index] = strings.TrimSpace(endpoint) // Splitting "a, b" at its comma leaves a space.
@@ -67,10 +91,11 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
-	holder, batchSender := newSnapshotHolder(opened.Meta), batch.NewSender(ctx, opened)
+	holder, batchSender := newSnapshotHolder(opened.Meta, config.Name), batch.NewSender(ctx, opened)
 	batchSender.HoldBatchID = holder.holdTimestamp
 	return &Client{
 		connection: opened, ownsConnection: isOwned, holder: holder, batchSender: batchSender, limiter: opened.Router.Limiter,
+		priority: priorityDefault{priority: config.Priority, isSet: config.Priority != PriorityNormal},
 	}, nil
 }
 
@@ -108,18 +133,30 @@ func (c *Client) checkClusterID(argumentName string, clusterID uint64) error {
 // errRefused is allocated once, because an overloaded client returns it for most calls.
 var errRefused = convertError(admission.ErrRefused)
 
-// startCall counts a call as in flight. New work may first wait or be refused. After a nil error the caller must call
-// c.limiter.FinishCall.
-func (c *Client) startCall(ctx context.Context, isNewWork bool) error {
+// callTicket is a call in flight. Its zero value is a call that the limiter does not count.
+type callTicket struct{ limiter *admission.Limiter }
+
+func (t callTicket) finishCall() {
+	if t.limiter != nil {
+		t.limiter.FinishCall()
+	}
+}
+
+// startCall counts a call as in flight. New work may first wait or be rejected. A low-priority call is not counted once it
+// has started, because it mostly waits for its share of a store.
+func (c *Client) startCall(ctx context.Context, isNewWork bool) (callTicket, error) {
 	if !isNewWork {
 		c.limiter.StartCall()
-		return nil
+	} else if err := c.limiter.AdmitCall(ctx); errors.Is(err, admission.ErrRefused) {
+		return callTicket{}, errRefused
+	} else if err != nil {
+		return callTicket{}, convertError(err)
 	}
-	err := c.limiter.AdmitCall(ctx)
-	if errors.Is(err, admission.ErrRefused) {
-		return errRefused
+	if admission.IsLowPriority(ctx) {
+		c.limiter.FinishCall()
+		return callTicket{}, nil
 	}
-	return convertError(err)
+	return callTicket{c.limiter}, nil
 }
 
 // SplitRanges makes each key the start of a range and spreads the new ranges over the stores, so that a bulk load uses

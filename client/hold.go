@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -127,10 +128,14 @@ type snapshotHolder struct {
 	goroutine sync.WaitGroup
 }
 
-func newSnapshotHolder(meta *metaclient.Client) *snapshotHolder {
+func newSnapshotHolder(meta *metaclient.Client, clientName string) *snapshotHolder {
 	ownerSecret := cryptorand.Text()
+	name := transport.GetClientHoldName(ownerSecret)
+	if clientName != "" && version.DecodePair(meta.GetCluster().ClusterVersion).Active.Includes(version.NamedClientHold) {
+		name += transport.ClientNameSeparator + clientName
+	}
 	h := &snapshotHolder{
-		meta: meta, id: holdID{transport.GetClientHoldName(ownerSecret), ownerSecret},
+		meta: meta, id: holdID{name, ownerSecret},
 		updateSlot: make(chan struct{}, 1),
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -36,6 +36,7 @@ func (c *Client) LoadRows(ctx context.Context, rows []KeyValue, options LoadOpti
 		}
 		previousKey = row.Key
 	}
+	ctx = c.priority.applyTo(ctx)
 	snapshot := options.Snapshot
 	if snapshot == nil {
 		var err error

@@ -41,6 +41,9 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 		}
 		transaction.attemptCount, transaction.reservationOwner = attemptCount, writer.Owner
 		transaction.contendedKey, transaction.isRetryable = conflictKey, true
+		if writer.Owner != 0 && transaction.snapshot.priority.priority == PriorityLow { // It may hold reservations.
+			transaction.snapshot.priority = priorityDefault{priority: PriorityNormal, isSet: true, isOverride: true}
+		}
 		commitTS, err := transaction.runAndCommit(ctx, fn)
 		if err == nil {
 			committed = transaction.buffer.mutations
@@ -51,10 +54,14 @@ func (c *Client) RunTransaction(ctx context.Context, fn func(*Transaction) error
 		if err == nil || transaction.hasToken || !isOutage && !errors.Is(transaction.commitError, ErrConflict) {
 			return commitTS, err
 		}
-		if attemptCount == 0 {
+		// A paced attempt reserves no key, because normal writes would wait for the reservation.
+		staysLowPriority := transaction.snapshot.priority.priority == PriorityLow && attemptCount+1 < maxLowPriorityAttemptCount
+		if writer.Owner == 0 && !staysLowPriority {
 			writer.Owner = transaction.snapshot.hold.ts
 		}
-		if !isOutage {
+		if staysLowPriority {
+			_ = backoff.Wait(ctx) // Reported below.
+		} else if !isOutage {
 			// The TTL covers the next attempt up to its prewrite, and grows in case it has proved too short.
 			ttl := (minReservationTTL + 2*transaction.commitTime.Sub(startTime)) * time.Duration(1+attemptCount/2)
 			conflictKey = kv.ConvertError(transaction.commitError).Key

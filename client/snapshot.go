@@ -37,6 +37,7 @@ type Snapshot struct {
 	client        *Client
 	hold          holdEntry
 	isTransaction bool
+	priority      priorityDefault
 	hasRead       atomic.Bool
 }
 
@@ -46,7 +47,7 @@ func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{client: c}
+	snapshot := &Snapshot{client: c, priority: c.getSnapshotPriority(ctx)}
 	c.holder.addEntry(&snapshot.hold, ts)
 	return snapshot, nil
 }
@@ -55,10 +56,11 @@ func (c *Client) fetchStartTimestamp(ctx context.Context, isNewWork bool) (kv.Ti
 	if err := c.checkOpen(); err != nil {
 		return 0, err
 	}
-	if err := c.startCall(ctx, isNewWork); err != nil {
+	ticket, err := c.startCall(c.priority.applyTo(ctx), isNewWork)
+	if err != nil {
 		return 0, err
 	}
-	defer c.limiter.FinishCall()
+	defer ticket.finishCall()
 	ts, err := c.connection.Meta.GetTimestamp(ctx)
 	return ts, convertError(err)
 }
@@ -72,7 +74,7 @@ func (c *Client) OpenSnapshotAt(ctx context.Context, ts Timestamp) (*Snapshot, e
 	if err := c.validatePastTimestamp(ctx, ts); err != nil {
 		return nil, convertError(err)
 	}
-	snapshot := &Snapshot{client: c}
+	snapshot := &Snapshot{client: c, priority: c.getSnapshotPriority(ctx)}
 	if err := c.holder.addPastEntry(ctx, &snapshot.hold, kv.Timestamp(ts)); err != nil {
 		return nil, convertError(err)
 	}
@@ -113,7 +115,7 @@ func (s *Snapshot) checkOpen() error {
 
 // startRead is startCall for a read. A snapshot was admitted together with its first read, and a transaction with all
 // of its reads. A bulk read is never new work, because the stores already throttle it.
-func (s *Snapshot) startRead(ctx context.Context, isBulk bool) error {
+func (s *Snapshot) startRead(ctx context.Context, isBulk bool) (callTicket, error) {
 	isFirst := !s.hasRead.Load() && !s.hasRead.Swap(true)
 	return s.client.startCall(ctx, !isFirst && !s.isTransaction && !isBulk)
 }
@@ -126,10 +128,12 @@ func (s *Snapshot) GetValue(ctx context.Context, key []byte) (value []byte, foun
 	if err := kv.ValidateKey(key); err != nil {
 		return nil, false, convertError(err)
 	}
-	if err := s.startRead(ctx, false); err != nil {
+	ctx = s.priority.applyTo(ctx)
+	ticket, err := s.startRead(ctx, false)
+	if err != nil {
 		return nil, false, err
 	}
-	defer s.client.limiter.FinishCall()
+	defer ticket.finishCall()
 	value, found, err = s.client.connection.Coordinator.GetValue(ctx, s.hold.ts, key)
 	return value, found, convertError(err)
 }
@@ -142,12 +146,14 @@ func (s *Snapshot) GetValues(ctx context.Context, keys [][]byte) (map[string][]b
 	if err := validateKeys(keys); err != nil {
 		return nil, err
 	}
-	if err := s.startRead(ctx, coordinator.IsBulkRead(len(keys))); err != nil {
+	ctx = s.priority.applyTo(ctx)
+	ticket, err := s.startRead(ctx, coordinator.IsBulkRead(len(keys)))
+	if err != nil {
 		return nil, err
 	}
-	defer s.client.limiter.FinishCall()
+	defer ticket.finishCall()
 	values := make(map[string][]byte, len(keys))
-	err := s.client.connection.Coordinator.GetValues(ctx, s.hold.ts, keys, func(key, value []byte) {
+	err = s.client.connection.Coordinator.GetValues(ctx, s.hold.ts, keys, func(key, value []byte) {
 		values[string(key)] = value
 	})
 	if err != nil {
@@ -192,16 +198,15 @@ func (s *Snapshot) scanRows(
 	scan := coordinator.Scan{
 		ReadTS: s.hold.ts, StartKey: start, EndKey: end, Limit: options.Limit, IsReverse: options.Reverse,
 	}
-	if err := s.startRead(ctx, false); err != nil {
+	ctx = s.priority.applyTo(ctx)
+	ticket, err := s.startRead(ctx, false)
+	if err != nil {
 		yield(KeyValue{}, err)
 		return
 	}
-	isInFlight := true // Until the first page, because yield runs the application's code.
-	finishRead := func() {
-		if isInFlight {
-			isInFlight = false
-			s.client.limiter.FinishCall()
-		}
+	finishRead := func() { // The call ends with its first page, because yield runs the application's code.
+		ticket.finishCall()
+		ticket = callTicket{}
 	}
 	defer finishRead()
 	for page, err := range s.client.connection.Coordinator.ScanPages(ctx, scan) {

@@ -45,7 +45,7 @@ func (c *Client) beginTransaction(ctx context.Context, isNewWork bool) (*Transac
 	if err != nil {
 		return nil, err
 	}
-	transaction := &Transaction{snapshot: Snapshot{client: c, isTransaction: true}}
+	transaction := &Transaction{snapshot: Snapshot{client: c, isTransaction: true, priority: c.getSnapshotPriority(ctx)}}
 	c.holder.addEntry(&transaction.snapshot.hold, ts)
 	return transaction, nil
 }
@@ -157,8 +157,9 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 	if isUnrepeatable {
 		outageTimeout = unrepeatableOutageTimeout
 	}
-	t.snapshot.client.limiter.StartCall()
-	defer t.snapshot.client.limiter.FinishCall()
+	ctx = t.snapshot.priority.applyTo(ctx)
+	ticket, _ := t.snapshot.client.startCall(ctx, false) // Only new work can fail.
+	defer ticket.finishCall()
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
 		ReservationOwner: t.reservationOwner, IsFirstStep: !t.snapshot.hasRead.Load() && t.attemptCount == 0,

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -18,6 +19,9 @@ const (
 	saturatedRunQueueDelay = time.Millisecond
 	// minBusyPendingCount keeps background work from yielding to itself.
 	minBusyPendingCount = 16
+	// A store has normal work while it starts minNormalWorkCount requests in a normalWorkWindow.
+	minNormalWorkCount = 20
+	normalWorkWindow   = time.Second
 )
 
 // measureRunQueueDelay returns the time that the goroutines which are runnable now take to be scheduled.
@@ -32,12 +36,19 @@ func measureRunQueueDelay() time.Duration {
 type Load struct {
 	slowConnectionExcess atomic.Int64 // The accepted connections on a slow network, less the others.
 
-	_            [64]byte // The counters change with every request.
-	arrivalCount atomic.Int64
-	_            [64]byte
-	replyCount   atomic.Int64
-	exemptCount  atomic.Int64
-	_            [64]byte
+	_               [64]byte // The counters change with every request.
+	arrivalCount    atomic.Int64
+	normalWorkCount atomic.Int64
+	_               [64]byte
+	replyCount      atomic.Int64
+	exemptCount     atomic.Int64
+	_               [64]byte
+
+	// The fields of HasNormalWork.
+	mutex            sync.Mutex
+	windowStartTime  time.Time
+	windowStartCount int64 // The normalWorkCount at windowStartTime.
+	hadNormalWork    bool  // In the previous window.
 }
 
 // RecordConnection records an accepted connection.
@@ -69,4 +80,22 @@ func (l *Load) GetPendingCount() int64 {
 // yield. It waits for the runnable goroutines.
 func (l *Load) IsBusy() bool {
 	return l.GetPendingCount() >= minBusyPendingCount && measureRunQueueDelay() >= saturatedRunQueueDelay
+}
+
+// RecordNormalWork records the start of a point read or write of normal priority, on a leader or a follower.
+func (l *Load) RecordNormalWork() { l.normalWorkCount.Add(1) }
+
+// HasNormalWork reports whether low-priority work has anything to yield to, in this window or the previous one.
+func (l *Load) HasNormalWork() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := l.normalWorkCount.Load() - l.windowStartCount
+	if duration := time.Since(l.windowStartTime); duration >= normalWorkWindow {
+		if l.windowStartTime.IsZero() {
+			duration = normalWorkWindow
+		}
+		l.hadNormalWork = float64(count)*normalWorkWindow.Seconds() >= minNormalWorkCount*duration.Seconds()
+		l.windowStartTime, l.windowStartCount, count = time.Now(), l.windowStartCount+count, 0
+	}
+	return l.hadNormalWork || count >= minNormalWorkCount
 }

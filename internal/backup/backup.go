@@ -99,6 +99,7 @@ func (j *backupJob) copySpans(ctx context.Context, spans []span) error {
 }
 
 func (j *backupJob) copySpan(ctx context.Context, spanIndex int, source *span) error {
+	ctx = client.WithPriority(ctx, client.PriorityLow)
 	builder := j.builders.Get().(*fileBuilder)
 	remainingSize := source.estimatedSize
 	flushFile := func() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
 	"github.com/perkv/perkv/internal/transport"
@@ -39,7 +40,7 @@ func (c *Coordinator) LoadRows(ctx context.Context, load RowLoad) error {
 			key, value := load.GetRow(index)
 			block, call.LastKey = kv.AppendRow(block, key, value), key
 		}
-		call.Request = &pb.LoadRowsRequest{ReadTs: load.ReadTS, Rows: block, FillsCache: load.FillsCache}
+		call.Request = &pb.LoadRowsRequest{ReadTs: load.ReadTS, Rows: block, FillsCache: load.FillsCache, IsLowPriority: admission.IsLowPriority(ctx)}
 		// A store reports a lock only after it has waited for it.
 		switch err := c.router.Send(ctx, &call); {
 		case err == nil:

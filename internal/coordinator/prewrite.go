@@ -30,6 +30,7 @@ type Prewrite struct {
 // prewriteState records what the requests of a Prewrite did.
 type prewriteState struct {
 	Prewrite
+	lowPriorityState
 	isPrimaryLocked *atomic.Bool
 	locked          [][]*pb.Mutation // Requests that succeeded.
 	uncertain       [][]*pb.Mutation // Requests that may have written their locks, or may still do so.
@@ -63,7 +64,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 		StartTs: s.StartTS, PrimaryKey: s.PrimaryKey, Mutations: mutations, ReservationOwner: s.ReservationOwner,
 		LockTtlMs: kv.ConvertToMilliseconds(s.LockTTL), MaxWaitMs: kv.ConvertToMilliseconds(s.MaxWait),
 		IsFirstStep: s.IsFirstStep && len(s.locked) == 0, IsLeaderTimed: s.IsLeaderTimed, IsLarge: s.IsLarge,
-		IsDryRun: s.isDryRun,
+		IsDryRun: s.isDryRun, IsLowPriority: s.isLowPriority,
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
 	if findMutation(mutations, s.PrimaryKey) >= 0 {
@@ -76,7 +77,8 @@ func (s *prewriteState) finishCall(mutations []*pb.Mutation, call *routing.Call)
 	switch {
 	case call.Err == nil:
 		s.locked = append(s.locked, mutations)
-		s.commitTS = max(s.commitTS, call.Response.(*pb.PrewriteResponse).CommitTs)
+		response := call.Response.(*pb.PrewriteResponse)
+		s.commitTS, s.isPaced = max(s.commitTS, response.CommitTs), s.isPaced || response.IsPaced
 	case call.MayHaveApplied:
 		s.uncertain = append(s.uncertain, mutations)
 	}
@@ -86,7 +88,13 @@ func (s *prewriteState) finishCall(mutations []*pb.Mutation, call *routing.Call)
 // rollBackPrewrites releases, in the background, the locks of a transaction whose commit was never sent. A request
 // that may still be in flight gets rollback records, which refuse it if it arrives later.
 func (c *Coordinator) rollBackPrewrites(state *prewriteState) {
-	for _, mutations := range state.locked {
+	locked := state.locked
+	if state.isPaced && len(locked) > 1 { // The first request holds the primary, whose rollback ends every wait.
+		keys := sortKeys(appendLockedKeys(nil, slices.Concat(locked[1:]...)))
+		c.startGoroutine(func(ctx context.Context) { c.resolveInChunks(ctx, state, 0, keys) })
+		locked = locked[:1]
+	}
+	for _, mutations := range locked {
 		c.ResolveLocksInBackground(state.StartTS, 0, appendLockedKeys(nil, mutations))
 	}
 	if keys := appendLockedKeys(nil, slices.Concat(state.uncertain...)); len(keys) > 0 {

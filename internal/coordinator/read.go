@@ -18,6 +18,7 @@ import (
 // A read becomes a bulk read, which yields to other requests, beyond this many keys, rows or pages.
 const (
 	foregroundKeyCount  = 256
+	foregroundRowCount  = 1024
 	foregroundPageCount = 8
 )
 
@@ -41,7 +42,7 @@ func (c *Coordinator) readKey(ctx context.Context, readTS kv.Timestamp, key []by
 		response     pb.GetResponse
 		keys, values [1][]byte
 	}{}
-	read.keys[0], read.request.SkipsPush = key, skipsPush
+	read.keys[0], read.request.SkipsPush, read.request.IsLowPriority = key, skipsPush, admission.IsLowPriority(ctx)
 	read.request.ReadTs, read.request.Keys, read.response.Values = readTS, read.keys[:], read.values[:0]
 	response := chargeResponse(ctx, &read.response)
 	if err := c.router.CallKey(ctx, key, transport.MethodGet, &read.request, response); err != nil {
@@ -77,12 +78,12 @@ func validateGetResponse(response *pb.GetResponse, keyCount int) error {
 func (c *Coordinator) GetValues(
 	ctx context.Context, readTS kv.Timestamp, keys [][]byte, visit func(key, value []byte),
 ) error {
-	isBackground := IsBulkRead(len(keys))
+	isBackground, isLowPriority := IsBulkRead(len(keys)), admission.IsLowPriority(ctx)
 	return sendByRange(ctx, c.router, sortKeys(keys), rangeOperation[[]byte]{
 		isRead:       true,
 		describeItem: describeKey,
 		newCall: func(keys [][]byte) routing.Call {
-			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground}
+			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground, IsLowPriority: isLowPriority}
 			response := &pb.GetResponse{Values: make([][]byte, 0, len(keys))}
 			return routing.Call{Method: transport.MethodGet, Request: request, Response: chargeResponse(ctx, response)}
 		},
@@ -128,8 +129,14 @@ type scanCursor struct {
 	isFinished          bool
 }
 
+// isLong reports whether the next page is fetched ahead of the consumer.
 func (s *scanCursor) isLong() bool {
 	return s.rowCount >= foregroundKeyCount || s.pageCount >= foregroundPageCount
+}
+
+// isBulk reports whether the next page waits for the store's share of low-priority work.
+func (s *scanCursor) isBulk() bool {
+	return s.rowCount >= foregroundRowCount || s.pageCount >= foregroundPageCount
 }
 
 // ScanPages yields the pages of scan in order, and ends after an error. A page may be empty. A long scan fetches one
@@ -188,13 +195,19 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 	}
 	request := &pb.ScanRequest{
 		ReadTs: cursor.ReadTS, StartKey: cursor.StartKey, EndKey: cursor.EndKey, MaxCommitTs: cursor.MaxCommitTS,
-		IsReverse: cursor.IsReverse, IsKeyOnly: cursor.IsKeyOnly, IsBackground: cursor.isLong(),
+		IsReverse: cursor.IsReverse, IsKeyOnly: cursor.IsKeyOnly, IsBackground: cursor.isBulk(),
+		IsLowPriority: admission.IsLowPriority(ctx), PriorRowCount: uint64(cursor.rowCount),
 	}
 	if cursor.Limit > 0 {
 		request.Limit = uint32(min(cursor.Limit-cursor.rowCount, math.MaxInt32))
 	}
-	if !request.IsBackground && (request.Limit == 0 || request.Limit > foregroundKeyCount) {
-		request.Limit = foregroundKeyCount
+	// The first page is short, because a caller without a limit may stop after a few rows.
+	maxRowCount := uint32(foregroundKeyCount)
+	if cursor.rowCount >= foregroundKeyCount {
+		maxRowCount = foregroundRowCount - foregroundKeyCount
+	}
+	if !request.IsBackground && (request.Limit == 0 || request.Limit > maxRowCount) {
+		request.Limit = maxRowCount
 	}
 	capacity := max(cursor.previousRowCount, 16)
 	if request.Limit != 0 {

@@ -124,3 +124,21 @@ func (s *service) limitTime(ctx context.Context) (context.Context, context.Cance
 	}
 	return context.WithTimeout(ctx, timeout)
 }
+
+// priorityHeader selects the client.Priority of a request, in gRPC metadata or an HTTP header.
+const priorityHeader = "perkv-priority"
+
+// applyPriority returns ctx with the priority that values, those of priorityHeader, select.
+func applyPriority(ctx context.Context, values []string) (context.Context, error) {
+	if len(values) == 0 {
+		return ctx, nil
+	}
+	switch value := strings.Join(values, ","); strings.ToLower(strings.TrimSpace(value)) {
+	case "normal":
+		return client.WithPriority(ctx, client.PriorityNormal), nil
+	case "low":
+		return client.WithPriority(ctx, client.PriorityLow), nil
+	default:
+		return ctx, fmt.Errorf(`%w: header %s=%.64q: expected "normal" or "low"`, client.ErrInvalidArgument, priorityHeader, value)
+	}
+}

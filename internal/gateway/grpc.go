@@ -129,7 +129,10 @@ func (s *service) admitStream(
 	role, origins := getGRPCRole(caller.LocalAddr), metadata.ValueFromIncomingContext(ctx, "origin")
 	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
 	metered.finder = s.newTransactionFinder(info.FullMethod, role)
-	err := convertToStatus(s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge))
+	err := s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge)
+	if err == nil {
+		metered.ctx, err = applyPriority(metered.ctx, metadata.ValueFromIncomingContext(ctx, priorityHeader))
+	}
 	if err != nil {
 		if metered.finder != nil {
 			metered.releaseBytes()
@@ -137,7 +140,7 @@ func (s *service) admitStream(
 			_ = metered.finder.receiveMessage(ctx, nil) // The ids in a part of the message count too.
 			metered.finder.abortTransactions()
 		}
-		return err
+		return convertToStatus(err)
 	}
 	return next(server, metered)
 }

@@ -63,6 +63,9 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 		role := getCallerRole(request)
 		err := s.admitRequest(request.URL.Path, role, request.Header["Origin"], &body.requestCharge)
 		ctx := context.WithValue(request.Context(), requestChargeKey{}, &body.requestCharge)
+		if err == nil {
+			ctx, err = applyPriority(ctx, request.Header.Values(priorityHeader))
+		}
 		if finder := s.newTransactionFinder(request.URL.Path, role); finder != nil {
 			body.reader = io.TeeReader(request.Body, finder)
 			refusal := &refusalWriter{ResponseWriter: writer, finder: finder, body: body}

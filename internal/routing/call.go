@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
@@ -113,6 +114,9 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			coded := kv.ConvertError(cause)
 			switch coded.Code {
 			case pb.Code_CODE_OVERLOADED:
+				if coded.IsQueueFull && admission.IsLowPriority(ctx) { // The call waits for its share until ctx ends.
+					break
+				}
 				if overloadCount++; call.isSheddable() && overloadCount >= maxOverloadCount {
 					return cause
 				}

@@ -43,6 +43,9 @@ func (r *Router) NewRetryGate() RetryGate {
 // Only the refusal of an overloaded store affects other calls: it lowers the limit, and its retry waits for room.
 func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
 	r, coded := g.router, kv.ConvertError(cause)
+	if admission.IsLowPriority(ctx) { // The limiter does not count the call, and its rejections must not lower the limit.
+		return coded.Code != pb.Code_CODE_OVERLOADED || r.lowPriorityBudget.tokens.Wait(ctx) == nil
+	}
 	if coded.Code != pb.Code_CODE_OVERLOADED || coded.IsQueueFull {
 		g.exclusion.SetExcluded(true)
 		return !coded.IsQueueFull || r.fullQueueBudget.waitForToken(ctx)

@@ -41,13 +41,14 @@ type Router struct {
 	// Limiter counts the calls of a client. Requests that a store refuses lower its limit.
 	Limiter *admission.Limiter
 
-	pool            *transport.Pool
-	meta            *metaclient.Client
-	cache           *routeCache
-	lookupSlots     chan struct{}
-	refreshQueue    chan *Route
-	overloadBudget  *retryBudget
-	fullQueueBudget *retryBudget // Separate, so that one hot key cannot exhaust overloadBudget.
+	pool              *transport.Pool
+	meta              *metaclient.Client
+	cache             *routeCache
+	lookupSlots       chan struct{}
+	refreshQueue      chan *Route
+	overloadBudget    *retryBudget
+	fullQueueBudget   *retryBudget // Separate, so that one hot key cannot exhaust overloadBudget.
+	lowPriorityBudget *retryBudget // Any number of calls may wait for it.
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -57,14 +58,15 @@ type Router struct {
 // NewRouter returns a Router with an empty cache.
 func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 	r := &Router{
-		Limiter:         admission.NewLimiter(),
-		pool:            pool,
-		meta:            meta,
-		cache:           newRouteCache(pool),
-		lookupSlots:     make(chan struct{}, maxLookupCount),
-		refreshQueue:    make(chan *Route, refreshQueueLength),
-		overloadBudget:  newRetryBudget(),
-		fullQueueBudget: newRetryBudget(),
+		Limiter:           admission.NewLimiter(),
+		pool:              pool,
+		meta:              meta,
+		cache:             newRouteCache(pool),
+		lookupSlots:       make(chan struct{}, maxLookupCount),
+		refreshQueue:      make(chan *Route, refreshQueueLength),
+		overloadBudget:    newRetryBudget(),
+		fullQueueBudget:   newRetryBudget(),
+		lowPriorityBudget: newRetryBudget(),
 	}
 	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(r.runRefreshLoop)

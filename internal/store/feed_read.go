@@ -158,7 +158,7 @@ func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span
 
 // fillPage sets the response to the changes of the resolved spans, until the page is full.
 func (c *changeRead) fillPage() error {
-	page := mvcc.ChangePage{Request: c.request, MaxSize: c.memory.GetSize(), RunScan: c.store.scans.runPage}
+	page := mvcc.ChangePage{Request: c.request, MaxSize: c.memory.GetSize(), RunScan: c.store.runFeedScan}
 	defer page.Close()
 	c.response.Reset()
 	remainderSize := 0

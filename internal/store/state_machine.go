@@ -127,6 +127,8 @@ func (r *replica) applyEffects() error {
 	apply := r.columns.DeferEffects
 	if r.view.Load().leadership.IsServing {
 		apply = r.columns.Apply
+	} else {
+		r.store.recordFollowerCommand(len(r.effects[0]))
 	}
 	err := apply(r.effects)
 	clear(r.effects)

@@ -17,7 +17,7 @@ func (s *store) startBatches() {
 	s.executor = groupcommit.NewExecutor(groupcommit.Config{Host: s, Meta: s.meta, Router: s.router, Ranks: &s.ranks})
 	transport.Handle(s.listener, transport.MethodExecuteBatch,
 		transport.Handler[pb.ExecuteBatchRequest, pb.ExecuteBatchResponse]{
-			Serve: s.executor.ExecuteBatch, ServeInline: s.refuseBatch,
+			Serve: s.servePacedBatch, ServeInline: s.refuseBatch,
 		})
 	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
 	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)

@@ -74,6 +74,10 @@ func (s *store) serveGet(
 	if err := validateKeys(request.Keys); err != nil {
 		return err
 	}
+	isPaced := s.isPacedGet(request)
+	if isPaced {
+		defer s.exemptRequest()()
+	}
 	for {
 		view, err := s.findLeader(ctx, request.Keys...)
 		if err != nil {
@@ -85,8 +89,12 @@ func (s *store) serveGet(
 		}
 		response.Values, response.Found = nil, nil
 		options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: request.IsBackground, SkipsPush: request.SkipsPush}
-		err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
-			locks, err := view.readValues(request.Keys, options, response)
+		err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
+			if isPaced {
+				locks, err = view.readPacedValues(ctx, request.Keys, options, response)
+			} else {
+				locks, err = view.readValues(request.Keys, options, response)
+			}
 			if err != nil {
 				response.Values, response.Found = nil, nil
 			} else if memory.IsReserved() && len(response.Found) > 0 {

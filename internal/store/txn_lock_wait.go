@@ -168,6 +168,9 @@ func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOpti
 func (v *rangeView) settleLockForWrite(ctx context.Context, lock *mvcc.Lock, keys [][]byte, startTS kv.Timestamp,
 	deadline time.Time,
 ) error {
+	if v.preemptLock(ctx, lock, keys) {
+		return nil
+	}
 	mayWait := lock.StartTS < startTS
 	isReleased := func() bool { return v.columns.GetLock(lock.Key) != lock || !v.isLeading() }
 	timeout := v.store.getExpectedWait(lock)

@@ -19,6 +19,9 @@ func (s *store) serveScan(
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil
 	}
+	if isPacedScan(request) {
+		defer s.exemptRequest()()
+	}
 	for {
 		if err := s.scanRange(ctx, request, response, memory); err != errViewChanged { //nolint:errorlint // Never wrapped.
 			return err
@@ -50,11 +53,10 @@ func (s *store) scanRange(
 	}
 	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
 	err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
-		readPage := func() { locks, err = view.columns.Scan(clamped, options, response) }
-		if request.IsBackground {
-			s.scans.runPage(readPage)
+		if isPacedScan(request) {
+			locks, err = view.scanPacedPage(ctx, clamped, options, response)
 		} else {
-			readPage()
+			locks, err = view.columns.Scan(clamped, options, response)
 		}
 		if err != nil {
 			response.ReleaseRows()

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/sha256"
 	"encoding/base32"
+	"strings"
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -15,6 +16,9 @@ const ClientHoldPrefix = "client/"
 
 // MaxClientHoldTTL is the longest time for which such a hold outlives its client.
 const MaxClientHoldTTL = 3 * time.Minute
+
+// ClientNameSeparator precedes the optional client name at the end of the name of such a hold.
+const ClientNameSeparator = "@"
 
 // GetClientHoldName returns the name of the hold that ownerSecret controls. A status shows the name, but not the secret.
 func GetClientHoldName(ownerSecret string) string {
@@ -95,7 +99,7 @@ func authorizeRequest(role security.Role, method Method, request Message) error 
 		GetName() string
 		GetOwnerSecret() string
 	})
-	if !ok || change.GetName() != GetClientHoldName(change.GetOwnerSecret()) {
+	if !ok || !isOwnHold(change.GetName(), change.GetOwnerSecret()) {
 		return kv.NewError(pb.Code_CODE_PERMISSION_DENIED,
 			"the %s role may change only the %q hold of its own open snapshots", role, ClientHoldPrefix)
 	}
@@ -104,4 +108,9 @@ func authorizeRequest(role security.Role, method Method, request Message) error 
 			"hold has ttl_ms=%d: the %s role may set at most %s", hold.TtlMs, role, MaxClientHoldTTL)
 	}
 	return nil
+}
+
+func isOwnHold(name, ownerSecret string) bool {
+	ownedName, _, _ := strings.Cut(name, ClientNameSeparator)
+	return ownedName == GetClientHoldName(ownerSecret)
 }

@@ -24,3 +24,6 @@ var OutcomeColumn = newSafetyFix(Version2, "a commit token resolves for the outc
 
 // ChangeFeed is transport.MethodReadChanges.
 var ChangeFeed = Feature{Version2}
+
+// NamedClientHold lets the hold of a read-only client end with the name of that client.
+var NamedClientHold = Feature{Version2}

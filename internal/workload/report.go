@@ -32,6 +32,7 @@ func (r *runner) runReports(ctx context.Context) {
 }
 
 func (r *runner) runReport(ctx context.Context) error {
+	ctx = client.WithPriority(ctx, client.PriorityLow)
 	snapshot, record, err := r.openDatasetSnapshot(ctx)
 	if err != nil {
 		return err

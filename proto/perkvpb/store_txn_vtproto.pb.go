@@ -197,7 +197,6 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.IsLarge = m.IsLarge
 	r.IsDryRun = m.IsDryRun
 	r.IsLowPriority = m.IsLowPriority
-	r.IsPreemptible = m.IsPreemptible
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -800,9 +799,6 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		return false
 	}
 	if this.IsLowPriority != that.IsLowPriority {
-		return false
-	}
-	if this.IsPreemptible != that.IsPreemptible {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1628,18 +1624,6 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsPreemptible {
-		i--
-		if m.IsPreemptible {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-		i--
-		dAtA[i] = 0xf8
 	}
 	if m.IsLowPriority {
 		i--
@@ -2722,9 +2706,6 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLowPriority {
-		n += 3
-	}
-	if m.IsPreemptible {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4308,26 +4289,6 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
-		case 271:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPreemptible", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsPreemptible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7354,26 +7315,6 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
-		case 271:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPreemptible", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsPreemptible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,9 @@ import (
 	"github.com/perkv/perkv/internal/history"
 )
 
+// One call in lowPriorityCallInterval has low priority, so that other writers preempt some transactions.
+const lowPriorityCallInterval = 7
+
 // worker runs one operation at a time.
 type worker struct {
 	*Driver
@@ -23,6 +26,7 @@ type worker struct {
 	isRetained   bool // The result of KeepsOutcomes at the start of the current operation.
 	lastCommitTS client.Timestamp
 	lastValues   map[history.Key][]byte // From this worker's batches, so that some comparisons succeed.
+	callCount    int
 }
 
 func (w *worker) runOperations(ctx context.Context) error {
@@ -68,6 +72,9 @@ func (w *worker) callWithTimeout(call func(context.Context) error) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	if w.callCount++; w.callCount%lowPriorityCallInterval == 0 {
+		ctx = client.WithPriority(ctx, client.PriorityLow)
+	}
 	return call(ctx)
 }
 

@@ -31,6 +31,7 @@ var (
 // clusterConfig holds what differs between the workloads. The zero value selects three stores of 4 GiB.
 type clusterConfig struct {
 	isUnreplicated bool
+	hasGateway     bool
 	memoryLimit    int64
 	gcRetention    time.Duration
 }
@@ -59,6 +60,9 @@ func startCluster(b *testing.B, config clusterConfig) *cluster {
 	if config.isUnreplicated {
 		c.options.StoreCount, c.options.Settings.ReplicaCount = 1, 1
 	}
+	if config.hasGateway {
+		c.options.ServiceRoles = []string{localcluster.RoleGateway}
+	}
 	if config.memoryLimit != 0 {
 		c.options.StoreMemoryLimit = config.memoryLimit
 	}
@@ -67,7 +71,7 @@ func startCluster(b *testing.B, config clusterConfig) *cluster {
 		requireNoError(b, testbinary.Build(c.options.Executable))
 	}
 	c.startNodes(b)
-	b.Cleanup(func() { requireNoError(b, localcluster.KillNodes(c.processes.Nodes...)) })
+	b.Cleanup(func() { requireNoError(b, localcluster.KillNodes(c.processes.ListProcesses()...)) })
 	var err error
 	c.Client, err = client.NewClient(b.Context(), client.Config{Endpoints: c.processes.Endpoints})
 	requireNoError(b, err)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	maxParallelStoreCount = 32 // It bounds the pages in flight.
-	maxRequestKeySize     = 1 << 20
+	maxParallelRequestCount = 32 // It bounds the pages in flight.
+	// maxStoreRequestCount bounds the requests in flight to a store that has more than one page of changes.
+	maxStoreRequestCount = 4
+	maxRequestKeySize    = 1 << 20
 )
 
 var errMalformedPage = errors.New("a store sent a malformed page of changes")
@@ -32,6 +35,7 @@ type routedSpan struct {
 type intervalRead struct {
 	feed             *Feed
 	afterTS, untilTS kv.Timestamp
+	readers          *errgroup.Group // It runs readStore.
 
 	mutex       sync.Mutex // It serializes addBlock, and guards the fields below it.
 	addBlock    func(block []byte) error
@@ -40,8 +44,8 @@ type intervalRead struct {
 }
 
 // ReadInterval passes each change in (afterTS, untilTS] to addBlock exactly once, in change blocks of package kv, which
-// addBlock may retain. The oracle has reached untilTS. It sends one request at a time to each store, for all of its ranges,
-// and retries routing errors and failovers until ctx ends.
+// addBlock may retain. The oracle has reached untilTS. One request to each store covers all of its ranges, unless they
+// fill a page. It retries routing errors and failovers until ctx ends.
 func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, addBlock func(block []byte) error) error {
 	if !kv.IsBeforeEnd(f.config.StartKey, f.config.EndKey) {
 		return nil
@@ -56,12 +60,13 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 		if isFirstAttempt {
 			f.rangeCount = spanCount
 		}
-		stores, storeContext := errgroup.WithContext(ctx)
-		stores.SetLimit(maxParallelStoreCount)
+		readers, readerContext := errgroup.WithContext(ctx)
+		readers.SetLimit(maxParallelRequestCount)
+		read.readers = readers
 		for store, storeSpans := range spansByStore {
-			stores.Go(func() error { return read.readStore(storeContext, store, storeSpans) })
+			readers.Go(func() error { return read.readStore(readerContext, store, storeSpans, maxStoreRequestCount) })
 		}
-		if err := stores.Wait(); err != nil && ctx.Err() == nil || err == nil && len(read.failedSpans) == 0 {
+		if err := readers.Wait(); err != nil && ctx.Err() == nil || err == nil && len(read.failedSpans) == 0 {
 			return err
 		}
 		if backoff.Wait(ctx) != nil {
@@ -96,8 +101,9 @@ func (f *Feed) routeSpans(ctx context.Context, spans []*pb.ChangeSpan) (
 	return spansByStore, spanCount, nil
 }
 
-// readStore reads spans from store, page by page. It leaves those that need another route in r.failedSpans.
-func (r *intervalRead) readStore(ctx context.Context, store routing.Store, spans []routedSpan) error {
+// readStore reads spans from store, page by page, with up to requestCount requests in flight. It leaves the spans that need
+// another route in r.failedSpans.
+func (r *intervalRead) readStore(ctx context.Context, store routing.Store, spans []routedSpan, requestCount int) error {
 	maxSpanCount := kv.MaxChangeSpanCount
 	for len(spans) > 0 {
 		request, response := r.newRequest(spans[:min(len(spans), maxSpanCount)]), new(pb.ReadChangesResponse)
@@ -108,37 +114,50 @@ func (r *intervalRead) readStore(ctx context.Context, store routing.Store, spans
 			}
 			return r.recordFailure(store, err, spans...)
 		}
-		if response.SpanCount == 0 || int(response.SpanCount) > len(request.Spans) {
-			return errMalformedPage
-		}
-		var unread []routedSpan
-		hasFailed := make([]bool, response.SpanCount)
-		for _, remainder := range response.Remainders {
-			if remainder.SpanIndex >= response.SpanCount || remainder.Span == nil {
-				return errMalformedPage
-			}
-			part := routedSpan{remainder.Span, spans[remainder.SpanIndex].route}
-			hasFailed[remainder.SpanIndex] = remainder.Error != nil
-			if remainder.Error == nil {
-				unread = append(unread, part)
-			} else if err := r.recordFailure(store, remainder.Error, part); err != nil {
-				return err
-			}
-		}
-		for index, served := range spans[:response.SpanCount] {
-			if !hasFailed[index] {
-				_ = r.feed.router.RecordResult(served.route, store, nil) // A success stays one.
-			}
-		}
-		if err := r.addPage(response.Changes); err != nil {
+		unread, err := r.addPage(store, spans[:len(request.Spans)], response)
+		if err != nil {
 			return err
 		}
-		spans = spans[max(int(response.SpanCount)-len(unread), 0):]
+		spans = spans[int(response.SpanCount)-len(unread):]
 		copy(spans, unread)
 		// The store confirms every span of a request, so one that it does not reach is a waste.
 		maxSpanCount = min(2*int(response.SpanCount), kv.MaxChangeSpanCount)
+
+		half, halfRequestCount := spans[len(spans)/2:], requestCount/2
+		if len(spans) > 1 && requestCount > 1 && r.readers.TryGo(func() error { return r.readStore(ctx, store, half, halfRequestCount) }) {
+			spans, requestCount = spans[:len(spans)/2], halfRequestCount
+		}
 	}
 	return nil
+}
+
+// addPage handles the response of store for spans. It returns the parts of the covered spans that store must still read.
+func (r *intervalRead) addPage(store routing.Store, spans []routedSpan, response *pb.ReadChangesResponse) (unread []routedSpan, err error) {
+	if response.SpanCount == 0 || int(response.SpanCount) > len(spans) {
+		return nil, errMalformedPage
+	}
+	remainders := response.Remainders
+	for index, covered := range spans[:response.SpanCount] {
+		if len(remainders) > 0 && int(remainders[0].SpanIndex) == index && remainders[0].Span != nil {
+			remainder := remainders[0]
+			covered.span, remainders = remainder.Span, remainders[1:]
+			if remainder.Error != nil {
+				err = cmp.Or(err, r.recordFailure(store, remainder.Error, covered))
+				continue
+			}
+			unread = append(unread, covered)
+		}
+		_ = r.feed.router.RecordResult(covered.route, store, nil) // It returns nil for a success.
+	}
+	if len(remainders) > 0 {
+		return nil, errMalformedPage
+	}
+	if err != nil || len(response.Changes) == 0 {
+		return unread, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return unread, r.addBlock(response.Changes)
 }
 
 // newRequest returns the request for a non-empty prefix of spans.
@@ -166,13 +185,4 @@ func (r *intervalRead) recordFailure(store routing.Store, err error, spans ...ro
 		r.failedSpans = append(r.failedSpans, failed.span)
 	}
 	return nil
-}
-
-func (r *intervalRead) addPage(block []byte) error {
-	if len(block) == 0 {
-		return nil
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.addBlock(block)
 }

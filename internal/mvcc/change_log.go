@@ -33,8 +33,8 @@ type changeLog struct {
 
 // changeChunk holds record keys and commit records, each with a uvarint length. Its bytes are never overwritten.
 type changeChunk struct {
-	data        []byte
-	maxCommitTS kv.Timestamp
+	data                     []byte
+	minCommitTS, maxCommitTS kv.Timestamp
 }
 
 // changeLogSet tracks the change logs of an engine.
@@ -95,12 +95,13 @@ func (r *Range) recordChanges(batch *pebble.Batch) {
 
 func (l *changeLog) addVersion(set *changeLogSet, recordKey, value []byte) {
 	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1].data) >= changeChunkSize {
-		l.chunks = append(l.chunks, changeChunk{})
+		l.chunks = append(l.chunks, changeChunk{minCommitTS: maxTimestamp})
 	}
 	chunk := &l.chunks[len(l.chunks)-1]
 	_, commitTS := splitRecordKey(recordKey)
 	previousCapacity := cap(chunk.data)
-	chunk.data, chunk.maxCommitTS = appendBytes(appendBytes(chunk.data, recordKey), value), max(chunk.maxCommitTS, commitTS)
+	chunk.data = appendBytes(appendBytes(chunk.data, recordKey), value)
+	chunk.minCommitTS, chunk.maxCommitTS = min(chunk.minCommitTS, commitTS), max(chunk.maxCommitTS, commitTS)
 	if growth := cap(chunk.data) - previousCapacity; growth > 0 {
 		set.size.Add(int64(growth))
 	}
@@ -117,8 +118,8 @@ func (l *changeLog) raiseFloor(set *changeLogSet, floorTS kv.Timestamp) {
 	})
 }
 
-// appendChunks appends the chunks with a version above afterTS to chunks, and reports whether they hold all such versions.
-func (l *changeLog) appendChunks(chunks [][]byte, afterTS kv.Timestamp, now time.Time) (_ [][]byte, isComplete bool) {
+// appendChunks appends the chunks that overlap (afterTS, untilTS] to chunks, and reports whether they hold all of its versions.
+func (l *changeLog) appendChunks(chunks [][]byte, afterTS, untilTS kv.Timestamp, now time.Time) (_ [][]byte, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.readTime = now
@@ -126,7 +127,7 @@ func (l *changeLog) appendChunks(chunks [][]byte, afterTS kv.Timestamp, now time
 		return chunks, false
 	}
 	for _, chunk := range l.chunks {
-		if chunk.maxCommitTS > afterTS {
+		if chunk.maxCommitTS > afterTS && chunk.minCommitTS <= untilTS {
 			chunks = append(chunks, chunk.data)
 		}
 	}

@@ -18,10 +18,15 @@ const (
 	// ChangePageSize is the size that a page of changes exceeds only if it has a single change.
 	ChangePageSize = pageSize
 	// maxVisitedRecordCount is the number of scanned records at which a page ends, whatever its size.
-	maxVisitedRecordCount = 128 << 10
+	maxVisitedRecordCount = 32 << 10
+	// iteratorRecordCount is the number of records that a scan visits in the time that it takes to open an iterator.
+	iteratorRecordCount = 64
 	// maxSortedLogSize bounds the part of a change log that each page of a span decodes and sorts.
-	maxSortedLogSize = 4 * ChangePageSize
+	maxSortedLogSize = 16 * ChangePageSize
 )
+
+// ErrScanRequired reports that ReadSpan has read nothing, because the span needs ChangePage.MayScan.
+var ErrScanRequired = errors.New("the change log does not cover the span")
 
 // errChangePageFull ends the read of a span. ChangePage.remainder then holds its unread part.
 var errChangePageFull = errors.New("the page of changes is full")
@@ -45,17 +50,17 @@ func (r *Range) FindBlockingLocks(startKey, endKey []byte, options ReadOptions) 
 // Request.UntilTs. As for any read, it checks each range's bounds and the safe point afterwards.
 type ChangePage struct {
 	Request *pb.ReadChangesRequest
-	MaxSize int          // It bounds the values of a single change, and is at least ChangePageSize.
-	RunScan func(func()) // It calls its argument, which scans Pebble, once background work may run.
+	MaxSize int  // It bounds the values of a single change, and is at least ChangePageSize.
+	MayScan bool // The caller runs as background work, so a span that its change log does not cover is read from Pebble.
 
 	Data                      []byte // A change block of package kv.
 	LoggedCount, ScannedCount int    // The changes in Data, by source.
 
-	reader       *pointReader // It reads long and previous values, without a filter.
-	arena        byteArena
-	readTime     time.Time
-	visitedCount int
-	remainder    *pb.ChangeSpan
+	reader                      *pointReader // It reads long and previous values, without a filter.
+	arena                       byteArena
+	readTime                    time.Time
+	visitedCount, iteratorCount int
+	remainder                   *pb.ChangeSpan
 
 	// These are scratch memory.
 	key     []byte
@@ -80,14 +85,16 @@ func (p *ChangePage) ReadSpan(r *Range, span *pb.ChangeSpan) (remainder *pb.Chan
 		p.reader, p.readTime = r.engine.acquireReader(), time.Now()
 	}
 	var isComplete bool
-	p.chunks, isComplete = r.openChangeLog().appendChunks(p.chunks[:0], p.Request.AfterTs, p.readTime)
+	p.chunks, isComplete = r.openChangeLog().appendChunks(p.chunks[:0], p.Request.AfterTs, p.Request.UntilTs, p.readTime)
 	logSize := 0
 	for _, chunk := range p.chunks {
 		logSize += len(chunk)
 	}
 	switch {
+	case (!isComplete || logSize > maxSortedLogSize) && !p.MayScan:
+		return nil, ErrScanRequired
 	case !isComplete || logSize > maxSortedLogSize:
-		p.RunScan(func() { err = p.scanVersions(r.engine, span) })
+		err = p.scanVersions(r.engine, span)
 	case logSize > 0:
 		err = p.readChunks(span)
 	}
@@ -132,6 +139,11 @@ func (p *ChangePage) readChunks(span *pb.ChangeSpan) error {
 }
 
 func (p *ChangePage) scanVersions(e *Engine, span *pb.ChangeSpan) (err error) {
+	if p.visitedCount+p.iteratorCount*iteratorRecordCount > maxVisitedRecordCount {
+		p.remainder = span.CloneVT()
+		return errChangePageFull
+	}
+	p.iteratorCount++
 	afterTS, untilTS := p.Request.AfterTs, p.Request.UntilTs
 	options := pebble.IterOptions{PointKeyFilters: newCommitTimeFilters(afterTS, untilTS)}
 	options.LowerBound, options.UpperBound = getChangeBounds(span)

@@ -30,7 +30,7 @@ func describeChange(key string, commitTS kv.Timestamp, valueSize int) string {
 func (f *fixture) readChanges(afterTS, untilTS kv.Timestamp, afterPage func()) (result changeReadResult) {
 	for span := new(pb.ChangeSpan); span != nil; afterPage() {
 		page := ChangePage{
-			Request: &pb.ReadChangesRequest{AfterTs: afterTS, UntilTs: untilTS}, MaxSize: ChangePageSize, RunScan: func(scan func()) { scan() },
+			Request: &pb.ReadChangesRequest{AfterTs: afterTS, UntilTs: untilTS}, MaxSize: ChangePageSize, MayScan: true,
 		}
 		var err error
 		span, err = page.ReadSpan(f.Range, span)

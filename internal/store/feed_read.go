@@ -65,6 +65,7 @@ func (c *changeRead) serveRequest(ctx context.Context) error {
 	if err := c.store.checkSafePoint(c.request.AfterTs); err != nil {
 		return err
 	}
+	defer c.store.exemptRequest()() // It mostly waits, for locks or for its share of the processors.
 	c.metrics.recordRequest(c.request)
 	c.confirmSpans(ctx)
 	c.resolveLocks(ctx)
@@ -143,11 +144,15 @@ func (c *changeRead) resolveLocks(ctx context.Context) {
 }
 
 func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span *pb.ChangeSpan) error {
-	err := ctx.Err()
+	startKey, err := span.StartKey, ctx.Err()
 	if err == nil {
 		options := mvcc.ReadOptions{ReadTS: c.request.UntilTs}
 		err = view.runRead(ctx, c.memory, options, func(options mvcc.ReadOptions) ([]*mvcc.Lock, error) {
-			return view.columns.FindBlockingLocks(span.StartKey, span.EndKey, options), nil
+			locks := view.columns.FindBlockingLocks(startKey, span.EndKey, options)
+			if len(locks) > 0 {
+				startKey = locks[0].Key // A lock that appears below it commits after until_ts.
+			}
+			return locks, nil
 		})
 	}
 	if err != nil && ctx.Err() != nil {
@@ -156,14 +161,27 @@ func (c *changeRead) resolveSpanLocks(ctx context.Context, view *rangeView, span
 	return err
 }
 
-// fillPage sets the response to the changes of the resolved spans, until the page is full.
+// fillPage sets the response to the changes of the resolved spans, until the page is full. From the first span that needs a
+// scan, it runs as background work.
 func (c *changeRead) fillPage() error {
-	page := mvcc.ChangePage{Request: c.request, MaxSize: c.memory.GetSize(), RunScan: c.store.runFeedScan}
+	page := mvcc.ChangePage{Request: c.request, MaxSize: c.memory.GetSize()}
 	defer page.Close()
 	c.response.Reset()
+	err := c.readSpans(&page)
+	if errors.Is(err, mvcc.ErrScanRequired) {
+		page.MayScan = true
+		c.store.runFeedScan(func() { err = c.readSpans(&page) })
+	}
+	c.response.Changes = page.Data
+	c.metrics.recordPage(&page)
+	return err
+}
+
+// readSpans adds the spans that follow those of the response.
+func (c *changeRead) readSpans(page *mvcc.ChangePage) error {
 	remainderSize := 0
-	for index, span := range c.request.Spans {
-		state, previousSize := &c.spans[index], len(page.Data)
+	for index := c.response.SpanCount; int(index) < len(c.spans); index++ {
+		span, state, previousSize := c.request.Spans[index], &c.spans[index], len(page.Data)
 		var unread *pb.ChangeSpan
 		if state.err == nil {
 			var err error
@@ -178,7 +196,7 @@ func (c *changeRead) fillPage() error {
 		if state.err == nil && unread == nil {
 			continue
 		}
-		remainder := &pb.ChangeSpanRemainder{SpanIndex: uint32(index), Span: unread}
+		remainder := &pb.ChangeSpanRemainder{SpanIndex: index, Span: unread}
 		if state.err != nil {
 			remainder.Span = span
 			if !errors.Is(state.err, errViewChanged) {
@@ -191,8 +209,6 @@ func (c *changeRead) fillPage() error {
 			break
 		}
 	}
-	c.response.Changes = page.Data
-	c.metrics.recordPage(&page)
 	return nil
 }
 

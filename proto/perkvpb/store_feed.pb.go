@@ -178,7 +178,7 @@ type ReadChangesResponse struct {
 	Changes []byte                 `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"` // A change block of package kv.
 	// The page covers this many of the request's first spans, except for what is listed in remainders.
 	SpanCount     uint32                 `protobuf:"varint,2,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
-	Remainders    []*ChangeSpanRemainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"`
+	Remainders    []*ChangeSpanRemainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"` // By ascending span_index.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -38,6 +38,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [oracle](oracle.md): The timestamp oracle, safe points and the meta group.
 - [oracle-confirmation](oracle-confirmation.md): Confirming the oracle's term, and limiting its request rate.
 - [placement](placement.md): Replicas and leaders over stores and zones.
+- [node-health](node-health.md): Finding slow nodes, and moving leaders off them.
 - [transport](transport.md): Framed, multiplexed TCP.
 - [tls-cost](tls-cost.md): The cost of mutual TLS.
 

@@ -37,6 +37,7 @@ signature, field or format version are omitted.
 | `TestTokenResolvesAfterTheRetention`, and the tests that use `runWithTokenRetention` | The first is no longer an expected failure. The others set the [outcome retention](commit-outcomes.md) to their GC retention | Under the default of 24 hours, their tokens would resolve without the fixes that they test. |
 | `TestOlderEngineOpensAndTakesTheCurrentVersion` | Expects `baseFormatVersion` | It is still 3. Format 4 waits for the finalization. |
 | `TestEngineMatchesModel` | Five more actions, and 185 steps instead of 150 | Stricter: its checksums cover outcomes too. |
+| `TestOnlyASlowStoreIsPenalizedAndItRecovers`, `TestSmallClustersAndSmallDifferencesCauseNoPenalty`, `TestShortSlownessCausesNoPenalty` | Replaced by `TestTrackerScripts`, `TestLeaderReductionScalesAStoresShare` and `TestLeadersReturnSlowlyDespiteAMetaFailover`, with [the penalty](node-health.md) | Only the slow node is avoided, it recovers, and small or short delays change nothing, as before. By design, a cluster of three now has verdicts, and a delay is short up to 1.5 s instead of 6 s. A store that is only 1.5 to 3 times slower is no longer relieved. |
 
 ## Two races in the setup of a test
 

@@ -18,7 +18,7 @@ where stores come or go. A range's voters lie in one group. Up to 13 stores form
 voters and the executor takes the steps, so intermediate sets never enter a plan.
 
 A move is planned only if it lowers the sum of the squared store scores by a margin, with actions in flight counted as
-finished, so balancing ends. A replica weighs 1 plus its size relative to the mean; a leader weighs 1 plus up to 4
+finished, so balancing ends. A replica first weighed 1 plus its size relative to the mean (see below); a leader weighs 1 plus up to 4
 times its load relative to the mean.
 
 Simulated, in three zones (`go test -v ./internal/meta/placement`):
@@ -56,6 +56,22 @@ already restores the third replica.
 - A new leader's load estimate starts at zero, which would attract more leaders. The directory keeps the previous
   leader's figure for 2 s, and a range is exempt for 3 s after a leader change. With 5 s, moved ranges kept the load of a
   finished bulk load and displaced further leaders.
+
+## Bytes, steady load and concurrent scatters
+
+| Problem | Cause | Change | Result |
+| --- | --- | --- | --- |
+| Appended data stayed on three of six stores: 0, 0, 2, 118, 120 and 120 MiB beside 600 empty ranges | One score added counts and sizes, so empty ranges compensated for full ones. Its unit was at least 128 MiB, whatever the range size. With a unit that follows the mean, at the default range size, half of the simulated stores still stayed empty. | The planner lowers the squares of both counts and sizes. Each range sees their projection on its own size. For equal ranges that is the former score. If a typical range gains nothing, the largest and the smallest are tried. | 57 to 62 MiB on real processes |
+| 66 to 127 leader changes in 50 s at 600 transfers/s | One write in 64 was sampled, so a range's load jumped between 0 and five times its mean. A wider tolerance had only reduced this. | Every request is counted, with one atomic addition. Only keys are sampled. | 0 changes |
+| A range that served 1.85 million scanned rows/s did not split | A scan counted as one key, and the threshold followed the machine's CPUs. | Rows and bytes have a cost, and the threshold follows `GOMAXPROCS`. | The busiest of three stores uses 34% of their CPU |
+| Six clients that loaded 60 stores together caused 3,356 moves of 720 empty replicas, and timed out | The first client to finish the coarse stage of the split began the fine one, while the others restarted the coarse scatter. The two spans differ in their last 14 ranges, so each balance undid the other. | Scatters that share a range are balanced as one. | Simulated with those spans in three zones: 787 copies, against 9,261 in two minutes without an end. Not repeated on 60 machines. |
+
+A simulated cluster of 60 stores without zones did not show the last problem (471 to 760 copies before, 475 to 662 after): there the two balances happen to agree.
+
+Counting only the first page of a scan, which is the only foreground request, missed frequent long scans. Counting every page would let an export move each leader that
+it passes. Later pages therefore count up to a credit that each first page grants to its range.
+
+A cluster whose zones cannot survive the loss of one is listed as a problem, and not refused: replacing a zone's only store passes through that state.
 
 ## Cost
 

@@ -1,0 +1,52 @@
+# One model of node health
+
+## Problem
+
+One store of three whose packets were 60 ms late took the transfers' p99 from 15 to 559 ms, and kept its leaders. `status` listed nothing. Three rules
+existed, and none covered it:
+
+| Rule | Why it failed |
+| --- | --- |
+| A penalty from each store's own replication latency | It needed five stores with leaders, grew for 30 s, and only weighted the balance. A store without leaders had no measurement, so it attracted them again. |
+| The oracle's median round trip to five stores | It covered only the meta leader, and reported nothing. |
+| A sync of over 400 ms | It is a failure detector, and stays one: it works without meta. |
+
+## Measurements
+
+| Option | Outcome |
+| --- | --- |
+| The latency of appends or confirmations | Rejected. It needs traffic, which a store loses with its leaders, and it includes any deliberate delay of appends. |
+| A ping of its own | Rejected. It doubles the idle messages. |
+| Timestamps that the heartbeats echo, with their hold time | Chosen. No new message or method, so no feature gate, and ten samples a second for each peer. |
+
+A heartbeat echoes the oldest timestamp that it has not echoed. A pause then yields one long sample and not ten, so one stall is no verdict, while a
+process that is stopped for 180 of every 200 ms has nothing but long samples. The 75th percentile of 12 samples follows a delay in 0.4 s. It misses loss, which
+delays one packet in twenty by a retransmission timeout, so the estimate adds the mean of the tail if that recurs in five of six blocks of 25 samples. A 95th
+percentile over 20 s was the first design for loss; it would have kept a node slow for 20 s after a delay of one second.
+
+The ticks can synchronize with the 100 ms period of a CPU quota, and then every heartbeat finds the process running. Each node therefore also measures one timer
+a tick, at a random phase.
+
+## Decision
+
+A round trip is symmetric, so the slow node sees the same delay as its peers. What identifies it is that each peer sees the delay on only one of its links. An
+observer therefore compares its links with each other, and a majority of the observers must agree. That one rule covers a slow or lying observer, a uniform
+load and a single slow link. For meta the probed stores are the observers, so the same function decides for both roles.
+
+A distant zone of one store looks exactly like a slow store, except that it always has. The baseline of a pair of zones is therefore the lower quartile of the
+links' own minima. A baseline for each link would have accepted a store that is slow from its start.
+
+Meta decides, because only it sees all observers. It publishes the nodes to avoid in the heartbeat responses, and a slow store then yields all of its groups at
+once. Through the planner alone it would take one round trip to the slow store for each 64 leaders. The other members copy that list, so a failover of meta
+returns no leader to a slow store.
+
+## A busy store
+
+A store that is late because of its own load is cured by an eviction, and the next store becomes late. In the script `internal/health/testdata/oscillation`:
+
+| Rule | Moves of the hot range in an hour |
+| --- | --- |
+| A hold that doubles with each relapse | 12 |
+| Also tolerate a delay that has followed the leaders | 2 |
+
+Before either rule applies, a node that uses most of its CPUs, or more than its peers, is busy and not slow. A starved node uses less than its peers.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -97,6 +98,47 @@ func TestLeadersLeaveASlowStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The store acts only in 20 of every 200 ms, so each transfer takes several of its pauses.
+func TestManyLeadersLeaveAStoreThatIsMostlyPaused(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.Require(s.Client.SplitRanges(s.Context, scenario.ConvertKeys(formatKeys(900, 1))))
+		store := s.ListStores()[0]
+		time.Sleep(3 * time.Second)
+		initialCount := countLeaders(s, store)
+		for range slowNodeBound / (200 * time.Millisecond) {
+			s.Network.PauseHost(store.Name)
+			time.Sleep(180 * time.Millisecond)
+			s.Network.ResumeHost(store.Name)
+			time.Sleep(20 * time.Millisecond)
+		}
+		if leaderCount := countLeaders(s, store); initialCount < 250 || leaderCount > 0 {
+			t.Errorf("leader_count=%d of %d after %s: expected 0 of about 300", leaderCount, initialCount, slowNodeBound)
+		}
+	})
+}
+
+// A lost packet arrives after a retransmission timeout.
+func TestStoreThatLosesPacketsIsSlow(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		store := s.FindLeader("a")
+		s.Network.SetFilter(func(from, to string, _ simnet.FrameInfo) (action simnet.Action) {
+			if (from == store.Name || to == store.Name) && rand.IntN(20) == 0 {
+				action.Delay = 200 * time.Millisecond
+			}
+			return action
+		})
+		s.WaitForProblem(store.Address + " is slow")
+		if leaderCount := countLeaders(s, store); leaderCount > 0 {
+			t.Errorf("leader_count=%d: expected 0", leaderCount)
+		}
+		s.Network.SetFilter(nil)
+	})
 }
 
 func TestLeadersReturnSlowlyDespiteAMetaFailover(t *testing.T) {

@@ -215,6 +215,9 @@ func (f *fencer) addFences(peers []*peer) error {
 			term, index = g.detachedLog.GetEnd()
 		}
 		end := &pb.RaftLogEnd{GroupId: g.id, ReplicaId: g.replicaID, Term: term, Index: index}
+		if isLargeMembership(g.membership) { // The peer's disk may have lost the change that made the group large.
+			end.Membership = g.membership
+		}
 		// With fewer than five voters, every quorum that lacks such a commit includes its leader.
 		isForEveryPeer := g.followedNodeID == 0 || g.hasLostEntries() || len(g.membership.GetVoters()) >= 5
 		for _, p := range peers {

@@ -16,6 +16,7 @@ func (c *testCluster) listFencedEnds(nodeID, peerID kv.NodeID) []*pb.RaftLogEnd 
 	host := c.getProcess(nodeID).host
 	f := &fencer{host: host, fences: map[kv.NodeID]*pb.PeerFence{}}
 	checkNoError(c.t, f.addFences([]*peer{host.getPeer(peerID)}))
+	host.getPeer(peerID).isFenced.Store(false) // The host has no fencer that would lift the fence.
 	return f.fences[peerID].UncommittedEnds
 }
 

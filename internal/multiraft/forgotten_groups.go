@@ -10,9 +10,9 @@ import (
 
 // An old disk may lack the split, the checkpoint or the membership change that made its node a voter of a large group.
 // describeRecovery then reports nothing, although another old disk may rely on the node's comparison. The node learns of such a
-// group from the responses of its peers, and describes its comparison with their membership.
+// group from the responses and fences of its peers, and describes its comparison with their membership.
 
-// describeForgottenGroups completes ends, the response to p, with the large groups that only the responses of peers name. The
+// describeForgottenGroups completes ends, the response to p, with the large groups that only peers name. The
 // caller holds groupMutex.
 func (h *Host) describeForgottenGroups(p *peer, ends []*pb.RaftLogEnd) []*pb.RaftLogEnd {
 	state := h.peerCheck.state.Load()
@@ -40,12 +40,12 @@ func (h *Host) describeForgottenGroups(p *peer, ends []*pb.RaftLogEnd) []*pb.Raf
 	return ends
 }
 
-// listForgottenMemberships returns the newest large membership in the responses for each group in which the local replica is
+// listForgottenMemberships returns the newest large membership in the responses and floors for each group in which the local replica is
 // absent, or has an older membership in which it is no voter of a large group. The caller holds groupMutex.
 func (h *Host) listForgottenMemberships(state *checkState) map[uint64]*pb.Membership {
 	memberships := map[uint64]*pb.Membership{}
-	for _, result := range state.peers {
-		for groupID, end := range result.ends {
+	addMemberships := func(ends map[uint64]*pb.RaftLogEnd) {
+		for groupID, end := range ends {
 			knownVersion := getVersionNumber(memberships[groupID])
 			if g := h.groups[groupID]; g != nil {
 				if voters := g.view.Load().voters; !voters.isUnknown() {
@@ -59,6 +59,10 @@ func (h *Host) listForgottenMemberships(state *checkState) map[uint64]*pb.Member
 				memberships[groupID] = end.Membership
 			}
 		}
+	}
+	for _, result := range state.peers {
+		addMemberships(result.ends)
+		addMemberships(result.floors) // A fence supplies floors without a response.
 	}
 	return memberships
 }
@@ -114,4 +118,21 @@ func (h *Host) repeatInconclusiveQueries(previousState *checkState) {
 			syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
 		}
 	}
+}
+
+// repeatQueriesForLargeGroup handles a vote request that shows the group as large, with voters of membershipVersion that neither
+// the disk nor a response has named. It queries each peer again whose last response those voters could make inconclusive, and
+// reports whether there is one.
+func (g *Group) repeatQueriesForLargeGroup(membershipVersion uint64) (hasInconclusivePeer bool) {
+	state := g.host.peerCheck.state.Load()
+	if reported := state.reportedVoters[g.id]; reported != nil && reported.version >= membershipVersion {
+		return false
+	}
+	for nodeID, result := range state.peers {
+		if result.mayBecomeInconclusive() {
+			syncutil.SendSignal(g.host.getPeer(nodeID).queryWakeup)
+			hasInconclusivePeer = true
+		}
+	}
+	return hasInconclusivePeer
 }

@@ -12,10 +12,20 @@ import (
 
 // commitAndRollBack commits a value of groupID on nodes 1, 2 and 3 alone, crashes them, and restores images, whose keys are node ids.
 func (c *testCluster) commitAndRollBack(groupID uint64, images map[kv.NodeID]diskImage) {
+	c.commitOnFirstNodes(groupID)
+	c.rollBackHolders(images)
+}
+
+// commitOnFirstNodes commits a value of groupID on nodes 1, 2 and 3 alone.
+func (c *testCluster) commitOnFirstNodes(groupID uint64) {
 	leader := c.waitForLeader(groupID, time.Second)
 	c.filterMessages(func(m *message) simnet.Action { return simnet.Action{Drop: kv.GetNodeID(m.to) > 3} })
 	checkNoError(c.t, leader.proposeValue("acknowledged"))
 	time.Sleep(time.Millisecond) // Every holder syncs the value.
+}
+
+// rollBackHolders crashes nodes 1, 2 and 3, and restores images, whose keys are node ids.
+func (c *testCluster) rollBackHolders(images map[kv.NodeID]diskImage) {
 	for _, nodeID := range []kv.NodeID{1, 2, 3} {
 		c.nodes[nodeID].crash(simnet.CrashSilently)
 	}
@@ -25,14 +35,19 @@ func (c *testCluster) commitAndRollBack(groupID uint64, images map[kv.NodeID]dis
 	c.network.SetFilter(nil)
 }
 
-// requireWaitForHolder fails if groupID elects a leader without holderID, or lacks the value once that node runs.
-func (c *testCluster) requireWaitForHolder(groupID uint64, holderID kv.NodeID) {
+func (c *testCluster) requireNoLeaderWithoutHolder(groupID uint64, holderID kv.NodeID) {
 	c.t.Helper()
 	time.Sleep(8 * time.Second)
 	if leader := c.findLeader(groupID); leader != nil {
 		c.t.Fatalf("node_id=%d leads group_id=%d with values=%q: expected no leader without node_id=%d",
 			leader.getNodeID(), groupID, leader.getState().Values, holderID)
 	}
+}
+
+// requireWaitForHolder fails if groupID elects a leader without holderID, or lacks the value once that node runs.
+func (c *testCluster) requireWaitForHolder(groupID uint64, holderID kv.NodeID) {
+	c.t.Helper()
+	c.requireNoLeaderWithoutHolder(groupID, holderID)
 	c.startNodes(holderID)
 	c.waitForConvergence(groupID, 20*time.Second)
 	checkValues(c.t, c.findMachine(groupID, 2), "acknowledged")
@@ -201,10 +216,7 @@ func TestOldDiskWaitsForTheHolderIfNoPeerInformsItsRolledBackLeader(t *testing.T
 					return simnet.Action{Drop: from == getHostName(1) && info.Method == methodGetPosition && !info.IsReply()}
 				})
 				c.startNodes(1, 2)
-				time.Sleep(8 * time.Second)
-				if leader := c.findLeader(1); leader != nil {
-					t.Fatalf("node_id=%d leads with values=%q: expected no leader without node_id=3", leader.getNodeID(), leader.getState().Values)
-				}
+				c.requireNoLeaderWithoutHolder(1, 3)
 				c.network.SetFilter(nil)
 				c.requireWaitForHolder(1, 3)
 			})
@@ -240,5 +252,62 @@ func TestOldDiskRepeatsAQueryWhoseResponseBecomesInconclusive(t *testing.T) {
 		c.network.SetFilter(nil)
 		c.requireWaitForHolder(1, 3)
 		c.waitUntil(10*time.Second, "a conclusive response on node_id=2", func() bool { return !check.state.Load().hasUnansweredPeer })
+	})
+}
+
+// runWithOutdatedImages runs a test in which node 1 has led nodes 4 and 5 as a group of three, before nodes 2 and 3 joined. The images
+// of nodes 1 and 2 are from that time, so a minority of each membership is old. The group has then committed on nodes 1, 2 and 3.
+func runWithOutdatedImages(t *testing.T, run func(c *testCluster, images map[kv.NodeID]diskImage)) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, 1, 4, 5)
+		images := map[kv.NodeID]diskImage{1: c.copyDisk(1), 2: c.copyDisk(2)}
+		checkNoError(t, c.changeReplicas(1, 2, 0))
+		checkNoError(t, c.changeReplicas(1, 3, 0))
+		c.waitForConvergence(1, 5*time.Second)
+		c.commitOnFirstNodes(1)
+		run(c, images)
+	})
+}
+
+// dropPositionQueries drops the position queries for which isDropped holds.
+func (c *testCluster) dropPositionQueries(isDropped func(request *pb.RaftPositionRequest) bool) {
+	c.network.SetFilter(func(_, _ string, info simnet.FrameInfo) simnet.Action {
+		var request pb.RaftPositionRequest
+		return simnet.Action{Drop: info.Method == methodGetPosition && !info.IsReply() && request.UnmarshalVT(info.Payload) == nil && isDropped(&request)}
+	})
+}
+
+// Every running voter has fenced node 1, which therefore requires only node 2. No response names the five voters to node 1, so only
+// the holder's fence tells it that node 2 relies on its floor.
+func TestOldDiskTakesTheFencedFloorOfALeaderThatHasThreeVoters(t *testing.T) {
+	runWithOutdatedImages(t, func(c *testCluster, images map[kv.NodeID]diskImage) {
+		c.nodes[1].crash(simnet.CrashSilently)
+		time.Sleep(time.Millisecond) // Its last frames arrive.
+		c.nodes[1].peerFences = map[kv.NodeID]*pb.PeerFence{}
+		for _, ownerID := range []kv.NodeID{3, 4, 5} {
+			c.nodes[1].peerFences[ownerID] = &pb.PeerFence{NodeId: 1, UncommittedEnds: c.listFencedEnds(ownerID, 1)}
+		}
+		c.rollBackHolders(images)
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+		c.dropPositionQueries(func(request *pb.RaftPositionRequest) bool { return request.FromNodeId == 1 && request.ToNodeId != 2 })
+		c.startNodes(1, 2)
+		c.requireNoLeaderWithoutHolder(1, 3)
+		c.network.SetFilter(nil)
+		c.requireWaitForHolder(1, 3)
+	})
+}
+
+// Node 2 requires only node 1, which awaits the holder. No response names the five voters to either, so only the vote requests tell
+// node 2 that the response of node 1 is inconclusive.
+func TestOldDiskRejectsACandidateOfFiveVotersThatNoResponseHasNamed(t *testing.T) {
+	runWithOutdatedImages(t, func(c *testCluster, images map[kv.NodeID]diskImage) {
+		c.rollBackHolders(images)
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}, 4: {NodeId: 2}, 5: {NodeId: 2}}
+		c.dropPositionQueries(func(request *pb.RaftPositionRequest) bool { return request.ToNodeId > 2 })
+		c.startNodes(1, 2)
+		c.requireNoLeaderWithoutHolder(1, 3)
+		c.network.SetFilter(nil)
+		c.requireWaitForHolder(1, 3)
 	})
 }

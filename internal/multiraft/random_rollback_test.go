@@ -139,13 +139,13 @@ func (c *testCluster) createGroupWithRandomImages(random *rand.Rand, nodeIDs []k
 	return groupID, images
 }
 
-// dropRandomPositionQueries drops the position queries that a random subset of the nodes sends.
+// dropRandomPositionQueries drops the position queries that a random subset of the nodes sends, or that another subset receives.
 func (c *testCluster) dropRandomPositionQueries(random *rand.Rand) {
-	isDropped := map[string]bool{}
+	isSenderDropped, isReceiverDropped := map[kv.NodeID]bool{}, map[kv.NodeID]bool{}
 	for _, nodeID := range c.listNodeIDs() {
-		isDropped[getHostName(nodeID)] = random.IntN(5) == 0
+		isSenderDropped[nodeID], isReceiverDropped[nodeID] = random.IntN(5) == 0, random.IntN(4) == 0
 	}
-	c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
-		return simnet.Action{Drop: isDropped[from] && info.Method == methodGetPosition && !info.IsReply()}
+	c.dropPositionQueries(func(request *pb.RaftPositionRequest) bool {
+		return isSenderDropped[request.FromNodeId] || isReceiverDropped[request.ToNodeId]
 	})
 }

@@ -141,12 +141,18 @@ func (g *Group) admitAfterRestart(m *message) bool {
 		// A term below the replica's own gets the rejection that deposes the sender.
 		return m.term < g.term || !g.mayHaveForgottenPromotion(m.from) && g.maySupportTerm(g.voters, m.term)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		// m.commit is the candidate's membership version. A newer membership may include an unanswered peer.
-		hasUnknownVoters := m.commit > g.voters.version && g.host.peerCheck.state.Load().hasUnansweredPeer
-		return !hasUnknownVoters && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
+		return !g.mayAwaitUnknownVoter(m) && !g.isSuspended(g.voters) && (m.kind == raftpb.MsgPreVote || m.term > g.getForgottenTerm())
 	default:
 		return true
 	}
+}
+
+// mayAwaitUnknownVoter reports whether the candidate of request has newer voters than the replica, among which there may be a peer
+// without a conclusive response.
+func (g *Group) mayAwaitUnknownVoter(request *message) bool {
+	membershipVersion, voterCount := request.commit, request.rejectHint
+	return membershipVersion > g.voters.version && (g.host.peerCheck.state.Load().hasUnansweredPeer ||
+		voterCount >= minLargeGroupSize && g.repeatQueriesForLargeGroup(membershipVersion))
 }
 
 // mayHaveForgottenPromotion reports whether the replica is a learner that leaderID may count as a voter. The answer of the
@@ -155,9 +161,9 @@ func (g *Group) mayHaveForgottenPromotion(leaderID kv.ReplicaID) bool {
 	return g.voters.selfMask == 0 && !g.voters.isUnknown() && g.host.peerCheck.state.Load().peers[kv.GetNodeID(leaderID)].isAwaited()
 }
 
-// newVoteRequest puts the version of the candidate's voters in the commit field, which package raft does not use.
+// newVoteRequest puts the version and the number of the candidate's voters in commit and rejectHint, which package raft does not use.
 func (g *Group) newVoteRequest(raftMessage *raftpb.Message) *message {
 	request := convertFromRaft(g.id, raftMessage)
-	request.commit = g.voters.version
+	request.commit, request.rejectHint = g.voters.version, uint64(len(g.voters.replicaIDs))
 	return &request
 }

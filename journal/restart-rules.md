@@ -28,7 +28,7 @@ Each test failed in 10 of 10 runs with its rule removed.
 Joint memberships apply each rule to both halves. A voter uses the newest membership that any response names. A group that a split creates after
 the restart asks for its own promises, since the disk may have lost it, unless the split is from the skipped terms. Attestations for reads and timestamps pass the same check as appends. One by a
 former process needs no rule: it was true when it was made. Relayed responses count as responses, but never as promises. An old disk that has
-[forgotten that its group is large](bugs/old-disk-forgets-that-its-group-is-large.md) needs four more rules, which the model omits.
+[forgotten that its group is large](bugs/old-disk-forgets-that-its-group-is-large.md) needs eight more rules.
 
 ## Options
 
@@ -72,7 +72,7 @@ as a range of three does. A store that had failed earlier is fenced, and causes 
 
 ## The model
 
-`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. Each of its 17 rules has a
+`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. An old disk may precede the change that made its group large. Each of its 23 rules has a
 schedule of faults that loses a commit without the rule, and none with it. It is a separate description, so only the tests above tie it to the code.
 Symmetry and the pruning of states that can reach no violation took four voters with two restarts and a fence from 924,000 states to 33,000.
 
@@ -86,9 +86,11 @@ Symmetry and the pruning of states that can reach no violation took four voters 
 | 5 | 1, 0, 1, 1 | 2,994,688 | With `-exhaustive` |
 | 5 | 0, 0, 2, 1 | 2,918,444 | With `-exhaustive` |
 | 6 | 0, 0, 2, 0 | 431,915 | With `-exhaustive` |
+| 5, with old memberships | 0, 0, 2, 1 | 10,871,035 | With `-exhaustive` |
+| 6, with old memberships | 0, 0, 2, 0 | 1,716,693 | With `-exhaustive` |
 
 Five voters with two old disks and any further crash did not finish in 200 s. The three orders with two old followers and a crash of the
-leader did, with 1.6 to 2.6 million states each and no violation. The model omits membership changes, two candidates in one term, the lifting of
+leader did, with 1.6 to 2.6 million states each and no violation. No schedule that was searched needs the rule that the promise of an old membership does not count. The model omits concurrent membership changes, two candidates in one term, the lifting of
 fences and the lowering of floors.
 
 `TestRandomRollbacks` runs the code itself through random starts, fences and partitions after a minority has lost a commit. 300 seeds passed with each of 3, 4,

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
@@ -16,9 +17,6 @@ import (
 // caller holds groupMutex.
 func (h *Host) describeForgottenGroups(p *peer, ends []*pb.RaftLogEnd) []*pb.RaftLogEnd {
 	state := h.peerCheck.state.Load()
-	if len(state.pendingNodeIDs) == 0 {
-		return ends
-	}
 	localEnds := indexLogEnds(ends)
 	for groupID, membership := range h.listForgottenMemberships(state) {
 		replicaID := kv.FindReplica(membership, h.config.NodeID)
@@ -33,7 +31,8 @@ func (h *Host) describeForgottenGroups(p *peer, ends []*pb.RaftLogEnd) []*pb.Raf
 			end.IsSuspended, end.AwaitsVoter = true, true
 		}
 		state.raiseToFloors(membership, end)
-		if localEnds[groupID] == nil && (end.IsSuspended || end.IsLost) {
+		end.CurrentTerm = max(end.CurrentTerm, state.reportedTerms[groupID])
+		if localEnds[groupID] == nil {
 			ends = append(ends, end)
 		}
 	}
@@ -86,23 +85,32 @@ func (s *checkState) mayAwaitVoter(result peerResult) bool {
 	return result.awaitsVoter() || result.isAwaitingPeer && s.hasForgottenGroup(result)
 }
 
-// hasForgottenGroup reports whether the peer of result is a replica of a large group that its response does not describe as large.
 func (s *checkState) hasForgottenGroup(result peerResult) bool {
+	for range s.listForgottenGroups(result) {
+		return true
+	}
+	return false
+}
+
+// listForgottenGroups yields the large groups of which the peer of result is a replica, although its response does not describe them
+// as large. It may repeat a group.
+func (s *checkState) listForgottenGroups(result peerResult) iter.Seq[uint64] {
 	isForgotten := func(groupID uint64, membership *pb.Membership) bool {
 		return isLargeMembership(membership) && kv.FindReplica(membership, result.position.GetNodeId()) != 0 &&
 			!hasLargeMembership(result.ends[groupID])
 	}
-	for groupID, voters := range s.reportedVoters {
-		if isForgotten(groupID, voters.membership) {
-			return true
+	return func(yield func(uint64) bool) {
+		for groupID, voters := range s.reportedVoters {
+			if isForgotten(groupID, voters.membership) && !yield(groupID) {
+				return
+			}
+		}
+		for groupID, group := range s.startupGroups {
+			if isForgotten(groupID, group.membership) && !yield(groupID) {
+				return
+			}
 		}
 	}
-	for groupID, group := range s.startupGroups {
-		if isForgotten(groupID, group.membership) {
-			return true
-		}
-	}
-	return false
 }
 
 // mayBecomeInconclusive reports whether another peer's response can still make mayAwaitVoter true for r, by naming a large group.

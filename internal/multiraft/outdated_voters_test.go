@@ -270,6 +270,17 @@ func runWithOutdatedImages(t *testing.T, run func(c *testCluster, images map[kv.
 	})
 }
 
+// crashAndFenceFirstNode crashes node 1, and returns a fence against it for each of ownerIDs.
+func (c *testCluster) crashAndFenceFirstNode(ownerIDs ...kv.NodeID) map[kv.NodeID]*pb.PeerFence {
+	c.nodes[1].crash(simnet.CrashSilently)
+	time.Sleep(time.Millisecond) // Its last frames arrive.
+	fences := map[kv.NodeID]*pb.PeerFence{}
+	for _, ownerID := range ownerIDs {
+		fences[ownerID] = &pb.PeerFence{NodeId: 1, UncommittedEnds: c.listFencedEnds(ownerID, 1)}
+	}
+	return fences
+}
+
 // dropPositionQueries drops the position queries for which isDropped holds.
 func (c *testCluster) dropPositionQueries(isDropped func(request *pb.RaftPositionRequest) bool) {
 	c.network.SetFilter(func(_, _ string, info simnet.FrameInfo) simnet.Action {
@@ -282,12 +293,7 @@ func (c *testCluster) dropPositionQueries(isDropped func(request *pb.RaftPositio
 // the holder's fence tells it that node 2 relies on its floor.
 func TestOldDiskTakesTheFencedFloorOfALeaderThatHasThreeVoters(t *testing.T) {
 	runWithOutdatedImages(t, func(c *testCluster, images map[kv.NodeID]diskImage) {
-		c.nodes[1].crash(simnet.CrashSilently)
-		time.Sleep(time.Millisecond) // Its last frames arrive.
-		c.nodes[1].peerFences = map[kv.NodeID]*pb.PeerFence{}
-		for _, ownerID := range []kv.NodeID{3, 4, 5} {
-			c.nodes[1].peerFences[ownerID] = &pb.PeerFence{NodeId: 1, UncommittedEnds: c.listFencedEnds(ownerID, 1)}
-		}
+		c.nodes[1].peerFences = c.crashAndFenceFirstNode(3, 4, 5)
 		c.rollBackHolders(images)
 		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
 		c.dropPositionQueries(func(request *pb.RaftPositionRequest) bool { return request.FromNodeId == 1 && request.ToNodeId != 2 })
@@ -309,5 +315,48 @@ func TestOldDiskRejectsACandidateOfFiveVotersThatNoResponseHasNamed(t *testing.T
 		c.requireNoLeaderWithoutHolder(1, 3)
 		c.network.SetFilter(nil)
 		c.requireWaitForHolder(1, 3)
+	})
+}
+
+// This is TestResponseOfARestartedLeaderOutdatesTheEarlierOnes with a leader whose image has three voters, and to which no response
+// names the five.
+func TestResponseOfALeaderThatHasThreeVotersOutdatesTheEarlierOnes(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.bootstrapGroup(1, 1, 2, 3)
+		leaderImage := c.copyDisk(1)
+		c.growGroup()
+		checkNoError(t, c.getProcess(2).Flush())
+		c.rejectLeaderQueries()
+		c.commitWithLostAcknowledgement(1, c.copyDisk(2))
+		c.network.SetFilter(func(from, _ string, info simnet.FrameInfo) simnet.Action {
+			isLeaderQuery := from == getHostName(1) && info.Method == methodGetPosition && !info.IsReply()
+			return simnet.Action{Drop: info.Method == methodMessages || isPromiseRequest(info) || isLeaderQuery}
+		})
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.rollBackNode(1, leaderImage)
+		c.startNodes(1)
+		c.waitUntil(time.Second, "the end of the replay", c.getProcess(1).host.isRecovered.Load)
+		c.network.HealPartitions()
+		time.Sleep(3 * time.Second)
+		c.network.SetFilter(nil)
+		c.requireCommitAfterStart(3)
+	})
+}
+
+// Node 2 may have been elected with the forgotten vote of the requester, by a voter that had already responded to it.
+func TestOldDiskWithoutAReplicaReportsTheTermOfItsResponses(t *testing.T) {
+	runWithOutdatedImages(t, func(c *testCluster, images map[kv.NodeID]diskImage) {
+		expectedTerm := c.findMachine(1, 1).group.GetTerm()
+		c.network.SetFilter(func(_, to string, info simnet.FrameInfo) simnet.Action {
+			return simnet.Action{Drop: to == getHostName(2) && info.Method != methodGetPosition}
+		})
+		c.rollBackNode(2, images[2])
+		c.startNodes(2)
+		host := c.getProcess(2).host
+		c.waitUntil(time.Second, "every response", func() bool { return host.isRecovered.Load() && !host.peerCheck.state.Load().hasUnansweredPeer })
+		if end := indexLogEnds(host.listSharedLogEnds(host.getPeer(4), false))[1]; end.GetCurrentTerm() != expectedTerm {
+			t.Errorf("node_id=2 reports end=%v: expected current_term=%d", end, expectedTerm)
+		}
 	})
 }

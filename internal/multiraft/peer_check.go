@@ -176,16 +176,14 @@ func (p *peer) compareLogs() {
 		if result.isRequired {
 			result.unadoptedTerms = h.listUnadoptedTerms(mergeMaxima(result.unadoptedTerms, reportedTerms))
 		}
-		voters, startsRound := h.listReportedVoters(result.ends), wasAwaited && len(result.provisionalEnds) > 0
+		voters, startsRound := h.listReportedVoters(result.ends), false
 		var previousState *checkState
 		check.updateState(func(state *checkState) {
 			previousState = check.state.Load()
 			state.peers[p.nodeID] = result
 			state.mergeReportedVoters(voters)
 			state.reportedTerms = mergeMaxima(state.reportedTerms, reportedTerms)
-			if startsRound {
-				state.startRound(result.provisionalEnds)
-			}
+			startsRound = wasAwaited && state.startRound(result)
 		})
 		if startsRound {
 			h.repeatOutdatedQueries()

@@ -23,6 +23,7 @@ func (g *Group) describeRecovery(voters *voterSet, end *pb.RaftLogEnd) {
 	state, isDiskConfirmed := g.host.peerCheck.state.Load(), g.host.config.IsDiskConfirmed
 	end.IsSuspended = g.isSuspendedIn(state, voters) && (isDiskConfirmed == nil || !isDiskConfirmed())
 	end.AwaitsVoter = end.IsSuspended && state.getAwaitedMask(g.getNewestVoters(state, voters)) != 0
+	end.CurrentTerm = max(end.CurrentTerm, state.reportedTerms[g.id]) // The loop may not have adopted that term yet.
 	state.raiseToFloors(voters.membership, end)
 }
 
@@ -95,15 +96,24 @@ func (s *checkState) hasLargeGroupFloor(result peerResult) bool {
 	return false
 }
 
-// startRound outdates the earlier answers for the groups of provisionalEnds, which are from the first answer of a required peer.
-// As a leader, that peer may have committed an entry with a voter that had already answered, and then lost it.
-func (s *checkState) startRound(provisionalEnds map[uint64]*pb.RaftLogEnd) {
-	s.round++
-	rounds := make(map[uint64]uint64, len(provisionalEnds))
-	for groupID := range provisionalEnds {
-		rounds[groupID] = s.round
+// startRound outdates the earlier answers for each group in which result, the first answer of a required peer, is provisional or may
+// omit an unfinished comparison. As a leader, that peer may have committed an entry with a voter that had already answered, and then
+// lost it. startRound reports whether there is such a group.
+func (s *checkState) startRound(result peerResult) bool {
+	rounds := make(map[uint64]uint64, len(result.provisionalEnds))
+	for groupID := range result.provisionalEnds {
+		rounds[groupID] = s.round + 1
 	}
-	s.groupRounds = mergeMaxima(s.groupRounds, rounds)
+	if result.mayBecomeInconclusive() {
+		for groupID := range s.listForgottenGroups(result) {
+			rounds[groupID] = s.round + 1
+		}
+	}
+	if len(rounds) == 0 {
+		return false
+	}
+	s.round, s.groupRounds = s.round+1, mergeMaxima(s.groupRounds, rounds)
+	return true
 }
 
 // isEndOutdated reports whether the peer may have acknowledged an entry of groupID, to a leader that has restarted, after its

@@ -36,13 +36,16 @@ func (c *testCluster) recoverFromRandomRollbacks(random *rand.Rand) {
 	random.Shuffle(len(holderIDs), func(i, j int) { holderIDs[i], holderIDs[j] = holderIDs[j], holderIDs[i] })
 	rolledBackIDs := holderIDs[:(len(nodeIDs)-1)/2]
 	c.commitOnHolders(holderIDs, rolledBackIDs)
-	c.requireRecoveryFromRandomStarts(random, 1, holderIDs[len(holderIDs)-1], func() {})
+	c.requireRecoveryFromRandomStarts(random, 1, holderIDs[len(holderIDs)-1], nil, func() {})
 	checkValues(c.t, c.waitForLeader(1, 5*time.Second), "acknowledged")
 }
 
 // requireRecoveryFromRandomStarts crashes and fences nodes at random, and starts them while links fail, most often those of holderID.
 // It calls setFilter at each change of the links. Once every node runs and the network has healed, groupID must converge.
-func (c *testCluster) requireRecoveryFromRandomStarts(random *rand.Rand, groupID uint64, holderID kv.NodeID, setFilter func()) {
+// leaderFences are the fences against node 1.
+func (c *testCluster) requireRecoveryFromRandomStarts(
+	random *rand.Rand, groupID uint64, holderID kv.NodeID, leaderFences map[kv.NodeID]*pb.PeerFence, setFilter func(),
+) {
 	nodeIDs := c.listNodeIDs()
 	for _, nodeID := range nodeIDs {
 		if random.IntN(3) == 0 {
@@ -56,6 +59,7 @@ func (c *testCluster) requireRecoveryFromRandomStarts(random *rand.Rand, groupID
 			}
 		}
 	}
+	c.nodes[1].peerFences = leaderFences
 	var starts sync.WaitGroup
 	for _, nodeID := range nodeIDs {
 		if c.getProcess(nodeID) == nil {
@@ -103,8 +107,14 @@ func (c *testCluster) recoverFromOutdatedImages(random *rand.Rand) {
 	holderIDs := []kv.NodeID{1, 2, 3}
 	random.Shuffle(len(holderIDs), func(i, j int) { holderIDs[i], holderIDs[j] = holderIDs[j], holderIDs[i] })
 	groupID, images := c.createGroupWithRandomImages(random, holderIDs[:2])
-	c.commitAndRollBack(groupID, images)
-	c.requireRecoveryFromRandomStarts(random, groupID, holderIDs[2], func() { c.dropRandomPositionQueries(random) })
+	c.commitOnFirstNodes(groupID)
+	var ownerIDs []kv.NodeID
+	if groupID == 1 && random.IntN(2) == 0 { // A fence reveals a leader's disk that lacks the split.
+		ownerIDs = slices.DeleteFunc(c.listNodeIDs(1, holderIDs[0], holderIDs[1]), func(kv.NodeID) bool { return random.IntN(5) == 0 })
+	}
+	leaderFences := c.crashAndFenceFirstNode(ownerIDs...)
+	c.rollBackHolders(images)
+	c.requireRecoveryFromRandomStarts(random, groupID, holderIDs[2], leaderFences, func() { c.dropRandomPositionQueries(random) })
 	checkValues(c.t, c.waitForLeader(groupID, 5*time.Second), "acknowledged")
 	c.waitForConvergence(1, 30*time.Second)
 }

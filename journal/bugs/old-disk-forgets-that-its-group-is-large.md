@@ -30,3 +30,13 @@
   peer had responded during its recovery, which ended the queries. A later response named the five voters, and made the first one inconclusive. The
   comparison with such a peer now stays open, and that later response repeats the query. `TestOldDiskRepeatsAQueryWhoseResponseBecomesInconclusive`
   failed 10 of 10 runs without this. With it, all 5,200 seeds pass, and seed 3581 passes 100 of 100 runs.
+- **Four more rules:** a second model-run review found two further lost commits by reading. The [model](../restart-rules.md#the-model) then got old
+  memberships, reproduced both, and found two more at once. Each test failed in 10 of 10 runs before its rule. Random schedules had missed them, because they
+  dropped queries only by sender, and never fenced the leader. They now do both, and 3,000 seeds pass.
+
+  | Rule | Loss without it | Test |
+  | --- | --- | --- |
+  | A fence carries a large membership | Every running voter had fenced the old leader, so no response told it that a follower relied on its floor | `TestOldDiskTakesTheFencedFloorOfALeaderThatHasThreeVoters` |
+  | A vote request carries the number of voters | No response named the voters to the follower, which took the leader's inconclusive response for final | `TestOldDiskRejectsACandidateOfFiveVotersThatNoResponseHasNamed` |
+  | An inconclusive first response outdates the earlier ones | The leader committed after them, and its old disk reported no comparison | `TestResponseOfALeaderThatHasThreeVotersOutdatesTheEarlierOnes` |
+  | A node reports the highest term of its responses, even without a replica | It had been elected with the requester's forgotten vote. Only the model shows the loss. | `TestOldDiskWithoutAReplicaReportsTheTermOfItsResponses` |

@@ -8,7 +8,8 @@
 //   - All later terms are one value, so a promise rejects the first leader but no candidate.
 //   - Only a fence detects an old disk. A disk that is detected in another way, or is empty, is a voter that takes no step.
 //   - A restarted voter collects either responses or promises, although the implementation has a response before each promise.
+//   - An old disk may precede the split or the change that made the group large. Its voter then knows no other voter as such.
 //
-// It omits membership changes, two candidates in one term, the lifting of fences and the lowering of vote floors. The tests of
+// It omits concurrent membership changes, two candidates in one term, the lifting of fences and the lowering of vote floors. The tests of
 // internal/multiraft and the simulation cover those.
 package restartmodel

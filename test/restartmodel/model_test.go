@@ -21,6 +21,12 @@ const (
 	ruleFenceEnd          rule = "fence_end"           // A fence lists the entries that the peer may have committed.
 	rulePendingPeer       rule = "pending_peer"        // A required voter stays required across restarts.
 	ruleStopRecordVersion rule = "stop_record_version" // Every start invalidates the earlier stop records.
+	ruleForgottenGroup    rule = "forgotten_group"     // Such a voter reports its comparison once a response has named the voters.
+	ruleFenceMembership   rule = "fence_membership"    // A fence names the voters too.
+	ruleAwaitingPeer      rule = "awaiting_peer"       // Its response is inconclusive while it awaits any peer.
+	ruleForgottenRound    rule = "forgotten_round"     // That response also outdates the earlier ones.
+	ruleForgottenTerm     rule = "forgotten_term"      // Such a voter reports the highest term of its responses, even without a replica.
+	ruleCandidateSize     rule = "candidate_size"      // A vote request makes that response inconclusive for a second such voter.
 )
 
 // minLargeGroupSize is the constant of the same name in internal/multiraft.
@@ -33,6 +39,8 @@ type model struct {
 	// schedule, if not nil, fixes the order of the faults and whether each affects the leader. All other steps stay free.
 	schedule    []scheduledFault
 	removedRule rule
+	// hasOldMemberships lets an old disk precede the large membership. Such a voter counts only after its whole comparison.
+	hasOldMemberships bool
 }
 
 // step describes a transition for a trace.
@@ -72,7 +80,7 @@ func (m model) visitAppend(s groupState, index int, visit visitFunc) {
 	if v.hasAnyFlag(hasEntry|hasLaterTerm) || s.isLinkFenced(leaderIndex, index) || index == leaderIndex && s.hasLeaderStopped {
 		return
 	}
-	v.flags |= hasEntry
+	v.flags = v.flags&^(hasOldMembership|hasReportedVoters) | hasEntry
 	if v.pendingMask&^v.awaitedMask != 0 { // The record that drops the holders from the pending voters has the new position.
 		v.flags, v.pendingMask = v.flags|isEntryPinned, v.pendingMask&v.awaitedMask
 	}
@@ -97,6 +105,9 @@ func (m model) visitVote(s groupState, index int, visit visitFunc) {
 		}
 	}
 	if candidateMask == 0 {
+		if v.hasAnyFlag(hasOldMembership) { // Its log is older than that of a majority.
+			return
+		}
 		v.flags |= isCandidate
 	}
 	v.flags |= isVoteCounted | hasLaterTerm | hasSyncedTerm
@@ -217,12 +228,16 @@ func (m model) visitRollback(s groupState, index int, visit visitFunc) {
 	if v.flags != syncedFlags { // The old disk may have the stop record of an earlier process.
 		m.visitStarts(s, index, !m.hasRule(ruleStopRecordVersion), "rollback", visit)
 	}
+	if m.hasOldMemberships && !v.hasAnyFlag(isEntryPinned|isTermPinned) {
+		v.flags |= hasOldMembership
+		m.visitStarts(s, index, false, "rollback_to_old_membership", visit)
+	}
 }
 
 // visitStarts selects the required voters, as fencer.loadRecord does.
 func (m model) visitStarts(s groupState, index int, hasStopRecord bool, name string, visit visitFunc) {
 	v := &s.voters[index]
-	v.flags &^= collectsPromises | hasFloor | hasOptionalFloor | hasIndirectFloor
+	v.flags &^= collectsPromises | hasFloor | hasOptionalFloor | hasIndirectFloor | hasReportedVoters
 	v.requiredMask, v.respondedMask, v.provisionalMask, v.doubtMask = 0, 0, 0, 0
 	floorMask := voterMask(0)
 	for peer := range m.voterCount {
@@ -232,6 +247,9 @@ func (m model) visitStarts(s groupState, index int, hasStopRecord bool, name str
 		case !isPending && (hasStopRecord || v.fenceMask.hasVoter(peer)):
 		case p.fenceEndMask.hasVoter(index) && !v.hasAnyFlag(hasEntry):
 			v.flags, floorMask = v.flags|hasFloor, floorMask|newMask(peer)
+			if v.hasAnyFlag(hasOldMembership) && m.hasRule(ruleFenceMembership) {
+				v.flags |= hasReportedVoters
+			}
 		case isPending || !p.fenceMask.hasVoter(index):
 			v.requiredMask |= newMask(peer)
 		}
@@ -239,7 +257,7 @@ func (m model) visitStarts(s groupState, index int, hasStopRecord bool, name str
 	v.flags, v.awaitedMask, v.pendingMask = v.flags|isSuspended, v.requiredMask, v.requiredMask|floorMask
 	m.updateSuspension(v)
 	visit(s, step{name: name, voterIndex: int8(index)})
-	if v.hasAnyFlag(isSuspended) && m.voterCount > 3 { // Two of three voters are a majority, so the voter needs both responses.
+	if v.flags&(isSuspended|hasOldMembership) == isSuspended && m.voterCount > 3 { // Two of three voters are a majority, so the voter needs both responses.
 		if v.flags |= collectsPromises; m.hasRule(ruleTermSkip) {
 			v.flags |= hasLaterTerm
 		}
@@ -276,13 +294,21 @@ func (m model) visitResponses(s groupState, index int, visit visitFunc) {
 func (m model) applyResponse(s *groupState, index, peer int) {
 	v, p, peerMask := &s.voters[index], &s.voters[peer], newMask(peer)
 	isLarge, isRequired := m.voterCount >= minLargeGroupSize, v.requiredMask.hasVoter(peer)
-	isProvisional := isLarge && p.hasAnyFlag(isSuspended) && m.hasRule(ruleProvisionalEnd)
-	if isProvisional && v.awaitedMask.hasVoter(peer) && !v.hasAnyFlag(collectsPromises) && m.hasRule(ruleSecondRound) {
+	isDescribed := !p.hasAnyFlag(hasOldMembership) || p.hasAnyFlag(hasReportedVoters) && m.hasRule(ruleForgottenGroup)
+	isProvisional := isLarge && isDescribed && p.hasAnyFlag(isSuspended) && m.hasRule(ruleProvisionalEnd)
+	if p.hasAnyFlag(hasOldMembership) {
+		isProvisional = isProvisional && p.awaitedMask != 0
+	} else if v.hasAnyFlag(hasOldMembership) {
+		v.flags |= hasReportedVoters
+	}
+	mayBeProvisional := isProvisional || p.hasAnyFlag(hasOldMembership) && p.awaitedMask != 0 && m.hasRule(ruleForgottenRound)
+	if mayBeProvisional && v.awaitedMask.hasVoter(peer) && !v.hasAnyFlag(collectsPromises) && m.hasRule(ruleSecondRound) {
 		outdatedMask := v.respondedMask & v.requiredMask
 		v.doubtMask, v.pendingMask, v.respondedMask, v.provisionalMask = v.doubtMask|outdatedMask, v.pendingMask|outdatedMask, 0, 0
 	}
 	v.respondedMask, v.awaitedMask, v.provisionalMask = v.respondedMask|peerMask, v.awaitedMask&^peerMask, v.provisionalMask&^peerMask
-	if p.hasAnyFlag(hasLaterTerm) && m.hasRule(ruleTermAdoption) {
+	reportsTerm := !p.hasAnyFlag(hasOldMembership) || isDescribed && m.hasRule(ruleForgottenTerm)
+	if p.hasAnyFlag(hasLaterTerm) && reportsTerm && m.hasRule(ruleTermAdoption) {
 		if v.flags |= hasLaterTerm; isRequired && m.hasRule(ruleAdoptionSync) {
 			v.flags |= hasSyncedTerm | isTermPinned // Until then the peer stays pending, and a restart repeats this step.
 		}
@@ -293,7 +319,7 @@ func (m model) applyResponse(s *groupState, index, peer int) {
 		v.flags, v.pendingMask = v.flags|hasFloor, v.pendingMask|peerMask
 	case s.holdsEntry(peer):
 		v.flags |= hasOptionalFloor
-	case isLarge && p.hasAnyFlag(hasFloor|hasOptionalFloor) && m.hasRule(ruleIndirectFloor):
+	case isLarge && isDescribed && p.hasAnyFlag(hasFloor|hasOptionalFloor) && m.hasRule(ruleIndirectFloor):
 		v.flags |= hasIndirectFloor
 	default:
 		isPending = false
@@ -305,9 +331,26 @@ func (m model) applyResponse(s *groupState, index, peer int) {
 			v.doubtMask, isPending = v.doubtMask|peerMask, true
 		}
 	}
+	if p.hasAnyFlag(hasOldMembership) {
+		isPending = m.discountOldMembership(v, p, peerMask) || isPending
+	}
 	if !isPending {
 		v.pendingMask &^= peerMask
 	}
+}
+
+// discountOldMembership follows forgotten_groups.go after v has applied the response of p, which has an old membership. It reports
+// whether the response leaves v in doubt.
+func (m model) discountOldMembership(v, p *voterState, peerMask voterMask) (isInDoubt bool) {
+	isInDoubt = v.requiredMask&peerMask != 0 && p.awaitedMask != 0 && m.hasRule(ruleAwaitingPeer) &&
+		(v.knowsVoters() || m.hasRule(ruleCandidateSize))
+	if isInDoubt {
+		v.doubtMask |= peerMask
+	}
+	if isInDoubt || v.hasAnyFlag(collectsPromises) { // The promise of p does not count.
+		v.respondedMask, v.provisionalMask = v.respondedMask&^peerMask, v.provisionalMask&^peerMask
+	}
+	return isInDoubt
 }
 
 // updateSuspension follows Group.isSuspended.
@@ -316,7 +359,8 @@ func (m model) updateSuspension(v *voterState) {
 	suspectCount := min(v.provisionalMask.countVoters(), max((m.voterCount-1)/2-1, 0))
 	hasUnknownMajority := unknownMask.countVoters()+suspectCount > m.voterCount/2
 	lacksPromises := v.awaitedMask != 0 && !v.hasAnyFlag(collectsPromises)
-	if m.hasRule(ruleSuspension) && (lacksPromises || hasUnknownMajority && v.awaitedMask|v.doubtMask != 0) {
+	needsEveryResponse := hasUnknownMajority || v.hasAnyFlag(hasOldMembership)
+	if m.hasRule(ruleSuspension) && (lacksPromises || needsEveryResponse && v.awaitedMask|v.doubtMask != 0) {
 		return
 	}
 	v.flags &^= isSuspended | collectsPromises

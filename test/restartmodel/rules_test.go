@@ -8,7 +8,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
-var isExhaustive = flag.Bool("exhaustive", false, "also search the models that take up to a minute and 2 GiB each")
+var isExhaustive = flag.Bool("exhaustive", false, "also search the models that take up to 3 minutes and 6 GiB each")
 
 var (
 	crashLeader      = scheduledFault{fault: faultCounts{crashCount: 1}, isOnLeader: true}
@@ -59,8 +59,8 @@ func requireSafeModels(t *testing.T, models ...model) {
 	t.Helper()
 	for _, m := range models {
 		f := m.faults
-		t.Run(fmt.Sprintf("voters=%d,crashes=%d,stops=%d,rollbacks=%d,fences=%d",
-			m.voterCount, f.crashCount, f.stopCount, f.rollbackCount, f.fenceCount), func(t *testing.T) {
+		t.Run(fmt.Sprintf("voters=%d,crashes=%d,stops=%d,rollbacks=%d,fences=%d,old_memberships=%t",
+			m.voterCount, f.crashCount, f.stopCount, f.rollbackCount, f.fenceCount, m.hasOldMemberships), func(t *testing.T) {
 			t.Parallel()
 			if result := requireNoViolation(t, m); !result.canCommit || !result.canElect {
 				t.Fatalf("can_commit=%t can_elect=%t after the last restart: expected both", result.canCommit, result.canElect)
@@ -97,6 +97,23 @@ func TestEachRuleForTwoRestartsAmongFiveVotersIsNecessary(t *testing.T) {
 	})
 }
 
+func TestEachRuleForOldMembershipsIsNecessary(t *testing.T) {
+	testtier.RequireIntegration(t)
+	newModel := func(schedule ...scheduledFault) model {
+		m := newScheduledModel(5, schedule...)
+		m.hasOldMemberships = true
+		return m
+	}
+	requireNecessaryRules(t, map[rule]model{
+		ruleForgottenRound:  newModel(rollBackFollower, rollBackLeader),
+		ruleForgottenTerm:   newModel(rollBackFollower, rollBackFollower),
+		ruleForgottenGroup:  newModel(fenceFollower, rollBackLeader, rollBackFollower),
+		ruleAwaitingPeer:    newModel(fenceFollower, rollBackLeader, rollBackFollower),
+		ruleFenceMembership: newModel(fenceFollower, fenceLeader, fenceLeader, fenceLeader, rollBackLeader, rollBackFollower),
+		ruleCandidateSize:   newModel(fenceFollower, rollBackLeader, rollBackFollower),
+	})
+}
+
 func TestRulesLoseNoCommitInSmallModels(t *testing.T) {
 	requireSafeModels(t,
 		model{voterCount: 3, faults: faultCounts{crashCount: 1, stopCount: 1, rollbackCount: 1, fenceCount: 1}},
@@ -123,5 +140,7 @@ func TestRulesLoseNoCommitInLargeModels(t *testing.T) {
 		model{voterCount: 5, faults: faultCounts{crashCount: 1, rollbackCount: 1, fenceCount: 1}},
 		model{voterCount: 5, faults: faultCounts{rollbackCount: 2, fenceCount: 1}},
 		model{voterCount: 6, faults: faultCounts{rollbackCount: 2}},
+		model{voterCount: 5, faults: faultCounts{rollbackCount: 2, fenceCount: 1}, hasOldMemberships: true},
+		model{voterCount: 6, faults: faultCounts{rollbackCount: 2}, hasOldMemberships: true},
 	)
 }

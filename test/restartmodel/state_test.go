@@ -32,10 +32,12 @@ const (
 	isCandidate
 	hasHadOldDisk
 	isSuspended
-	collectsPromises // The suspended voter continues without a required one.
-	hasFloor         // A holder of the entry has responded, or has listed the entry in its fence.
-	hasOptionalFloor // Such a holder is not required, so the floor binds only beside an awaited voter.
-	hasIndirectFloor // A voter has reported its own floor.
+	collectsPromises  // The suspended voter continues without a required one.
+	hasFloor          // A holder of the entry has responded, or has listed the entry in its fence.
+	hasOptionalFloor  // Such a holder is not required, so the floor binds only beside an awaited voter.
+	hasIndirectFloor  // A voter has reported its own floor.
+	hasOldMembership  // The disk precedes the split or the membership change that made the voter part of a large group.
+	hasReportedVoters // A response or a fence has named the large membership to such a voter.
 )
 
 type voterState struct {
@@ -52,6 +54,10 @@ type voterState struct {
 }
 
 func (v *voterState) hasAnyFlag(flags voterFlags) bool { return v.flags&flags != 0 }
+
+func (v *voterState) knowsVoters() bool {
+	return !v.hasAnyFlag(hasOldMembership) || v.hasAnyFlag(hasReportedVoters)
+}
 
 func (v *voterState) listMasks() [9]*voterMask {
 	return [...]*voterMask{

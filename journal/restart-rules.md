@@ -23,6 +23,7 @@ Each test failed in 10 of 10 runs with its rule removed.
 | A voter is in doubt while a required one awaits a voter | The leader and a follower have old disks, and the follower had fenced the holder | Reasoning | `TestOldDiskWaitsForTheHolderThatItsRolledBackLeaderAwaits` |
 | A response includes its sender's floor | The same, and the holder has responded only to the leader | Reasoning | `TestOldDiskTakesTheFloorOfItsRolledBackLeader` |
 | A provisional first response outdates the earlier ones | The leader commits after them, and then loses the entry too | The model | `TestResponseOfARestartedLeaderOutdatesTheEarlierOnes` |
+| A response that omits a second-hand floor is provisional | The voter that reported the floor restarts, and neither knows it any longer nor waits for the holder | The model | `TestSecondRestartWaitsForTheHolderOfAFloorThatItHasPassedOn` |
 | In a large group, a fenced voter's floor always binds | The floor lapsed once the doubt ended, while the leader relied on it | A test that failed in 1 of 150 runs | `TestFloorOfAFencedHolderOutlastsTheDoubt` |
 
 Joint memberships apply each rule to both halves. A voter uses the newest membership that any response names. A group that a split creates after
@@ -72,7 +73,7 @@ as a range of three does. A store that had failed earlier is fenced, and causes 
 
 ## The model
 
-`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. An old disk may precede the change that made its group large. Each of its 23 rules has a
+`test/restartmodel` searches every interleaving of one entry, one rival election, crashes, graceful stops, old disks and fences. An old disk may precede the change that made its group large. Each of its 24 rules has a
 schedule of faults that loses a commit without the rule, and none with it. It is a separate description, so only the tests above tie it to the code.
 Symmetry and the pruning of states that can reach no violation took four voters with two restarts and a fence from 924,000 states to 33,000.
 
@@ -90,7 +91,8 @@ Symmetry and the pruning of states that can reach no violation took four voters 
 | 6, with old memberships | 0, 0, 2, 0 | 1,716,693 | With `-exhaustive` |
 
 Five voters with two old disks and any further crash did not finish in 200 s. The three orders with two old followers and a crash of the
-leader did, with 1.6 to 2.6 million states each and no violation. No schedule that was searched needs the rule that the promise of an old membership does not count. The model omits concurrent membership changes, two candidates in one term, the lifting of
+leader did, with 1.6 to 2.6 million states each and no violation. Adding a fence to one of them showed the need for the rule on second-hand floors.
+With that rule, four such orders pass, with up to 3.3 million states. One of two orders with a follower's crash did not finish in 9 minutes. No schedule that was searched needs the rule that the promise of an old membership does not count. The model omits concurrent membership changes, two candidates in one term, the lifting of
 fences and the lowering of floors.
 
 `TestRandomRollbacks` runs the code itself through random starts, fences and partitions after a minority has lost a commit. 300 seeds passed with each of 3, 4,

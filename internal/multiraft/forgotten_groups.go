@@ -30,7 +30,7 @@ func (h *Host) describeForgottenGroups(p *peer, ends []*pb.RaftLogEnd) []*pb.Raf
 		if slices.ContainsFunc(kv.ListReplicas(membership), func(id kv.ReplicaID) bool { return state.peers[kv.GetNodeID(id)].isAwaited() }) {
 			end.IsSuspended, end.AwaitsVoter = true, true
 		}
-		state.raiseToFloors(membership, end)
+		end.IsSuspended = state.raiseToFloors(membership, end) || end.IsSuspended
 		end.CurrentTerm = max(end.CurrentTerm, state.reportedTerms[groupID])
 		if localEnds[groupID] == nil {
 			ends = append(ends, end)

@@ -21,20 +21,29 @@ func (g *Group) describeRecovery(voters *voterSet, end *pb.RaftLogEnd) {
 		return
 	}
 	state, isDiskConfirmed := g.host.peerCheck.state.Load(), g.host.config.IsDiskConfirmed
-	end.IsSuspended = g.isSuspendedIn(state, voters) && (isDiskConfirmed == nil || !isDiskConfirmed())
-	end.AwaitsVoter = end.IsSuspended && state.getAwaitedMask(g.getNewestVoters(state, voters)) != 0
+	mayBeOld := isDiskConfirmed == nil || !isDiskConfirmed()
+	isSuspended := mayBeOld && g.isSuspendedIn(state, voters)
+	end.AwaitsVoter = isSuspended && state.getAwaitedMask(g.getNewestVoters(state, voters)) != 0
 	end.CurrentTerm = max(end.CurrentTerm, state.reportedTerms[g.id]) // The loop may not have adopted that term yet.
-	state.raiseToFloors(voters.membership, end)
+	hasOmittedFloor := state.raiseToFloors(voters.membership, end)
+	end.IsSuspended = isSuspended || mayBeOld && hasOmittedFloor
 }
 
-// raiseToFloors raises end to the highest floor of its group whose holder membership has not removed.
-func (s *checkState) raiseToFloors(membership *pb.Membership, end *pb.RaftLogEnd) {
+// raiseToFloors raises end to the highest floor of its group whose holder membership has not removed. It omits a floor that is itself
+// a report of lost entries, since two replicas would otherwise keep it for each other. It returns true if such a floor exceeds end,
+// which is then provisional: the reporter of that floor may restart and forget it.
+func (s *checkState) raiseToFloors(membership *pb.Membership, end *pb.RaftLogEnd) (hasOmittedFloor bool) {
+	var omitted *pb.RaftLogEnd
 	for floor := range s.listBindingFloors(end.GroupId) {
-		// A floor that is itself a report of lost entries is omitted. Two replicas would otherwise keep it for each other.
-		if !floor.IsLost && !isRemovedFrom(membership, floor.ReplicaId) && isLogEndAfter(floor, end.Term, end.Index) {
+		switch {
+		case isRemovedFrom(membership, floor.ReplicaId):
+		case floor.IsLost && isLogEndAfter(floor, omitted.GetTerm(), omitted.GetIndex()):
+			omitted = floor
+		case !floor.IsLost && isLogEndAfter(floor, end.Term, end.Index):
 			end.Term, end.Index, end.IsLost = floor.Term, floor.Index, true
 		}
 	}
+	return omitted != nil && isLogEndAfter(omitted, end.Term, end.Index)
 }
 
 // hasLargeMembership reports whether the sender of end, which may be nil, knows that the group is large. Otherwise end lacks the

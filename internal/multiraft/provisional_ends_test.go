@@ -137,3 +137,29 @@ func TestFloorOfAFencedHolderOutlastsTheDoubt(t *testing.T) {
 		c.requireCommitAfterStart(3)
 	})
 }
+
+// Node 1 learns of the commit from the holder, and passes that floor to node 2. It then restarts again without the holder, so only
+// node 2 knows that the commit may exist.
+func TestSecondRestartWaitsForTheHolderOfAFloorThatItHasPassedOn(t *testing.T) {
+	runCluster(t, 5, func(_ *testing.T, c *testCluster) {
+		c.setRole(false)
+		c.commitOnHolders([]kv.NodeID{1, 2, 3}, []kv.NodeID{1, 2})
+		c.nodes[2].peerFences = map[kv.NodeID]*pb.PeerFence{3: {NodeId: 2}}
+		c.network.SetFilter(func(_, _ string, info simnet.FrameInfo) simnet.Action {
+			var request pb.RaftPositionRequest
+			isQuery := info.Method == methodGetPosition && !info.IsReply() && request.UnmarshalVT(info.Payload) == nil
+			return simnet.Action{Drop: isQuery && request.FromNodeId == 2 && request.ToNodeId == 3 || info.Method == methodMessages}
+		})
+		c.startNodes(1, 2, 3)
+		c.waitUntil(10*time.Second, "the end of the suspensions", func() bool {
+			return c.getProcess(1).host.isRecovered.Load() && !c.isSuspended(1, 1) && !c.getProcess(2).host.peerCheck.state.Load().hasUnansweredPeer
+		})
+		c.nodes[3].crash(simnet.CrashSilently)
+		c.nodes[1].crash(simnet.CrashSilently)
+		c.dropPositionQueries(func(request *pb.RaftPositionRequest) bool { return request.FromNodeId == 2 }) // It misses the restart.
+		c.startNodes(1)
+		c.requireNoLeaderWithoutHolder(1, 3)
+		c.network.SetFilter(nil)
+		c.requireCommitAfterStart(3)
+	})
+}

@@ -337,7 +337,7 @@ type RaftLogEnd struct {
 	CampaignTerm uint64                 `protobuf:"varint,5,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"` // The term in which the replica had voted for itself when its node last stopped, or 0.
 	CurrentTerm  uint64                 `protobuf:"varint,20,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
 	IsLost       bool                   `protobuf:"varint,21,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"` // The replica has lost entries up to this end.
-	Membership   *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`         // The last that the replica has applied. A fence omits it.
+	Membership   *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`         // The last that the replica has applied. A fence omits it below five voters.
 	// The remaining fields are set only in groups of five or more voters.
 	IsSuspended   bool `protobuf:"varint,130,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"` // The replica has restarted, and cannot tell yet whether its disk has lost entries.
 	AwaitsVoter   bool `protobuf:"varint,131,opt,name=awaits_voter,json=awaitsVoter,proto3" json:"awaits_voter,omitempty"` // The replica is suspended, and a required voter has not responded to it.

@@ -16,6 +16,7 @@ const (
 	ruleSecondRound       rule = "second_round"        // Such a response outdates the earlier ones.
 	ruleIndirectWait      rule = "indirect_wait"       // A voter is in doubt while a required one awaits a voter.
 	ruleIndirectFloor     rule = "indirect_floor"      // A response includes its sender's floor.
+	ruleOmittedFloor      rule = "omitted_floor"       // A response is provisional if its sender has such a floor, which it omits.
 	ruleLastingFloor      rule = "lasting_floor"       // In a large group, the floor of a voter that is not required always binds.
 	ruleFencePosition     rule = "fence_position"      // A fence counts only if it has the peer's position.
 	ruleFenceEnd          rule = "fence_end"           // A fence lists the entries that the peer may have committed.
@@ -301,6 +302,8 @@ func (m model) applyResponse(s *groupState, index, peer int) {
 	} else if v.hasAnyFlag(hasOldMembership) {
 		v.flags |= hasReportedVoters
 	}
+	awaitsVoter := isProvisional && p.awaitedMask != 0
+	isProvisional = isProvisional || isLarge && isDescribed && p.hasAnyFlag(hasIndirectFloor) && m.hasRule(ruleOmittedFloor)
 	mayBeProvisional := isProvisional || p.hasAnyFlag(hasOldMembership) && p.awaitedMask != 0 && m.hasRule(ruleForgottenRound)
 	if mayBeProvisional && v.awaitedMask.hasVoter(peer) && !v.hasAnyFlag(collectsPromises) && m.hasRule(ruleSecondRound) {
 		outdatedMask := v.respondedMask & v.requiredMask
@@ -327,7 +330,7 @@ func (m model) applyResponse(s *groupState, index, peer int) {
 	v.doubtMask &^= peerMask
 	if isProvisional {
 		v.provisionalMask |= peerMask
-		if isRequired && p.awaitedMask != 0 && m.hasRule(ruleIndirectWait) {
+		if isRequired && awaitsVoter && m.hasRule(ruleIndirectWait) {
 			v.doubtMask, isPending = v.doubtMask|peerMask, true
 		}
 	}

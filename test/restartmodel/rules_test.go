@@ -131,6 +131,13 @@ func TestRulesLoseNoCommitInMediumModels(t *testing.T) {
 	)
 }
 
+func TestRuleForOmittedFloorsIsNecessary(t *testing.T) {
+	if !*isExhaustive {
+		t.Skip("needs -exhaustive")
+	}
+	requireNecessaryRules(t, map[rule]model{ruleOmittedFloor: newScheduledModel(5, fenceFollower, rollBackLeader, rollBackFollower, crashLeader)})
+}
+
 func TestRulesLoseNoCommitInLargeModels(t *testing.T) {
 	if !*isExhaustive {
 		t.Skip("needs -exhaustive")

@@ -27,9 +27,8 @@ import (
 )
 
 const (
-	minMemoryLimit  = 64 << 20
-	maxHeapHeadroom = 1536 << 20
-	pidFileTimeout  = 2 * time.Second
+	minMemoryLimit = 64 << 20
+	pidFileTimeout = 2 * time.Second
 )
 
 type metaCommand struct {
@@ -208,6 +207,6 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 	}
 	process.AdviseHugePages(memoryLimit)
 	debug.SetMemoryLimit(process.GetRuntimeMemoryLimit(memoryLimit))
-	process.SetHeapHeadroom(min(admission.GetMemoryShares(memoryLimit).HeapHeadroom, maxHeapHeadroom))
+	process.SetHeapHeadroom(admission.GetHeapHeadroom(memoryLimit))
 	return memoryLimit, nil
 }

@@ -1,106 +1,29 @@
 package admission
 
-import (
-	"context"
-	"sync"
-	"sync/atomic"
+import "sync/atomic"
 
-	"github.com/perkv/perkv/internal/kv"
-	pb "github.com/perkv/perkv/proto/perkvpb"
-)
-
-// UnchargedReplySize keeps large reads from starving small ones, whose memory a front end counts with their requests.
-const UnchargedReplySize = 16 << 10
-
-// MemoryBudget bounds the bytes that the calls of a front end have read from the stores and not yet passed on. A reply that
-// exceeds it is dropped as it arrives. Its call fails and frees its other replies, so some call always finishes.
+// MemoryBudget bounds the bytes of one use of memory, and never blocks. It is safe for concurrent use.
 type MemoryBudget struct {
 	Limit    int64
 	usedSize atomic.Int64
 }
 
-// GetUsedSize returns the sum of all charges.
+// GetUsedSize returns the bytes that have been acquired and not released.
 func (b *MemoryBudget) GetUsedSize() int64 { return b.usedSize.Load() }
 
-// MemoryCharge is the part of a MemoryBudget that one call uses.
-type MemoryCharge struct {
-	budget *MemoryBudget
+// TryAcquire acquires size bytes, unless that exceeds Limit.
+func (b *MemoryBudget) TryAcquire(size int64) bool { return b.TryAcquireWithin(size, b.Limit) }
 
-	mutex      sync.Mutex
-	size       int64
-	isReleased bool // The replies to abandoned attempts may still arrive.
-}
-
-type memoryChargeKey struct{}
-
-// StartCharge returns a context whose reads are charged to the result. The caller calls Release.
-func (b *MemoryBudget) StartCharge(ctx context.Context) (context.Context, *MemoryCharge) {
-	charge := &MemoryCharge{budget: b}
-	return context.WithValue(ctx, memoryChargeKey{}, charge), charge
-}
-
-// WithoutMemoryCharge returns a context whose reads are not charged, for a caller that keeps no page.
-func WithoutMemoryCharge(ctx context.Context) context.Context {
-	return context.WithValue(ctx, memoryChargeKey{}, nil)
-}
-
-// GetMemoryCharge returns the charge of ctx, or nil.
-func GetMemoryCharge(ctx context.Context) *MemoryCharge {
-	charge, _ := ctx.Value(memoryChargeKey{}).(*MemoryCharge)
-	return charge
-}
-
-// AddBytes charges size bytes, also if that exceeds the budget. The error is CODE_TOO_LARGE if the call does so alone.
-func (c *MemoryCharge) AddBytes(size int) error {
-	if size <= UnchargedReplySize {
-		return nil
+// TryAcquireWithin is TryAcquire with limit instead of Limit. A lower limit for large sizes keeps space for small ones.
+// A rejected size is never added, and so never causes another rejection.
+func (b *MemoryBudget) TryAcquireWithin(size, limit int64) bool {
+	for usedSize := b.usedSize.Load(); usedSize+size <= limit; usedSize = b.usedSize.Load() {
+		if b.usedSize.CompareAndSwap(usedSize, usedSize+size) {
+			return true
+		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isReleased {
-		return nil
-	}
-	c.size += int64(size)
-	switch usedSize, limit := c.budget.usedSize.Add(int64(size)), c.budget.Limit; {
-	case c.size > limit:
-		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the values of one call exceed %d bytes: read fewer keys", limit)
-	case usedSize > limit:
-		return kv.NewError(pb.Code_CODE_OVERLOADED, "the values of the reads in flight exceed %d bytes: retry later", limit)
-	}
-	return nil
+	return false
 }
 
-// ReleaseBytes undoes AddBytes.
-func (c *MemoryCharge) ReleaseBytes(size int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if size > UnchargedReplySize && !c.isReleased {
-		c.size -= int64(size)
-		c.budget.usedSize.Add(-int64(size))
-	}
-}
-
-// Release gives up all bytes, and ends the charge.
-func (c *MemoryCharge) Release() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.budget.usedSize.Add(-c.size)
-	c.size, c.isReleased = 0, true
-}
-
-// DiscardReads gives up the bytes of the charge of ctx, if it has one, for a caller that repeats all its reads.
-func DiscardReads(ctx context.Context) {
-	if c := GetMemoryCharge(ctx); c != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.budget.usedSize.Add(-c.size)
-		c.size = 0
-	}
-}
-
-// IsReleased reports whether Release has been called.
-func (c *MemoryCharge) IsReleased() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.isReleased
-}
+// Release returns size acquired bytes.
+func (b *MemoryBudget) Release(size int64) { b.usedSize.Add(-size) }

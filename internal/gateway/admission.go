@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -36,9 +35,9 @@ var errRequestTooLarge = fmt.Errorf("%w: the request exceeds %d bytes", client.E
 
 // requestCharge is one request's part of the bytes in flight. Its owner calls releaseBytes, also after a failure.
 type requestCharge struct {
-	inFlightSize *atomic.Int64
-	chargedSize  int64
-	readCharges  []*admission.MemoryCharge
+	requestBudget *admission.MemoryBudget
+	chargedSize   int64
+	readCharges   []*admission.MemoryCharge
 
 	callerRole     security.Role
 	isExecuteCalls bool
@@ -48,16 +47,6 @@ type requestCharge struct {
 // requestChargeKey is the context key of the *requestCharge of a request.
 type requestChargeKey struct{}
 
-// addWithinLimit adds size to total unless the sum exceeds limit, so a refused size never causes another refusal.
-func addWithinLimit(total *atomic.Int64, size, limit int64) (isAdded bool) {
-	for current := total.Load(); current+size <= limit; current = total.Load() {
-		if total.CompareAndSwap(current, current+size) {
-			return true
-		}
-	}
-	return false
-}
-
 func (c *requestCharge) chargeBytes(size int) error {
 	chargedSize, limit := c.chargedSize+int64(size), int64(maxLargeInFlightSize)
 	if chargedSize <= maxSmallRequestSize {
@@ -65,7 +54,7 @@ func (c *requestCharge) chargeBytes(size int) error {
 	} else if c.isExecuteCalls && chargedSize-c.callOverhead <= maxSmallCallsSize {
 		limit = maxCallsInFlightSize
 	}
-	if !addWithinLimit(c.inFlightSize, int64(size), limit) {
+	if !c.requestBudget.TryAcquireWithin(int64(size), limit) {
 		return fmt.Errorf("%w: the gateway's requests in flight exceed %d bytes", client.ErrOverloaded, limit)
 	}
 	c.chargedSize = chargedSize
@@ -73,7 +62,7 @@ func (c *requestCharge) chargeBytes(size int) error {
 }
 
 func (c *requestCharge) releaseBytes() {
-	c.inFlightSize.Add(-c.chargedSize)
+	c.requestBudget.Release(c.chargedSize)
 	c.chargedSize = 0
 	for _, charge := range c.readCharges {
 		charge.Release()

@@ -123,7 +123,7 @@ func (s *service) admitStream(
 	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler,
 ) error {
 	ctx := stream.Context()
-	metered := &meteredStream{ServerStream: stream, requestCharge: requestCharge{inFlightSize: &s.inFlightSize}}
+	metered := &meteredStream{ServerStream: stream, requestCharge: requestCharge{requestBudget: &s.requestBudget}}
 	defer metered.releaseBytes()
 	caller, _ := peer.FromContext(ctx) // gRPC sets it for every call.
 	role, origins := getGRPCRole(caller.LocalAddr), metadata.ValueFromIncomingContext(ctx, "origin")
@@ -175,7 +175,7 @@ func (m *meteredStream) RecvMsg(message any) (err error) {
 
 // limitSlowMessage cancels the stream if the budget has no space for the largest message, or after transferTimeout.
 func (m *meteredStream) limitSlowMessage(received <-chan struct{}) {
-	charge := requestCharge{inFlightSize: m.inFlightSize}
+	charge := requestCharge{requestBudget: m.requestBudget}
 	defer charge.releaseBytes()
 	timeout := transferTimeout
 	if charge.chargeBytes(maxRequestSize) != nil {

@@ -58,7 +58,7 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 		if request.Context().Value(drainCountKey{}) != s.drainCount.Load() {
 			writer.Header().Set("Connection", "close")
 		}
-		body := &meteredBody{Closer: request.Body, reader: request.Body, requestCharge: requestCharge{inFlightSize: &s.inFlightSize}}
+		body := &meteredBody{Closer: request.Body, reader: request.Body, requestCharge: requestCharge{requestBudget: &s.requestBudget}}
 		defer body.releaseBytes()
 		role := getCallerRole(request)
 		err := s.admitRequest(request.URL.Path, role, request.Header["Origin"], &body.requestCharge)

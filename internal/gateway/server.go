@@ -52,14 +52,14 @@ type Config struct {
 
 // service implements pb.GatewayHandler.
 type service struct {
-	config       Config
-	transactions *transactionTable
-	feeds        feedTable
-	inFlightSize atomic.Int64 // The sum of every requestCharge.
-	readBudget   admission.MemoryBudget
-	client       atomic.Pointer[client.Client]
-	drainCount   atomic.Int64  // See drainConnections.
-	connectSlot  chan struct{} // Serializes config.Connect.
+	config        Config
+	transactions  *transactionTable
+	feeds         feedTable
+	requestBudget admission.MemoryBudget // The sum of every requestCharge.
+	readBudget    admission.MemoryBudget
+	client        atomic.Pointer[client.Client]
+	drainCount    atomic.Int64  // See drainConnections.
+	connectSlot   chan struct{} // Serializes config.Connect.
 }
 
 // Serve serves on listener until ctx ends, then gives the requests in flight a short time to finish.

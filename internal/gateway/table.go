@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admission"
 )
 
 // A transaction id has transactionIDSize bytes, of which the first idPrefixSize are the same for the whole table.
@@ -42,7 +43,7 @@ type openTransaction struct {
 type transactionTable struct {
 	config       Config
 	idPrefix     string // Random, so that transactionFinder can search for ids.
-	bufferedSize atomic.Int64
+	bufferBudget admission.MemoryBudget
 
 	mutex        sync.Mutex
 	transactions map[string]*openTransaction
@@ -157,7 +158,7 @@ func (t *transactionTable) endTransaction(open *openTransaction) {
 	open.hasEnded = true
 	open.idleTimer.Stop()
 	open.Rollback()
-	t.bufferedSize.Add(-open.chargedSize)
+	t.bufferBudget.Release(open.chargedSize)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.transactions, open.id)
@@ -169,7 +170,7 @@ func (t *transactionTable) chargeBytes(open *openTransaction, size int64) error 
 	if open.chargedSize+size <= maxSmallTransactionSize {
 		limit = max(limit, limit+limit/8) // The sum may overflow.
 	}
-	if !addWithinLimit(&t.bufferedSize, size, limit) {
+	if !t.bufferBudget.TryAcquireWithin(size, limit) {
 		return fmt.Errorf("%w: the gateway's open transactions exceed %d bytes", client.ErrOverloaded, limit)
 	}
 	open.chargedSize += size

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/kv"
@@ -153,7 +154,8 @@ func (m *member) openHost(registerer *node.ScopedRegisterer) (err error) {
 		FS: s.directory.GetFS(), Directory: s.directory.GetNodePath(logDirectoryName), Server: s.listener, Pool: s.pool,
 		Application: m.machine, ResolveAddress: m.resolveAddress, LoopCount: 1,
 		LogSegmentSize: segmentSize, MaxLogSize: logSegmentCount * segmentSize, LogCacheSize: segmentSize,
-		Logger: s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
+		MaxQueueSize: admission.GetMemoryShares(s.config.MemoryLimit).RaftQueues,
+		Logger:       s.logger, Metrics: registerer, OnFailure: m.stop, IsPeerDispensable: m.isPeerDispensable,
 		IsDiskConfirmed:   func() bool { return len(m.listUnconfirmingStores()) == 0 },
 		Resumption:        resumption,
 		GetCPUTime:        s.config.GetCPUTime,

@@ -80,6 +80,7 @@ type Config struct {
 	LogSegmentSize int64 // 0 selects the default.
 	MaxLogSize     int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
 	LogCacheSize   int64 // 0 selects the default.
+	MaxQueueSize   int64 // Bounds the received messages and the unsynced entries together. 0 selects the default.
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer
 	// GetMinVoterCount, if not nil, returns the voter count below which ChangeReplicas reduces no group. It must not block.
@@ -138,6 +139,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, fmt.Errorf("node_id=%d address=%q: expected a positive id and an address of at most %d bytes",
 			config.NodeID, config.Address, math.MaxUint8)
 	}
+	config.MaxQueueSize = cmp.Or(config.MaxQueueSize, defaultMaxQueueSize)
 	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
 	h := &Host{
 		config:             config,

@@ -11,8 +11,7 @@ import (
 
 // A node whose disk is this far behind drops appends and vote requests, which bounds its memory.
 const (
-	maxFollowerUnsyncedSize = 128 << 20
-	maxPendingSyncCount     = 50_000
+	maxPendingSyncCount = 50_000
 )
 
 func (l *loop) handleMessage(m *message) {
@@ -27,7 +26,7 @@ func (l *loop) handleMessage(m *message) {
 	isAppend := m.kind == raftpb.MsgApp
 	pendingSyncCount := l.requestedSyncCount - l.completedSyncCount.Load()
 	if (isAppend || m.kind == raftpb.MsgVote) &&
-		(pendingSyncCount > maxPendingSyncCount || l.unsyncedSize > maxFollowerUnsyncedSize) {
+		(pendingSyncCount > maxPendingSyncCount || l.unsyncedSize > l.host.config.getMaxFollowerUnsyncedSize()) {
 		return
 	}
 	mayCreate := isAppend || m.kind == raftpb.MsgHeartbeat || m.kind == raftpb.MsgVote || m.kind == raftpb.MsgPreVote

@@ -81,7 +81,7 @@ func (q *lockReservationQueue) isGranted(startTS kv.Timestamp) bool {
 }
 
 func (s *store) getLockLimit() (limit, slack int64) {
-	limit = min(admission.GetMemoryShares(s.config.MemoryLimit).Locks, mvcc.MaxLockSize/(lockSlackDivisor+2)*lockSlackDivisor)
+	limit = min(admission.GetMemoryShares(s.config.MemoryLimit).Locks, mvcc.MaxLockSize) / (lockSlackDivisor + 2) * lockSlackDivisor
 	return limit, limit / lockSlackDivisor
 }
 

@@ -52,7 +52,7 @@ func (s *store) recoverReplicas(ctx context.Context, recorded *pb.LogPosition) e
 }
 
 func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
-	clusterID, memoryLimit := s.directory.GetIdentity().ClusterID, s.config.MemoryLimit
+	clusterID, shares := s.directory.GetIdentity().ClusterID, admission.GetMemoryShares(s.config.MemoryLimit)
 	segmentSize, maxLogSize := s.getLogSizes()
 	resumption, err := s.loadResumption()
 	if err != nil {
@@ -66,7 +66,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		GetDiskState: s.getDiskState, SpendSpace: s.spendSpace, HasSpace: s.hasSpace, FreesSpace: s.freesSpace,
 		AdmitSnapshot:    s.admitSnapshot,
 		GetMinVoterCount: s.getReplicaCount,
-		LogCacheSize:     min(admission.GetMemoryShares(memoryLimit).LogCache, 256<<20), Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
+		LogCacheSize:     shares.LogCache, MaxQueueSize: shares.RaftQueues, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		GetCPUTime:        s.config.GetCPUTime,
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,

@@ -168,7 +168,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 			p.clearFailureLocked()
 		}
 	}
-	abort(readFrames(stream, recordRead, nil, p.handleFrame))
+	abort(readFrames(stream, nil, recordRead, nil, p.handleFrame))
 	return context.Cause(ctx)
 }
 

@@ -43,3 +43,12 @@ func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
 	defer p.mutex.Unlock()
 	p.connection.getRoundTrip = func() time.Duration { return roundTrip }
 }
+
+// GetRetainedSize returns the capacity of the connection's idle write buffer.
+func (r Responder) GetRetainedSize() int {
+	r.connection.mutex.Lock()
+	defer r.connection.mutex.Unlock()
+	return cap(r.connection.queue.buffer)
+}
+
+func (s *Server) GetChargedBufferSize() int64 { return s.memory.buffers.GetUsedSize() }

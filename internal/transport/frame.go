@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -137,14 +138,17 @@ func (r *observedReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readFrames passes each frame of source to handleFrame until either fails.
+// readFrames passes each frame of source to handleFrame until either fails. bufferBudget may be nil.
 func readFrames(
-	source io.Reader, onProgress func(), onPartialFrame func(FrameHeader, []byte), handleFrame func(FrameHeader, []byte) error,
+	source io.Reader, bufferBudget *admission.MemoryBudget, onProgress func(),
+	onPartialFrame func(FrameHeader, []byte), handleFrame func(FrameHeader, []byte) error,
 ) error {
 	observed := &observedReader{source: source, onProgress: onProgress}
 	reader := bufio.NewReaderSize(observed, initialReadBufferBytes)
+	retained := retainedBuffer{budget: bufferBudget}
+	defer retained.setSize(0)
 	for {
-		if observed.hasFilledBuffer && reader.Size() < readBufferBytes {
+		if observed.hasFilledBuffer && reader.Size() < readBufferBytes && retained.setSize(readBufferBytes) {
 			reader = bufio.NewReaderSize(reader, readBufferBytes) // Its reads bypass the initial buffer once that is empty.
 		}
 		header, payload, err := readFrame(reader, onPartialFrame)

@@ -13,24 +13,23 @@ const (
 
 	replyPauseBytes    = 32 << 20 // Above it, the server stops reading requests from the connection.
 	maxReplyQueueBytes = 96 << 20 // Above it, an error replaces each reply larger than smallReplyBytes.
-	largeReplyBytes    = 4 << 10  // Larger replies of all connections share Server.maxReplySize.
+	largeReplyBytes    = 4 << 10  // Larger replies of all connections share serverMemory.unreadReplies.
 	smallReplyBytes    = 512
 
 	maxConnections = 16384
 
-	// Blocking handlers and their request bytes follow ServerConfig.MemoryLimit, within these bounds. Batches have a
-	// separate budget of the same size, and priority methods one of twice the size. New work is refused once half as
-	// many requests are pending.
+	// Blocking handlers follow ServerConfig.MemoryLimit, within these bounds. Batches have a separate budget of the same
+	// size, and priority methods one of twice the size. New work is refused once half as many requests are pending. Each
+	// of the three budgets has a third of the request bytes.
 	memoryPerHandler   = 64 << 10
 	minHandlers        = 8192
 	maxHandlers        = 131072
-	minHandlerBytes    = 2 * MaxMessageSize
-	maxHandlerBytes    = 256 << 20
 	defaultMemoryLimit = 4 << 30
 
 	initialReadBufferBytes = 2 << 10 // Until one read fills it, so that quiet connections stay small.
 	readBufferBytes        = 64 << 10
 	maxRetainedBufferBytes = 1 << 20 // A larger write buffer is released after its write.
+	unchargedBufferBytes   = 8 << 10 // A server's connection keeps this much for reads, and for writes, without a charge.
 	writeChunkBytes        = 256 << 10
 )
 
@@ -38,7 +37,7 @@ const (
 func computeHandlerBudget(memoryLimit int64) handlerBudget {
 	return handlerBudget{
 		handlerCount: int(min(max(memoryLimit/memoryPerHandler, minHandlers), maxHandlers)),
-		requestBytes: int(min(max(admission.GetMemoryShares(memoryLimit).Requests, minHandlerBytes), maxHandlerBytes)),
+		requestBytes: int(admission.GetMemoryShares(memoryLimit).Requests / 3),
 	}
 }
 

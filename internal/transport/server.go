@@ -46,9 +46,7 @@ type Server struct {
 	load            admission.Load
 	maxPendingCount int
 	connections     *connectionLimit
-	replySize       atomic.Int64 // Of the large replies that wait for a write.
-	maxReplySize    int64
-	replyMemory     *replyMemoryQueue
+	memory          serverMemory
 	warnings        *rate.Limiter
 
 	ctx        context.Context // Ends at Close.
@@ -67,9 +65,8 @@ func NewServer(config ServerConfig) (*Server, error) {
 	server := &Server{config: config, listener: listener, warnings: rate.NewLimiter(1, 10)}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	budget := computeHandlerBudget(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
-	server.maxReplySize = max(cmp.Or(config.MemoryLimit, defaultMemoryLimit)/16, maxReplyQueueBytes/2)
+	server.memory.initialize(admission.GetMemoryShares(cmp.Or(config.MemoryLimit, defaultMemoryLimit)))
 	server.connections = newConnectionLimit(min(cmp.Or(config.MaxConnectionCount, maxConnections), maxConnections))
-	server.replyMemory = newReplyMemoryQueue(server.getReplyMemorySize())
 	server.workers.initialize(server.ctx, &server.goroutines, budget)
 	server.maxPendingCount = budget.handlerCount / 2
 	server.goroutines.Go(server.acceptConnections)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -24,7 +25,7 @@ type serverConnection struct {
 	role   security.Role
 	pacing *pacedSocket
 
-	replyMemory *replyMemoryQueue // Its part of Server.replyMemory.
+	replyMemory *admission.MemoryQueue // Its part of serverMemory.replies.
 
 	// Only the reader goroutine uses these.
 	clusterID       uint64
@@ -39,8 +40,8 @@ type serverConnection struct {
 func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 	ctx, abort := context.WithCancelCause(s.ctx)
 	c := &serverConnection{server: s, socket: newDirectSocket(socket), ctx: ctx, pacing: detectPacing(socket)}
-	c.queue, c.replyMemory = newSendQueue(&c.mutex), s.newConnectionReplyMemory()
-	c.queue.sharedSize = &s.replySize
+	c.queue, c.replyMemory = newSendQueue(&c.mutex), admission.NewMemoryQueue(s.memory.connectionReplySize)
+	c.queue.unreadBudget, c.queue.retained.budget = &s.memory.unreadReplies, &s.memory.buffers
 	s.load.RecordConnection(c.pacing != nil)
 	s.goroutines.Add(1)
 	context.AfterFunc(ctx, func() {
@@ -61,7 +62,7 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 			})()
 		}
 		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })
-		err = readFrames(c.stream, c.acknowledgeProgress, c.reportPartialFrame, c.handleFrame)
+		err = readFrames(c.stream, &s.memory.buffers, c.acknowledgeProgress, c.reportPartialFrame, c.handleFrame)
 	}
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	if !isNetworkError && !errors.Is(err, io.EOF) && ctx.Err() == nil {
@@ -175,9 +176,9 @@ func (r Responder) pushReply(kind FrameKind, message Message) error {
 			"reply of %d bytes discarded: the connection's reply queue is limited to %d bytes",
 			size, maxReplyQueueBytes)
 	}
-	if size > largeReplyBytes && !c.queue.chargeFrame(int64(size), c.server.maxReplySize) {
+	if size > largeReplyBytes && !c.queue.chargeFrame(int64(size)) {
 		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN,
-			"reply of %d bytes discarded: the server's unread replies are limited to %d bytes", size, c.server.maxReplySize)
+			"reply of %d bytes discarded: the server's unread replies are limited to %d bytes", size, c.queue.unreadBudget.Limit)
 	}
 	return c.queue.pushFrame(FrameHeader{PayloadSize: size, Kind: kind, Method: r.method, ID: r.id}, message)
 }

@@ -47,6 +47,8 @@ type Limiter struct {
 	refusalCount  atomic.Int64  // Since the last sample.
 	firstRefusal  chan struct{} // Wakes the controller at a refusal without a limit.
 
+	rejectionDelay rejectionDelay
+
 	_ [64]byte // counts changes with every call.
 	// counts holds the calls in flight in its low 32 bits, and the admissions so far, which wrap, in its high bits.
 	counts atomic.Int64
@@ -85,6 +87,7 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 	case l.hasRoom():
 		l.addCall(admissionUnit + 1)
 	case l.isQueueTooLong(ctx):
+		l.rejectionDelay.wait(ctx)
 		return ErrRefused
 	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)

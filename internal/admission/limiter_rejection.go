@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/retry"
+)
+
+const (
+	// rejectionInterval is the delay of a rejection for each other one that is being delayed. Rejections thus return at
+	// about 20,000/s, however many callers repeat them.
+	rejectionInterval = 50 * time.Microsecond
+	maxRejectionDelay = 500 * time.Millisecond
+	// More than maxDelayedCount callers are not repeating their calls: the arrivals do not depend on the rejections, and
+	// delays would only hold memory. Rejections then return at once for undelayedTime.
+	maxDelayedCount = 64 << 10
+	undelayedTime   = 2 * time.Second
+)
+
+// rejectionDelay keeps callers that repeat a rejected call at once from taking the processors that the admitted calls
+// need. Its zero value is ready.
+type rejectionDelay struct {
+	delayedCount atomic.Int64
+	resumeTime   atomic.Pointer[time.Time] // If not nil, no rejection is delayed before it.
+}
+
+// wait returns once a rejection may be reported. It returns early if ctx ends.
+func (d *rejectionDelay) wait(ctx context.Context) {
+	if resumeTime := d.resumeTime.Load(); resumeTime != nil && time.Until(*resumeTime) > 0 {
+		runtime.Gosched() // A caller that repeats its call would otherwise keep its processor for 10 ms.
+		return
+	}
+	delayedCount := d.delayedCount.Add(1)
+	defer d.delayedCount.Add(-1)
+	if delayedCount > maxDelayedCount {
+		d.resumeTime.Store(new(time.Now().Add(undelayedTime)))
+	}
+	delay := min(time.Duration(delayedCount)*rejectionInterval, maxRejectionDelay)
+	_ = retry.Sleep(ctx, delay) // The caller reports the rejection in either case.
+}

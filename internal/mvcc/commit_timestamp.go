@@ -48,7 +48,7 @@ func (r *Range) NotifyWatchers(lock *Lock) { r.locks.notifyWatchers(lock) }
 func (t *lockTable) notifyWatchers(lock *Lock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.findLock(lock.Key) == lock {
+	if t.findVisibleLock(lock.Key) == lock {
 		lock.notifyWatchers()
 	}
 }

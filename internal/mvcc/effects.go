@@ -12,7 +12,10 @@ import (
 
 // Effects is an encoded list of writes, which the leader replicates and every replica applies. Evaluate methods
 // append to Data, so the caller may put a header there first; on an error or a returned lock they append nothing.
-type Effects struct{ Data []byte }
+type Effects struct {
+	Data        []byte
+	memoryLocks []Lock // EvaluateOnePhaseCommit sets them, and ReleaseMemoryLocks removes them.
+}
 
 // An effect is a header, a list of keys, and an empty key. In a prewrite, a kind and a value follow each key.
 // Checkpoints and snapshots store the lock column as prewrite effects.

@@ -71,7 +71,7 @@ func (t *versionTotals) subtractTotals(other versionTotals) {
 func (e *Engine) newRange(state *pb.RangeState, statistics rangeStatistics) *Range {
 	r := &Range{
 		engine: e, loadedState: state, rollbackFloor: statistics.maxRollbackTS,
-		locks: lockTable{filter: &e.lockFilter, tree: newLockTree()},
+		locks: lockTable{filter: &e.lockFilter, tree: newLockTree(), memoryTree: newLockTree()},
 		mutex: syncutil.NewIOMutex(), span: getSpan(state), statistics: statistics,
 	}
 	// The counts of earlier writes are not stored, so every version counts as written.

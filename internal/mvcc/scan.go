@@ -61,6 +61,22 @@ func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *Sca
 // findBlockingLocks returns the first key in scan order that the page must not reach, or nil: that of the first
 // blocking lock or, if there are too many locks to examine, of the first one that was not examined.
 func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions) (stopKey []byte, locks []*Lock) {
+	t := &r.locks
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stopKey, locks = t.findBlockingLocksInTree(t.memoryTree, request, options)
+	replicatedKey, replicatedLocks := t.findBlockingLocksInTree(t.tree, request, options)
+	order := bytes.Compare(replicatedKey, stopKey)
+	if replicatedKey != nil && (stopKey == nil || order < 0 && !request.IsReverse || order > 0 && request.IsReverse) {
+		return replicatedKey, replicatedLocks
+	}
+	return stopKey, locks
+}
+
+// findBlockingLocksInTree is findBlockingLocks for one of the table's trees. The caller holds the mutex.
+func (t *lockTable) findBlockingLocksInTree(tree *lockTree, request *pb.ScanRequest, options *ReadOptions) (
+	stopKey []byte, locks []*Lock,
+) {
 	// For a short scan, adjacent locks of one transaction count once: a group of batches locks hundreds of new keys
 	// next to a hot one, and a page that ended among them would cost another request.
 	remainingCount, remainingRunCount := maxExaminedLockCount, maxExaminedLockCount
@@ -74,7 +90,7 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 			return request.IsReverse // The pivot of a reverse scan is its exclusive bound.
 		case request.IsReverse && bytes.Compare(entry.key, request.StartKey) < 0:
 			return false
-		case options.isBlockedBy(entry.lock, r.locks.findLock):
+		case options.isBlockedBy(entry.lock, t.findVisibleLock):
 			locks = append(locks, entry.lock)
 		case remainingCount == 0, remainingRunCount == 0:
 			stopKey = entry.key
@@ -84,16 +100,14 @@ func (r *Range) findBlockingLocks(request *pb.ScanRequest, options *ReadOptions)
 		}
 		return stopKey == nil && remainingCount >= 0 && remainingRunCount >= 0 && len(locks) < maxReturnedLockCount
 	}
-	r.locks.mutex.Lock()
 	switch {
 	case !request.IsReverse:
-		r.locks.tree.Ascend(newLockEntry(request.StartKey, nil), visit)
+		tree.Ascend(newLockEntry(request.StartKey, nil), visit)
 	case len(request.EndKey) == 0:
-		r.locks.tree.Reverse(visit)
+		tree.Reverse(visit)
 	default:
-		r.locks.tree.Descend(newLockEntry(request.EndKey, nil), visit)
+		tree.Descend(newLockEntry(request.EndKey, nil), visit)
 	}
-	r.locks.mutex.Unlock()
 	if len(locks) > 0 {
 		stopKey = locks[0].Key
 	}

@@ -38,7 +38,7 @@ func (r *Router) selectPeer(
 	case endpoint == nil:
 		return nil, 0, kv.NewError(pb.Code_CODE_NOT_SENT, "the address of store %d is unknown", target.id)
 	case isBackground(request), method == transport.MethodLoadRows,
-		method == transport.MethodPrewrite && request.SizeVT() > bulkPrewriteSize:
+		(method == transport.MethodPrewrite || method == transport.MethodCommitOnePhase) && request.SizeVT() > bulkPrewriteSize:
 		return r.pool.GetPeer(endpoint.address, transport.LaneBulk), backgroundTimeout, nil
 	}
 	switch method {

@@ -19,6 +19,13 @@ func (s *store) startBatches() {
 		transport.Handler[pb.ExecuteBatchRequest, pb.ExecuteBatchResponse]{
 			Serve: s.servePacedBatch, ServeInline: s.refuseBatch,
 		})
+	transport.Handle(s.listener, transport.MethodCommitOnePhase, transport.Handler[pb.PrewriteRequest, pb.PrewriteResponse]{
+		Serve: s.serveOnePhaseCommit,
+		ServeInline: func(request *pb.PrewriteRequest, responder transport.Responder) bool {
+			return s.rejectRepeatedCommit(request.StartTs, responder) ||
+				request.IsFirstStep && s.rejectNewWork(responder, request.StartTs, false)
+		},
+	})
 	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
 	transport.HandleFunc(s.listener, transport.MethodResolveBatch, s.serveResolveBatch)
 	transport.HandleFunc(s.listener, transport.MethodReserveKeys, s.ReserveKeys)
@@ -29,6 +36,16 @@ func (s *store) startBatches() {
 		s.ranks.FinishInterval()
 		s.reservations.RemoveExpired()
 	})
+}
+
+// rejectRepeatedCommit responds with an unknown outcome if a one-phase commit of startTS may have arrived before. It precedes every
+// other check: after a rejection the coordinator rolls back the secondaries, so no duplicate may commit.
+func (s *store) rejectRepeatedCommit(startTS kv.Timestamp, responder transport.Responder) bool {
+	if s.executor.AdmitID(startTS) {
+		return false
+	}
+	responder.Reply(nil, kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the commit of start_ts=%d may be a duplicate: resolve it", startTS))
+	return true
 }
 
 // CheckLeader implements groupcommit.Host.

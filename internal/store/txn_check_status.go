@@ -65,7 +65,7 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 	}
 	lock := view.columns.GetLock(request.PrimaryKey)
 	if lock == nil || lock.StartTS != request.StartTs {
-		return false, nil
+		return view.checkAbsent(request, response)
 	}
 	if !lock.IsFetchingCommitTS() && !lock.CommitsAfter(request.ReadTs) {
 		return false, nil
@@ -83,6 +83,21 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_LOCKED, issuedTS+1
 	response.RemainingTtlMs = kv.ConvertToMilliseconds(remainingTTL)
 	return view.isCurrent(), nil
+}
+
+// checkAbsent answers a reader without a latch if the primary has no trace of the transaction, as before a one-phase commit. That
+// proves only that a commit follows the read, so a request that may roll the transaction back takes the latch.
+func (v *rangeView) checkAbsent(request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) (isAnswered bool, err error) {
+	issuedTS := min(request.ReadTs, v.store.meta.GetHighestTimestamp())
+	if request.RollbackIfAbsent || !v.columns.IsPrimaryAbsent(request.PrimaryKey, request.StartTs) ||
+		request.StartTs < v.store.getSafePoint() {
+		return false, nil
+	}
+	if err := v.confirmLeadership(); err != nil || !v.isCurrent() {
+		return false, err
+	}
+	response.State, response.MinCommitTs = pb.TransactionState_TRANSACTION_STATE_ABSENT, issuedTS+1
+	return true, nil
 }
 
 // serveKeepAlive changes only a timer, so it needs no latch and no confirmation.

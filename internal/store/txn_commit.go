@@ -21,8 +21,7 @@ func (s *store) serveCommit(ctx context.Context, request *pb.CommitRequest, resp
 		return err
 	}
 	if s.isOracleUnavailable.Load() && s.hasLock(request.Keys, request.StartTs) {
-		// Readers wait while SelectCommitTS runs, so a retry first waits for the oracle here.
-		if _, err := s.fetchTimestamp(); err != nil {
+		if err := s.waitForOracle(); err != nil {
 			return err
 		}
 	}

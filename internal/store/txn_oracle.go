@@ -14,6 +14,15 @@ func (s *store) fetchTimestamp() (kv.Timestamp, error) {
 	return ts, s.recordOracleResult(err)
 }
 
+// waitForOracle precedes the latches of a commit. Readers wait while a commit timestamp is fetched, so during an outage of the
+// oracle the commit waits here instead.
+func (s *store) waitForOracle() (err error) {
+	if s.isOracleUnavailable.Load() {
+		_, err = s.fetchTimestamp()
+	}
+	return err
+}
+
 // validateTimestamp returns CODE_FUTURE_TIMESTAMP if ts is ahead of the oracle.
 func (s *store) validateTimestamp(ts kv.Timestamp) error {
 	if ts <= s.meta.GetHighestTimestamp() {

@@ -16,6 +16,21 @@ const (
 )
 
 func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, response *pb.PrewriteResponse) error {
+	return s.prewriteKeys(ctx, request, response, false)
+}
+
+// serveOnePhaseCommit locks and commits the keys of the primary's range in one command.
+func (s *store) serveOnePhaseCommit(ctx context.Context, request *pb.PrewriteRequest, response *pb.PrewriteResponse) error {
+	sample := s.statistics.commits.startSample()
+	defer sample.finishSample()
+	if err := s.waitForOracle(); err != nil {
+		return err
+	}
+	return s.prewriteKeys(ctx, request, response, true)
+}
+
+// prewriteKeys locks the keys of request, and also commits them if isOnePhase is set.
+func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, response *pb.PrewriteResponse, isOnePhase bool) error {
 	keys, size := make([][]byte, len(request.Mutations)), 0
 	for i, mutation := range request.Mutations {
 		keys[i] = mutation.Key
@@ -40,8 +55,8 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 			}
 			view.recordWrite(keys)
 			view.recordWrittenSize(keys[0], size)
-			headerSize := len(effects.Data)
-			response.CommitTs, lock, err = view.columns.EvaluatePrewrite(effects, request, s.meta.GetHighestTimestamp()+1)
+			headerSize, minCommitTS := len(effects.Data), s.meta.GetHighestTimestamp()+1
+			response.CommitTs, lock, err = view.columns.EvaluatePrewrite(effects, request, minCommitTS)
 			if response.CommitTs != 0 {
 				return err
 			}
@@ -55,6 +70,9 @@ func (s *store) servePrewrite(ctx context.Context, request *pb.PrewriteRequest, 
 				if reserved = s.findForeignReservation(keys, request.ReservationOwner); reserved.key != nil {
 					err = errKeyReserved
 				}
+			}
+			if err == nil && isOnePhase {
+				response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, request, minCommitTS, s.fetchCommitTS)
 			}
 			return err
 		})

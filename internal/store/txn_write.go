@@ -60,10 +60,12 @@ func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 	if err == nil && len(effects.Data) > headerSize {
 		startTime := time.Now()
 		err = v.proposeCommand(effects.Data)
+		v.columns.ReleaseMemoryLocks(effects)
 		v.latches.releaseLatches(guard)
 		v.store.statistics.recordReplication(time.Since(startTime))
 		return err
 	}
+	v.columns.ReleaseMemoryLocks(effects)
 	v.latches.releaseLatches(guard)
 	// A conflict only aborts the caller's attempt, which is always safe. Every other answer is a read.
 	if errors.Is(err, errViewChanged) || errors.Is(err, errLockFound) || kv.HasCode(err, pb.Code_CODE_WRITE_CONFLICT) {

@@ -40,6 +40,8 @@ const (
 
 	MethodYieldClaim     Method = 35 // YieldClaimRequest, Empty.
 	MethodUpdatePriority Method = 36 // UpdatePriorityRequest, UpdatePriorityResponse.
+
+	MethodCommitOnePhase Method = 37 // PrewriteRequest, PrewriteResponse. It is not idempotent: a caller sends each start_ts once.
 )
 
 // Methods that both stores and meta members serve. See Server.EnableForwarding.

@@ -6,6 +6,9 @@ package version
 // WritePause is transport.MethodPauseWrites, which lets a TiKV DeleteRange finish beside steady writes.
 var WritePause = Feature{Version2}
 
+// OnePhaseCommit covers the requests that lock and commit the primary's range in one command.
+var OnePhaseCommit = Feature{Version2}
+
 // LiveAdministration is the change of settings on a running cluster, and the maintenance of nodes.
 var LiveAdministration = Feature{Version2}
 

@@ -37,7 +37,7 @@ func (f *idFilter) admitID(id kv.Timestamp) bool {
 	return true
 }
 
-// AdmitNewIDs makes RefuseDuplicate pass the ids that the oracle issues from now on. The caller has registered the
+// AdmitNewIDs makes AdmitID pass the ids that the oracle issues from now on. The caller has registered the
 // handler: an older id may have been refused for the lack of one, or executed by a previous process.
 func (e *Executor) AdmitNewIDs(ctx context.Context) {
 	for backoff := routing.NewBackoff(); ctx.Err() == nil; _ = backoff.Wait(ctx) {
@@ -48,11 +48,17 @@ func (e *Executor) AdmitNewIDs(ctx context.Context) {
 	}
 }
 
+// AdmitID records id, which is a batch id or the start timestamp of a one-phase commit, and reports whether it is certain to be new.
+func (e *Executor) AdmitID(id kv.Timestamp) bool {
+	minID := e.minID.Load()
+	return minID != 0 && id > minID && e.ids.admitID(id)
+}
+
 // RefuseDuplicate answers request with an unknown outcome if its id may have arrived before. It runs before anything
 // else can refuse the request: a refused id must stay without effect, and an executed one must not be refused.
 func (e *Executor) RefuseDuplicate(request *pb.ExecuteBatchRequest, responder transport.Responder) bool {
 	id := request.BatchId
-	if minID := e.minID.Load(); id == 0 || minID != 0 && id > minID && e.ids.admitID(id) {
+	if id == 0 || e.AdmitID(id) {
 		return false
 	}
 	responder.Reply(&pb.ExecuteBatchResponse{

@@ -149,6 +149,15 @@ func TestWatchCatchUpSurvivesASplitAndANewLeaderBetweenItsPages(t *testing.T) {
 	})
 }
 
+func TestWatchFollowsASplitThatItsRoutesLack(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		w := f.startWatcher("", "", client.WatchOptions{After: f.fetchTimestamp()})
+		w.waitUntilResolved(f.commitWrites("1", "a", "d"))
+		f.requireSuccess(f.cluster.SplitRange(f.ctx, []byte("c")))
+		f.requireChanges(w.waitUntilResolved(f.commitWrites("2", "a", "d")), "a=1 d=1 a=2 d=2")
+	})
+}
+
 func TestWatchPassesPagesOfUndecidedLocks(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		afterTS, keys := f.fetchTimestamp(), formatKeys("b", 5000)

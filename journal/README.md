@@ -10,6 +10,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.
 - [reader-waits](reader-waits.md): How readers pass undecided locks.
 - [commit-outcomes](commit-outcomes.md): Commit tokens that outlive version GC.
+- [change-feed](change-feed.md): A feed as a series of snapshot reads.
 - [overload](overload.md): The limit on a client's calls in flight.
 
 ## Storage

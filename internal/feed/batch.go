@@ -11,6 +11,7 @@ import (
 const (
 	// targetBatchSize is the encoded size from which a batch ends with its current commit.
 	targetBatchSize = 1 << 20
+	minChangeSize   = 16 // An estimate, for the capacity of a batch.
 	// maxCommitSize bounds the changes of one commit. Only previous values, which no write limit counts, can exceed it.
 	maxCommitSize = 1 << 30
 )
@@ -38,9 +39,11 @@ func (b *batchBuilder) addChange(encoded []byte) error {
 		return errMalformedPage
 	}
 	if change.CommitTS != b.commitTS && b.size >= targetBatchSize {
+		expectedCount := min(len(b.changes), targetBatchSize/minChangeSize)
 		if err := b.flushBatch(b.commitTS); err != nil {
 			return err
 		}
+		b.changes = make([]kv.Change, 0, expectedCount+expectedCount/8)
 	}
 	b.changes, b.size, b.commitTS = append(b.changes, change), b.size+int64(len(encoded)), change.CommitTS
 	return checkCommitSize(b.commitTS, b.size-targetBatchSize)

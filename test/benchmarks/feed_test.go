@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -162,6 +161,5 @@ func (c *cluster) countWithCLI(b *testing.B, options client.WatchOptions) (count
 		}
 	}
 	requireNoError(b, errors.Join(lines.Err(), command.Wait()))
-	b.ReportMetric(float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10), "max-rss-MiB")
 	return count
 }

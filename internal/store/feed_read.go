@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,8 @@ const (
 	// changeLockTimeout bounds the time for which one request resolves locks. The next request continues that work.
 	changeLockTimeout     = time.Second
 	changeLogTrimInterval = time.Second
+	// confirmedSpanCount bounds the confirmations that are requested at once, because those of reads wait behind them.
+	confirmedSpanCount = 256
 )
 
 // startFeed begins to serve change feeds.
@@ -67,7 +70,10 @@ func (c *changeRead) serveRequest(ctx context.Context) error {
 	}
 	defer c.store.exemptRequest()() // It mostly waits, for locks or for its share of the processors.
 	c.metrics.recordRequest(c.request)
-	c.confirmSpans(ctx)
+	c.spans = make([]changeSpanState, len(c.request.Spans))
+	for index := 0; index < len(c.spans); index += confirmedSpanCount {
+		c.confirmSpans(ctx, index, min(index+confirmedSpanCount, len(c.spans)))
+	}
 	c.resolveLocks(ctx)
 	for size := mvcc.ChangePageSize; ; {
 		if err := c.memory.Reserve(ctx, size); err != nil {
@@ -99,12 +105,12 @@ func validateChangeRequest(request *pb.ReadChangesRequest) error {
 	return nil
 }
 
-// confirmSpans finds the leader of each span, and has a quorum confirm it. The confirmations share their messages.
-func (c *changeRead) confirmSpans(ctx context.Context) {
-	c.spans = make([]changeSpanState, len(c.request.Spans))
+// confirmSpans finds the leader of each span in [startIndex, endIndex), and has a quorum confirm it. The confirmations
+// share their messages.
+func (c *changeRead) confirmSpans(ctx context.Context, startIndex, endIndex int) {
 	options := mvcc.ReadOptions{ReadTS: c.request.UntilTs}
-	for index, span := range c.request.Spans {
-		state := &c.spans[index]
+	for index := startIndex; index < endIndex; index++ {
+		span, state := c.request.Spans[index], &c.spans[index]
 		state.view, state.err = c.store.findLeader(ctx, span.StartKey)
 		if state.err != nil {
 			continue
@@ -119,7 +125,7 @@ func (c *changeRead) confirmSpans(ctx context.Context) {
 			state.err = errViewChanged
 		}
 	}
-	for index := range c.spans {
+	for index := startIndex; index < endIndex; index++ {
 		if state := &c.spans[index]; state.confirmation != nil {
 			state.err = cmp.Or(state.view.awaitResult(state.confirmation), state.err)
 		}
@@ -182,6 +188,9 @@ func (c *changeRead) readSpans(page *mvcc.ChangePage) error {
 	remainderSize := 0
 	for index := c.response.SpanCount; int(index) < len(c.spans); index++ {
 		span, state, previousSize := c.request.Spans[index], &c.spans[index], len(page.Data)
+		if index%confirmedSpanCount == confirmedSpanCount-1 {
+			runtime.Gosched()
+		}
 		var unread *pb.ChangeSpan
 		if state.err == nil {
 			var err error

@@ -56,6 +56,7 @@ func BenchmarkFeedBesideWallet(b *testing.B) {
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(result.TransfersPerSecond, "transfers/s")
 				b.ReportMetric(result.TransferP99MS, "p99-ms")
+				b.ReportMetric(result.ReadP99MS, "read-p99-ms")
 				b.ReportMetric(result.ServerCPUPerTransfer, "server-us/transfer")
 				if name != "NoFeed" {
 					lags := <-lagResults

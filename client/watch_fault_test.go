@@ -99,6 +99,13 @@ func TestWatchWaitsForACommitTimestampInFlight(t *testing.T) {
 			_, err := f.observer.ExecuteBatch(f.ctx, client.SetValue([]byte("a"), []byte("1")), client.RequireKey([]byte("z")))
 			return err
 		},
+		"memory lock": func(f *fixture) error {
+			request := &pb.PrewriteRequest{
+				StartTs: uint64(f.fetchTimestamp()), PrimaryKey: []byte("a"), LockTtlMs: 60_000, IsLeaderTimed: true,
+				Mutations: []*pb.Mutation{{Key: []byte("a"), Value: []byte("1")}},
+			}
+			return f.cluster.Admin.Router.CallKey(f.ctx, []byte("a"), transport.MethodCommitOnePhase, request, &pb.PrewriteResponse{})
+		},
 		"load": func(f *fixture) error {
 			return f.observer.LoadRows(f.ctx, []client.KeyValue{{Key: []byte("a"), Value: []byte("1")}}, client.LoadOptions{})
 		},

@@ -67,6 +67,15 @@ One node every 2 s, or as soon as the previous one was healthy, in six alternati
 | After | 905, 4,006, 873, 588, 567, 1,468 | 1,564, 4,592, 1,426, 1,599, 1,294, 1,919 | 775, 774, 609, 412, 353, 912 |
 | After, four more runs at `81df026` | 688, 891, 287, 616 | 1,402, 1,564, 871, 1,560 | 761, 475, 221, 871 |
 
+## Reading the backlog
+The rounds were still read on the event loop, with one system call for each entry, so a cold or slow disk delayed every group of that loop. With
+1 ms for a read, a commit waited for a whole round. `Storage.Entries` now returns nothing for entries that are not cached, and one goroutine for
+each loop reads them. The result is offered to Raft at once and then dropped, so a loop holds at most 4 MiB. Putting it in the log's cache was
+rejected: 400 groups that catch up together would evict each other's rounds.
+
+The read holds no pin on its segment. A truncation can recycle the file meanwhile, so an error counts only if the entries are still in the log.
+A blocked loop used to reveal a hung read; the reader now reports its delay to the check for a slow disk.
+
 ## The length of the test
 These runs lengthened the mix of `TestRollingRestartCausesNoClientError` from 20 to 32 s. The test fails if the mix ends before the last
 restart, so that also loosened its bound on a restart. It is 20 s again. One run each at 200 transfers/s, on two busy vCPUs:

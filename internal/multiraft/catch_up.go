@@ -36,31 +36,44 @@ func (s storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if firstIndex, _ := s.FirstIndex(); !g.isLeader() || low > g.appliedIndex || low < firstIndex {
 		return s.GroupLog.Entries(low, high, maxSize)
 	}
+	if entries := g.loop.backlogReader.takeEntries(low, high, maxSize); len(entries) > 0 {
+		return entries, nil
+	}
 	for _, f := range g.leader.followers {
 		if low == f.match+1 && !f.round.isUnanswered {
-			return f.startCatchUpRound(high)
+			f.startCatchUpRound(high)
+			return f.getRoundEntries(low, high, catchUpChunkSize)
 		}
 	}
 	for _, f := range g.leader.followers {
 		if low > f.match+1 && low < f.round.endIndex {
-			return s.GroupLog.Entries(low, min(high, f.round.endIndex), maxSize)
+			return f.getRoundEntries(low, high, maxSize)
 		}
 	}
 	return nil, nil
 }
 
-// startCatchUpRound returns the first chunk of a round, whose entries are below high.
-func (f *follower) startCatchUpRound(high uint64) ([]*raftpb.Entry, error) {
+// getRoundEntries returns no entries if they are only on disk. The loop's backlogReader then sends them later.
+func (f *follower) getRoundEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	g := f.group
+	if g.log.IsCached(low) {
+		return g.log.Entries(low, min(high, f.round.endIndex), maxSize)
+	}
+	g.loop.backlogReader.requestRead(f, low)
+	return nil, nil
+}
+
+// startCatchUpRound starts a round whose first chunk is below high.
+func (f *follower) startCatchUpRound(high uint64) {
 	g, low, previous := f.group, f.match+1, f.round
-	entries, err := g.log.Entries(low, high, catchUpChunkSize)
-	f.round = catchUpRound{endIndex: low + uint64(len(entries)), leaderLastIndex: g.lastIndex, isUnanswered: true}
+	chunkEnd := low + uint64(g.log.CountEntries(low, high, catchUpChunkSize))
+	f.round = catchUpRound{endIndex: chunkEnd, leaderLastIndex: g.lastIndex, isUnanswered: true}
 	hasFault := func(other *follower) bool { return other != f && other.peer.getStatus() != 0 }
 	if slices.ContainsFunc(g.leader.followers, hasFault) { // The quorum may depend on f.
 		f.round.endIndex = g.lastIndex + 1
 	} else if previous.endIndex == low {
 		f.round.endIndex += catchUpFactor * (g.lastIndex - previous.leaderLastIndex)
 	}
-	return entries, err
 }
 
 // catchUpTarget is the first commit index that a voter has received from the leader of term since the node started.

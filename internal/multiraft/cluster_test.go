@@ -53,6 +53,7 @@ type testNode struct {
 	disk       *vfs.MemFS
 	flushed    map[uint64]listState // What the next process recovers.
 	syncDelay  atomic.Int64         // Nanoseconds.
+	readDelay  atomic.Int64         // Nanoseconds.
 	isBusy     atomic.Bool
 	flushDelay atomic.Int64 // Nanoseconds.
 	process    atomic.Pointer[testProcess]
@@ -150,7 +151,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 	p.pool.SetClusterID(1)
 	config := Config{
 		NodeID: n.id, ClusterID: 1, Address: getAddress(n.id), Directory: "log", Server: server, Pool: p.pool,
-		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delaySync)),
+		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delayOperation)),
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
@@ -200,16 +201,23 @@ func (n *testNode) crash(mode simnet.CrashMode) {
 	p.close()
 }
 
-func (p *testProcess) delaySync(operation errorfs.Op) error {
-	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-		const step = 10 * time.Millisecond
-		for start := time.Now(); !p.isCrashed.Load(); {
-			remaining := time.Duration(p.node.syncDelay.Load()) - time.Since(start)
-			if remaining <= 0 {
-				break
-			}
-			time.Sleep(min(step, remaining))
+func (p *testProcess) delayOperation(operation errorfs.Op) error {
+	var delay *atomic.Int64
+	switch operation.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileSyncData:
+		delay = &p.node.syncDelay
+	case errorfs.OpFileReadAt:
+		delay = &p.node.readDelay
+	default:
+		return nil
+	}
+	const step = 10 * time.Millisecond
+	for start := time.Now(); !p.isCrashed.Load(); {
+		remaining := time.Duration(delay.Load()) - time.Since(start)
+		if remaining <= 0 {
+			break
 		}
+		time.Sleep(min(step, remaining))
 	}
 	return nil
 }

@@ -134,19 +134,21 @@ func (m *monitor) checkLocalHealth() bool {
 	return true
 }
 
-// sampleLoops updates loopStalledTicks, and returns the longest time for which the installation of a snapshot has blocked a loop.
-func (m *monitor) sampleLoops() (installDelay time.Duration) {
+// sampleLoops updates loopStalledTicks, and returns the longest time for which the installation of a snapshot has blocked a
+// loop, or the disk a backlogReader.
+func (m *monitor) sampleLoops() (diskDelay time.Duration) {
 	for i, l := range m.host.loops {
 		// Every tick makes progress on a loop that is not blocked.
 		m.loopStalledTicks[i]++
 		if progress := l.progress.Load(); progress != m.loopProgress[i] {
 			m.loopProgress[i], m.loopStalledTicks[i] = progress, 0
 		}
+		diskDelay = max(diskDelay, l.backlogReader.getReadDelay())
 		if l.isInstalling.Load() {
-			installDelay = max(installDelay, time.Duration(m.loopStalledTicks[i])*tickInterval)
+			diskDelay = max(diskDelay, time.Duration(m.loopStalledTicks[i])*tickInterval)
 		}
 	}
-	return installDelay
+	return diskDelay
 }
 
 // checkService updates isDisconnected and prefersConnectedLeader, and reports whether leaders should try to yield now.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 
 	"go.etcd.io/raft/v3"
@@ -43,25 +44,71 @@ func (g *GroupLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	case low >= high:
 		return nil, nil
 	}
-	locations := limitLocations(g.locations[low-g.firstIndex:high-g.firstIndex], low, maxSize)
-	entries := make([]*raftpb.Entry, len(locations))
+	read := g.prepareRead(low, high, maxSize)
+	read.ReadSegments(func() {})
+	return read.Finish()
+}
 
+// CountEntries returns the length of the result of Entries without reading it. The log must have the entries.
+func (g *GroupLog) CountEntries(low, high, maxSize uint64) int {
+	return len(limitLocations(g.locations[low-g.firstIndex:high-g.firstIndex], low, maxSize))
+}
+
+// IsCached reports whether the entries from index on are in memory.
+func (g *GroupLog) IsCached(index uint64) bool {
 	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	return index >= g.getFirstCachedIndex()
+}
+
+// EntryRead is a call of Entries in three steps, so that another goroutine can wait for the disk.
+type EntryRead struct {
+	group      *GroupLog
+	firstIndex uint64
+	entries    []*raftpb.Entry
+	locations  []entryLocation // Of the prefix of entries that is not cached.
+	err        error
+}
+
+// PrepareRead takes the arguments of Entries. The log must have the entries. It may truncate them before Finish, but must
+// not replace them.
+func (g *GroupLog) PrepareRead(low, high, maxSize uint64) *EntryRead {
+	read := g.prepareRead(low, high, maxSize)
+	read.locations = slices.Clone(read.locations)
+	return &read
+}
+
+func (g *GroupLog) prepareRead(low, high, maxSize uint64) EntryRead {
+	entries := make([]*raftpb.Entry, g.CountEntries(low, high, maxSize))
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
 	firstCachedIndex := g.getFirstCachedIndex()
 	uncachedCount := min(int(max(firstCachedIndex, low)-low), len(entries))
 	copy(entries[uncachedCount:], g.cachedEntries[max(firstCachedIndex, low)-firstCachedIndex:])
-	g.log.mutex.Unlock()
+	return EntryRead{group: g, firstIndex: low, entries: entries, locations: g.locations[low-g.firstIndex:][:uncachedCount]}
+}
 
-	for i := 0; i < uncachedCount; {
-		count, err := g.log.readEntries(entries[i:], locations[i:uncachedCount], low+uint64(i))
-		if err != nil {
-			err = fmt.Errorf("read entry: group_id=%d index=%d: %w", g.id, low+uint64(i+count), err)
-			_ = g.log.stopWithError(err)
-			return nil, err
+// ReadSegments reads the entries that were not cached, and calls reportProgress after each. Any goroutine may call it.
+func (r *EntryRead) ReadSegments(reportProgress func()) {
+	for i := 0; i < len(r.locations) && r.err == nil; {
+		count, err := r.group.log.readEntries(r.entries[i:], r.locations[i:], r.firstIndex+uint64(i), reportProgress)
+		if i += count; err != nil {
+			r.err = fmt.Errorf("read entry: group_id=%d index=%d: %w", r.group.id, r.firstIndex+uint64(i), err)
 		}
-		i += count
 	}
-	return entries, nil
+}
+
+// Finish returns the result of Entries to the user of the group. After a truncation that is raft.ErrCompacted, whatever was
+// read, because the segments may have been recycled.
+func (r *EntryRead) Finish() ([]*raftpb.Entry, error) {
+	if g := r.group; r.firstIndex < g.firstIndex || r.firstIndex > g.getLastIndex() {
+		return nil, raft.ErrCompacted
+	}
+	if r.err != nil {
+		_ = r.group.log.stopWithError(r.err)
+		return nil, r.err
+	}
+	return r.entries, nil
 }
 
 // limitLocations returns the longest prefix, of at least one entry, whose protobuf encoding fits into maxSize.
@@ -78,9 +125,8 @@ func limitLocations(locations []entryLocation, firstIndex, maxSize uint64) []ent
 	return locations
 }
 
-// readEntries reads the prefix of locations that lies in one segment into entries, and returns its length. The pin of
-// the group keeps the file from being recycled meanwhile.
-func (l *Log) readEntries(entries []*raftpb.Entry, locations []entryLocation, firstIndex uint64) (int, error) {
+// readEntries reads the prefix of locations that lies in one segment into entries, and returns its length.
+func (l *Log) readEntries(entries []*raftpb.Entry, locations []entryLocation, firstIndex uint64, reportProgress func()) (int, error) {
 	number := locations[0].segment
 	file, err := l.config.FS.Open(l.config.getSegmentPath(number))
 	if errors.Is(err, os.ErrNotExist) {
@@ -108,6 +154,7 @@ func (l *Log) readEntries(entries []*raftpb.Entry, locations []entryLocation, fi
 		if len(body) > 1 {
 			entries[i].Data = body[1:]
 		}
+		reportProgress()
 	}
 	return len(locations), nil
 }

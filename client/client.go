@@ -130,8 +130,8 @@ func (c *Client) checkClusterID(argumentName string, clusterID uint64) error {
 	return nil
 }
 
-// errRefused is allocated once, because an overloaded client returns it for most calls.
-var errRefused = convertError(admission.ErrRefused)
+// errRejected is allocated once, because an overloaded client returns it for most calls.
+var errRejected = convertError(admission.ErrRejected)
 
 // callTicket is a call in flight. Its zero value is a call that the limiter does not count.
 type callTicket struct{ limiter *admission.Limiter }
@@ -147,8 +147,8 @@ func (t callTicket) finishCall() {
 func (c *Client) startCall(ctx context.Context, isNewWork bool) (callTicket, error) {
 	if !isNewWork {
 		c.limiter.StartCall()
-	} else if err := c.limiter.AdmitCall(ctx); errors.Is(err, admission.ErrRefused) {
-		return callTicket{}, errRefused
+	} else if err := c.limiter.AdmitCall(ctx); errors.Is(err, admission.ErrRejected) {
+		return callTicket{}, errRejected
 	} else if err != nil {
 		return callTicket{}, convertError(err)
 	}

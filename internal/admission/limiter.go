@@ -1,14 +1,3 @@
-// Package admission decides whether new work may start, and divides the memory of a process.
-//
-// A Limiter bounds the calls that one client has in flight while the cluster or the client's process is
-// overloaded. New work then waits or is refused before it has used any resource. See journal/overload.md.
-//
-// Invariants of a Limiter:
-//  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call.
-//  2. Only new work and refused requests wait. Any other step of admitted work is counted and never delayed.
-//  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
-//     cannot deadlock, and an abandoned transaction occupies nothing.
-//  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
 package admission
 
 import (
@@ -30,11 +19,20 @@ const (
 	admissionUnit = 1 << 32
 )
 
-// ErrRefused reports new work that was not started.
-var ErrRefused error = kv.NewError(pb.Code_CODE_OVERLOADED,
+// ErrRejected reports new work that was not started.
+var ErrRejected error = kv.NewError(pb.Code_CODE_OVERLOADED,
 	"the client's queue of new calls is full, or longer than the deadline allows: lower the rate, or add stores")
 
-// Limiter is safe for concurrent use. Without overload a call costs two atomic additions.
+// Limiter bounds the calls that one client has in flight while the cluster or the client's process is overloaded. New
+// work then waits or is rejected before it has used any resource. It is safe for concurrent use. Without overload a call
+// costs two atomic additions. See journal/overload.md.
+//
+// Invariants:
+//  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call.
+//  2. Only new work and rejected requests wait. Any other step of admitted work is counted and never delayed.
+//  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
+//     cannot deadlock, and an abandoned transaction occupies nothing.
+//  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
 type Limiter struct {
 	isControlling atomic.Bool
 	// The controller sets these.
@@ -42,10 +40,10 @@ type Limiter struct {
 	maxWaiterCount atomic.Int64
 	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
 
-	waiterCount   atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
-	excludedCount atomic.Int64  // Of the calls in flight. See Exclusion.
-	refusalCount  atomic.Int64  // Since the last sample.
-	firstRefusal  chan struct{} // Wakes the controller at a refusal without a limit.
+	waiterCount    atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
+	excludedCount  atomic.Int64  // Of the calls in flight. See Exclusion.
+	rejectionCount atomic.Int64  // Since the last sample.
+	firstRejection chan struct{} // Wakes the controller at a rejection without a limit.
 
 	rejectionDelay rejectionDelay
 
@@ -64,7 +62,7 @@ type Limiter struct {
 
 // NewLimiter returns a Limiter without a limit.
 func NewLimiter() *Limiter {
-	l := &Limiter{closed: make(chan struct{}), firstRefusal: make(chan struct{}, 1)}
+	l := &Limiter{closed: make(chan struct{}), firstRejection: make(chan struct{}, 1)}
 	l.limit.Store(noLimit)
 	l.lastProgress = l.readProgress()
 	return l
@@ -88,13 +86,13 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 		l.addCall(admissionUnit + 1)
 	case l.isQueueTooLong(ctx):
 		l.rejectionDelay.wait(ctx)
-		return ErrRefused
+		return ErrRejected
 	case !l.waitInQueue(ctx, &l.newQueue):
-		return retry.NewError(ctx, "wait in the client's queue", ErrRefused)
+		return retry.NewError(ctx, "wait in the client's queue", ErrRejected)
 	case !l.hasTimeFor(ctx, l.getLimitedCount()): // The queue has moved more slowly than predicted.
 		l.counts.Add(-admissionUnit)
 		l.FinishCall()
-		return ErrRefused
+		return ErrRejected
 	}
 	return nil
 }
@@ -108,17 +106,17 @@ func (l *Limiter) FinishCall() {
 	l.startWaiters()
 }
 
-// RecordRefusal records that an overloaded store has refused a request. The result is false if too few calls are in
+// RecordRejection records that an overloaded store has rejected a request. The result is false if too few calls are in
 // flight for a limit.
-func (l *Limiter) RecordRefusal() (isPaced bool) {
+func (l *Limiter) RecordRejection() (isPaced bool) {
 	isPaced = l.isControlling.Load()
-	if l.refusalCount.Add(1); isPaced && l.limit.Load() == noLimit {
-		syncutil.SendSignal(l.firstRefusal)
+	if l.rejectionCount.Add(1); isPaced && l.limit.Load() == noLimit {
+		syncutil.SendSignal(l.firstRejection)
 	}
 	return isPaced
 }
 
-// RequeueCall waits, ahead of new work, until a refused call may retry or ctx ends. The call is not counted meanwhile.
+// RequeueCall waits, ahead of new work, until a rejected call may retry or ctx ends. The call is not counted meanwhile.
 // If it was never counted, or has several requests, the limit is that much higher.
 func (l *Limiter) RequeueCall(ctx context.Context) {
 	if !l.hasRoom() && !l.waitInQueue(ctx, &l.retryQueue) {
@@ -165,7 +163,7 @@ func (l *Limiter) addCall(delta int64) {
 	}
 }
 
-// isQueueTooLong also refuses work that would start just before its deadline, and time out after using its resources.
+// isQueueTooLong also rejects work that would start just before its deadline, and time out after using its resources.
 func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 	waiterCount := l.waiterCount.Load()
 	return waiterCount >= l.maxWaiterCount.Load() ||

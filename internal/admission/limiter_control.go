@@ -19,7 +19,7 @@ const (
 	maxLatency = 150 * time.Millisecond
 	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
 	throughputMemory = 3 * time.Second
-	// A sign of overload lowers the limit by the refused share of the work, and at most by decreaseFactor.
+	// A sign of overload lowers the limit by the rejected share of the work, and at most by decreaseFactor.
 	decreaseFactor = 0.8
 	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
 	slowGrowthFactor    = 1.08
@@ -41,8 +41,8 @@ type loadSample struct {
 	duration         time.Duration
 	runQueueDelay    time.Duration // The mean.
 	inFlightCount    float64       // The mean.
-	refusalCount     int64
-	finishedCount    int64 // An estimate of the new work that has finished without a refusal.
+	rejectionCount   int64
+	finishedCount    int64 // An estimate of the new work that has finished without a rejection.
 	hasStandingQueue bool  // Every probe found waiters.
 }
 
@@ -50,15 +50,15 @@ type loadSample struct {
 // the CPUs is the application's own.
 func (s loadSample) isOverloaded() bool {
 	isStalled := s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
-	return s.refusalCount > 0 || s.runQueueDelay > maxRunQueueDelay && !isStalled
+	return s.rejectionCount > 0 || s.runQueueDelay > maxRunQueueDelay && !isStalled
 }
 
-// getDecreaseFactor spares the limit the few refusals with which a store ends an overload.
+// getDecreaseFactor spares the limit the few rejections with which a store ends an overload.
 func (s loadSample) getDecreaseFactor() float64 {
 	if s.runQueueDelay > maxRunQueueDelay {
 		return decreaseFactor
 	}
-	return max(float64(s.finishedCount)/float64(s.finishedCount+s.refusalCount), decreaseFactor)
+	return max(float64(s.finishedCount)/float64(s.finishedCount+s.rejectionCount), decreaseFactor)
 }
 
 // controlState is the state of the controller. Its zero value has no limit.
@@ -129,7 +129,7 @@ func (l *Limiter) runController() {
 	// A failover may have started the controller, and then no sample shows the throughput.
 	finishedCount, duration := l.measureProgress()
 	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds()}
-	l.refusalCount.Store(0)
+	l.rejectionCount.Store(0)
 	for state.limit > 0 || l.getInFlightCount() > minLimit/2 {
 		sample, isOpen := l.sampleLoad(&state)
 		if !isOpen {
@@ -168,7 +168,7 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 	for range probesPerInterval {
 		select {
 		case <-time.After(controlInterval / probesPerInterval):
-		case <-l.firstRefusal:
+		case <-l.firstRejection:
 			l.setFirstLimit(state)
 		case <-l.closed:
 			return sample, false
@@ -182,7 +182,7 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
 	}
 	sample.finishedCount, sample.duration = l.measureProgress()
-	sample.refusalCount = l.refusalCount.Swap(0)
-	sample.finishedCount = max(sample.finishedCount-sample.refusalCount, 0)
+	sample.rejectionCount = l.rejectionCount.Swap(0)
+	sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)
 	return sample, true
 }

@@ -21,8 +21,8 @@ func TestCallersThatRepeatRejectionsAtOnceAreDelayed(t *testing.T) {
 			callers.Go(func() {
 				for time.Now().Before(endTime) && rejectionCount.Load() <= maxRejectionCount {
 					ctx, cancel := context.WithTimeout(t.Context(), 80*time.Millisecond) // Shorter than the predicted wait.
-					if err := l.AdmitCall(ctx); !errors.Is(err, ErrRefused) {
-						t.Errorf("err=%v: expected ErrRefused", err)
+					if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) {
+						t.Errorf("err=%v: expected ErrRejected", err)
 					}
 					cancel()
 					rejectionCount.Add(1)

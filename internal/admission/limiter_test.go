@@ -27,7 +27,7 @@ func runWithFullLimiter(t *testing.T, test func(t *testing.T, l *Limiter, endRef
 		defer cancel()
 		go func() {
 			for retry.Sleep(ctx, controlInterval/2) == nil {
-				l.refusalCount.Add(1)
+				l.rejectionCount.Add(1)
 			}
 		}()
 		time.Sleep(2 * controlInterval)
@@ -118,8 +118,8 @@ func TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted(t *testing.T) {
 			l.FinishCall()
 			l.FinishCall()
 		})
-		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRefused) || l.getInFlightCount() != minLimit-1 {
-			t.Errorf("err=%v in_flight_count=%d: expected ErrRefused and %d", err, l.getInFlightCount(), minLimit-1)
+		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) || l.getInFlightCount() != minLimit-1 {
+			t.Errorf("err=%v in_flight_count=%d: expected ErrRejected and %d", err, l.getInFlightCount(), minLimit-1)
 		}
 	})
 }
@@ -131,8 +131,8 @@ func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
 			t.Fatalf("waiter_count=%d: expected %d", l.waiterCount.Load(), expected)
 		}
 		time.Sleep(burstTime + 2*controlInterval)
-		if err := l.AdmitCall(t.Context()); !errors.Is(err, ErrRefused) {
-			t.Errorf("err=%v: expected ErrRefused", err)
+		if err := l.AdmitCall(t.Context()); !errors.Is(err, ErrRejected) {
+			t.Errorf("err=%v: expected ErrRejected", err)
 		}
 	})
 }
@@ -170,7 +170,7 @@ func TestRefusedCallRetriesBeforeNewWork(t *testing.T) {
 		admitted := startWaiters(t, l, 1)
 		var isResumed atomic.Bool
 		go func() {
-			l.RecordRefusal()
+			l.RecordRejection()
 			l.RequeueCall(t.Context())
 			isResumed.Store(true)
 		}()
@@ -188,7 +188,7 @@ func TestRefusalFreesNoSlotForNewWork(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		l.FinishCall() // The calls in flight now equal the limit.
 		admitted := startWaiters(t, l, 1)
-		l.RecordRefusal()
+		l.RecordRejection()
 		time.Sleep(2 * controlInterval) // The controller starts waiters if it finds room.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -215,7 +215,7 @@ func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T
 			_ = l.AdmitCall(t.Context()) // There is no limit yet.
 		}
 		time.Sleep(time.Second + controlInterval/probesPerInterval/2)
-		l.RecordRefusal()
+		l.RecordRejection()
 		synctest.Wait()
 		minimum, maximum := throughput*minLatency.Seconds(), throughput*maxLatency.Seconds()
 		if limit := float64(l.limit.Load()); limit < minimum || limit > maximum {
@@ -245,7 +245,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 		timeout, refusalDelay, tick             = 500 * time.Millisecond, 100 * time.Millisecond, 10 * time.Millisecond
 	)
 	synctest.Test(t, func(t *testing.T) {
-		var refusalCount atomic.Int64
+		var rejectionCount atomic.Int64
 		l := NewLimiter()
 		defer l.Close()
 		var mutex sync.Mutex
@@ -263,8 +263,8 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 			delay := max(time.Until(idleTime), 0) + time.Second/capacity
 			if delay > refusalDelay {
 				mutex.Unlock()
-				refusalCount.Add(1)
-				l.RecordRefusal()
+				rejectionCount.Add(1)
+				l.RecordRejection()
 				l.RequeueCall(ctx)
 				time.Sleep(refusalDelay) // The backoff of its retries.
 				return
@@ -292,9 +292,9 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 		}
 
 		successCount := len(offerLoad(3*capacity, surgeSeconds*time.Second))
-		if successCount < 0.9*capacity*surgeSeconds || refusalCount.Load() > int64(successCount/4) {
+		if successCount < 0.9*capacity*surgeSeconds || rejectionCount.Load() > int64(successCount/4) {
 			t.Errorf("success_count=%d store_refusal_count=%d: expected 90%% of %d, and the client to refuse the excess",
-				successCount, refusalCount.Load(), capacity*surgeSeconds)
+				successCount, rejectionCount.Load(), capacity*surgeSeconds)
 		}
 		if recovered := offerLoad(capacity/2, recoverySeconds*time.Second); len(recovered) != capacity/2*recoverySeconds ||
 			slices.Max(recovered) > tick {

@@ -51,7 +51,7 @@ func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
 		return !coded.IsQueueFull || r.fullQueueBudget.waitForToken(ctx)
 	}
 	g.overloadCount++
-	isFree := r.Limiter.RecordRefusal() && g.overloadCount <= freeOverloadRetryCount
+	isFree := r.Limiter.RecordRejection() && g.overloadCount <= freeOverloadRetryCount
 	if g.exclusion.SetExcluded(!isFree); !isFree && !r.overloadBudget.waitForToken(ctx) {
 		return false
 	}

@@ -182,7 +182,7 @@ func (r *replica) convertRaftError(err error) error {
 	case errors.Is(err, multiraft.ErrNotLeader):
 		return r.newNotLeaderError()
 	case errors.Is(err, multiraft.ErrOverloaded):
-		return kv.NewError(pb.Code_CODE_OVERLOADED, "range_id=%d: %v", r.view.Load().descriptor.RangeId, err)
+		return kv.NewQueueFullError("range_id=%d: %v", r.view.Load().descriptor.RangeId, err)
 	case errors.Is(err, multiraft.ErrOutcomeUnknown):
 		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "range_id=%d: %v", r.view.Load().descriptor.RangeId, err)
 	}

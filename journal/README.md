@@ -33,6 +33,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [restart-rules](restart-rules.md): What a restarted voter must know before it counts.
 - [witness-committee](witness-committee.md): The stores that witness every change of meta.
 - [incidents](incidents.md): Reporting the losses that no protocol prevents.
+- [lost-majority](lost-majority.md): Rebuilding ranges and meta after a majority of their disks is lost.
 
 ## Meta and the network
 

@@ -46,3 +46,12 @@ signature, field or format version are omitted.
 | `TestReadAheadOfTheOracleHidesNoCommitFromOtherReads/absent_primary` | About 1% of runs: the primary's probe reached the oracle before the reader's status request arrived. It then rejected the future timestamp until the lock expired. | The primary stays cut off from the oracle until its reply is held. 1,200 of 1,200 runs pass where it had failed. |
 | `TestInitNeedsEveryMemberAndValidSettings` | Under 1% of runs: a member still had the restarted one marked as down. | It repeats `init` for up to 1 s. 1,000 of 1,000 runs pass. |
 | `TestRestartedMetaServesOnceItsLostStoresAreDeclared` | 10 of 36 runs: the empty stores had become the only witnesses before the test replaced their disks. Meta then waits for them by design, and `status` names `declare-lost`. | At its end, the test runs the commands that `status` names. Its assertions are unchanged. 100 of 100 runs pass. In a model-run review, 3 of 12 runs waited, each for two witnesses whose disks the test had replaced. |
+
+## Waits that a recovery ends
+
+Both were expected failures that demanded service where no node can rule out a lost commit. The successors require the wait, and both of its ends.
+
+| Test | Successor |
+| --- | --- |
+| `TestRangeSurvivesOldDisksOnTwoCrashedStores` | `TestRangeWaitsBesideOldDisksOnTwoCrashedStores`: the newest disks, or a recovery, each with the last commit |
+| `TestLostUncommittedEntryBlocksNoElectionBesideALostStore` | `TestLostEntryBesideALostStoreBlocksItsRangeUntilARecovery`: the store's return, or a recovery |

@@ -27,7 +27,7 @@ type connectionFlags struct {
 	Endpoints      commaList     `default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of meta members."`
 	ClusterID      clusterIDFlag `placeholder:"ID" help:"Connect only to this cluster, as 'perkv status' prints it."`
 	CertsDirectory string        `type:"path" placeholder:"DIR" help:"Output of 'perkv certs create'. Enables TLS."`
-	Timeout        time.Duration `default:"10s" help:"Limit on each operation."`
+	Timeout        time.Duration `default:"${default_timeout=10s}" help:"Limit on each operation."`
 }
 
 // loadTLS checks the flags and returns the caller's credentials, or nil for plaintext.

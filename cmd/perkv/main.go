@@ -45,6 +45,7 @@ type commandLine struct {
 	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
 	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy one snapshot of the cluster to a directory."`
 	Restore  restoreCommand  `cmd:"" group:"Administration" help:"Load a backup into an empty cluster."`
+	Recover  recoverCommand  `cmd:"" group:"Administration" help:"Rebuild ranges or meta after a majority of their disks is lost."`
 
 	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`
 	Certs   certsCommand   `cmd:"" group:"Tools" help:"Manage the certificates for mutual TLS."`

@@ -35,6 +35,9 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 			return err
 		}
 		report := map[string]any{"node_id": node.NodeID, "address": node.Address, "is_removed": c.Wait}
+		if problem := status.FindLostMajority(); problem != "" {
+			fmt.Fprintf(os.Stderr, "A removal restores no range: %s.\n", problem)
+		}
 		if !c.Wait {
 			return c.printLine(report, "Removing node %d. It exits once it holds no replica.", node.NodeID)
 		}
@@ -56,6 +59,7 @@ func (c *nodeDeclareLostCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
 		declareLost := session.DeclareMemberLost
 		node, err := session.FindMember(c.Node)
+		lostMajority := ""
 		if err != nil {
 			status, err := session.GetStatus(ctx)
 			if err != nil {
@@ -64,12 +68,15 @@ func (c *nodeDeclareLostCommand) Run(ctx context.Context) error {
 			if node, err = admin.FindNode(status.ListNodes(), c.Node); err != nil {
 				return err
 			}
-			declareLost = session.DeclareNodeLost
+			declareLost, lostMajority = session.DeclareNodeLost, status.FindLostMajority()
 		}
 		if err := declareLost(ctx, node.NodeID); err != nil {
 			return err
 		}
-		return c.printLine(map[string]any{"node_id": node.NodeID, "address": node.Address},
-			"Declared node %d lost. The other nodes no longer wait for it.", node.NodeID)
+		message := fmt.Sprintf("Declared node %d lost. The other nodes no longer wait for it.", node.NodeID)
+		if lostMajority != "" {
+			message += fmt.Sprintf("\nThat restores no range without a majority: %s.", lostMajority)
+		}
+		return c.printLine(map[string]any{"node_id": node.NodeID, "address": node.Address, "lost_majority_problem": lostMajority}, "%s", message)
 	})
 }

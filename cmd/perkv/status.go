@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -12,7 +14,11 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/health"
 	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+const lostMetaAdvice = "Start the members that are down with their data directories, and check the network. If most members' disks are " +
+	"lost for good, keep every remaining data directory, start empty members in their place, and run `perkv recover meta`."
 
 type statusCommand struct {
 	connectionFlags
@@ -20,13 +26,20 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		status, err := session.GetStatus(ctx)
-		if err != nil {
-			return fmt.Errorf("ask the meta leader, which needs a majority of the meta members: %w", err)
+	err := c.runOperation(ctx, func(operationContext context.Context, session *admin.Session) error {
+		status, err := session.GetStatus(operationContext)
+		if errors.Is(err, context.DeadlineExceeded) { // Without that cause, runSession adds no advice to run this command.
+			return fmt.Errorf("ask the meta leader, which needs a majority of the meta members: %v\n  %s\n%s", err,
+				strings.Join(session.DescribeMembers(ctx), "\n  "), lostMetaAdvice)
+		} else if err != nil {
+			return fmt.Errorf("ask the meta leader: %w", err)
 		}
 		return c.printReport(status, func(writer io.Writer) { printStatus(writer, status) })
 	})
+	if kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) { // No endpoint is a usable member.
+		return fmt.Errorf("%w\n%s", err, lostMetaAdvice)
+	}
+	return err
 }
 
 func printStatus(writer io.Writer, status *admin.Status) {
@@ -40,6 +53,9 @@ func printStatus(writer io.Writer, status *admin.Status) {
 		settings.ReplicaCount, humanize.IBytes(settings.RangeSizeBytes),
 		formatMilliseconds(settings.GCRetentionMS), formatMilliseconds(settings.OutcomeRetentionMS),
 		formatMilliseconds(settings.StoreRepairDelayMS))
+	if status.StoreEpoch > 0 || status.MetaEpoch > 0 {
+		fmt.Fprintf(writer, "Recovery epochs:\tstores %d, meta %d\n", status.StoreEpoch, status.MetaEpoch)
+	}
 	printSettingsProgress(writer, status)
 	printClusterVersion(writer, status.Upgrade)
 
@@ -73,6 +89,9 @@ func printStatus(writer io.Writer, status *admin.Status) {
 }
 
 func formatState(node admin.Node) string {
+	if node.IsFenced {
+		return "fenced"
+	}
 	if node.MaintenanceTTLMS > 0 {
 		return fmt.Sprintf("%s,maintenance(%s)", node.State, formatMilliseconds((node.MaintenanceTTLMS+999)/1000*1000))
 	}

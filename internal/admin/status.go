@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
@@ -23,6 +24,8 @@ const (
 type Status struct {
 	ClusterID                 string       `json:"cluster_id"`
 	OracleLeaderAddress       string       `json:"oracle_leader_address"`
+	StoreEpoch                uint32       `json:"store_epoch"` // The number of recoveries of ranges.
+	MetaEpoch                 uint32       `json:"meta_epoch"`  // It rises with each recovery of meta.
 	RangeCount                uint32       `json:"range_count"`
 	UnderReplicatedRangeCount uint32       `json:"under_replicated_range_count"`
 	GrowingRangeCount         uint32       `json:"growing_range_count"`   // They have fewer voters than the replica count.
@@ -55,6 +58,7 @@ type Node struct {
 	State            string    `json:"state"`
 	IsLive           bool      `json:"is_live"`            // The node runs and is reachable, also while it is draining.
 	IsWitness        bool      `json:"is_witness"`         // The store saves meta's log positions.
+	IsFenced         bool      `json:"is_fenced"`          // A recovery has given up the store. Its state is "replaced".
 	MaintenanceTTLMS uint64    `json:"maintenance_ttl_ms"` // The remaining time of its maintenance, or 0.
 	Health           string    `json:"health"`             // "healthy", "slow" or "recovering", or empty unless the node runs.
 	SlowCause        string    `json:"slow_cause"`         // "network", "cpu" or "disk", or empty.
@@ -106,6 +110,7 @@ func (s *Session) fetchStatus(ctx context.Context) (*pb.GetStatusResponse, error
 func ConvertStatus(response *pb.GetStatusResponse) *Status {
 	return &Status{
 		ClusterID: FormatClusterID(response.ClusterId), OracleLeaderAddress: response.OracleLeaderAddress,
+		StoreEpoch: response.Epochs.GetStoreEpoch(), MetaEpoch: response.Epochs.GetMetaEpoch(),
 		RangeCount: response.RangeCount, UnderReplicatedRangeCount: response.UnderReplicatedRangeCount,
 		UnavailableRangeCount: response.UnavailableRangeCount, IsDirectoryComplete: response.IsDirectoryComplete,
 		LockCount: response.LockCount, ReadSafePoint: response.ReadSafePoint, GCSafePoint: response.GcSafePoint,
@@ -138,7 +143,7 @@ func convertNode(node *pb.NodeStatus) Node {
 	return Node{
 		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
 		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
-		MaintenanceTTLMS: node.MaintenanceTtlMs, IsWitness: node.IsWitness,
+		MaintenanceTTLMS: node.MaintenanceTtlMs, IsWitness: node.IsWitness, IsFenced: node.IsFenced,
 		Health: node.Health.GetState(), SlowCause: node.Health.GetCause(), ExcessLatencyMS: node.Health.GetExcessLatencyMs(),
 		IsLive: node.IsLive, LockCount: statistics.GetLockCount(),
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),
@@ -155,4 +160,14 @@ func convertSlice[From, To any](values []From, convert func(From) To) []To {
 		converted[index] = convert(value)
 	}
 	return converted
+}
+
+// FindLostMajority returns the problem that says that ranges have lost their majority, or "".
+func (s *Status) FindLostMajority() string {
+	for _, problem := range s.Problems {
+		if strings.Contains(problem, "`perkv recover plan ") {
+			return problem
+		}
+	}
+	return ""
 }

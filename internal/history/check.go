@@ -38,6 +38,8 @@ type Options struct {
 	ClockUncertainty time.Duration
 	// MaxReadLatency, if positive, bounds every read that overlaps no recorded fault or outage.
 	MaxReadLatency time.Duration
+	// EndsWithDataLoss means that the last commits may be lost, as with a majority, so that no final read has to show them.
+	EndsWithDataLoss bool
 }
 
 // Result is the verdict on a history, with counts that show how much it proves.

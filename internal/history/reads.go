@@ -150,6 +150,9 @@ func (c *checker) checkValue(read *Record, key Key, actual Value) {
 
 // checkFinalCoverage verifies that the final reads can detect the loss of any committed write.
 func (c *checker) checkFinalCoverage() {
+	if c.options.EndsWithDataLoss {
+		return
+	}
 	finalTimestamps := map[Key]uint64{}
 	for _, read := range c.records[KindRead] {
 		if read.IsFinal && read.Error == "" {

@@ -10,3 +10,6 @@ import (
 func CompareEntries(a, b *pb.EntryId) int {
 	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
 }
+
+// MaxMetaSummarySize bounds the encoded pb.MetaSummary, which a witness saves in a file of constant size.
+const MaxMetaSummarySize = 512

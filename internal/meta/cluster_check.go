@@ -35,8 +35,8 @@ func (c *clusterCheck) checkProbes(config *node.Config, probes []probe, hasLeade
 	}
 	if !c.isConfirmed && config.ClusterID == 0 && len(foreign) > ownCount {
 		return kv.NewError(pb.Code_CODE_WRONG_CLUSTER,
-			"data directory %q belongs to another cluster than %d members of --join: correct --join or use an empty "+
-				"directory: %v", config.DataDirectory, len(foreign), foreign[0].err)
+			"data directory %q belongs to another cluster than %d members of --join: correct --join or --data-directory, and "+
+				"keep this directory, which `perkv recover meta` can use if the other members of its cluster are lost: %v", config.DataDirectory, len(foreign), foreign[0].err)
 	}
 	c.isConfirmed = c.isConfirmed || hasLeader && hasPeer
 	return nil

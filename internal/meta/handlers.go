@@ -44,6 +44,9 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodFinalizeUpgrade, requireLeader(s, (*leader).finalizeUpgrade))
 	transport.HandleFunc(s.listener, transport.MethodUpdateFences, requireLeader(s, (*leader).updateFences))
 	transport.HandleFunc(s.listener, transport.MethodDeclareNodeLost, requireUnwitnessedLeader(s, (*leader).declareNodeLost))
+	transport.HandleFunc(s.listener, transport.MethodRecordRecovery, requireUnwitnessedLeader(s, (*leader).recordRecovery))
+	transport.HandleFunc(s.listener, transport.MethodInspectMember, s.inspectMember)
+	transport.HandleFunc(s.listener, transport.MethodRebuildMeta, s.requestRebuild)
 	transport.HandleFunc(s.listener, transport.MethodDeclareMemberLost, s.declareMemberLost)
 	transport.HandleFunc(s.listener, transport.MethodReportMetaPositions, s.receivePositionReport)
 	transport.HandleFunc(s.listener, transport.MethodChangeSetting, requireLeader(s, (*leader).changeSetting))
@@ -75,7 +78,7 @@ func requireLeader[Request, Response any](
 
 // requireUnwitnessedLeader is requireLeader for a request that must be served without the witnesses. Its response must be only a
 // hint or a report. Of these requests only declareNodeLost changes the state, because it ends the wait for a witness. Stores
-// learn of that change from updateFences, which is witnessed.
+// learn of that change from updateFences, which is witnessed. recordRecovery ends that wait too, and then waits itself.
 func requireUnwitnessedLeader[Request, Response any](
 	s *Server, serve func(*leader, context.Context, *Request, *Response) error,
 ) serveFunc[Request, Response] {
@@ -157,6 +160,7 @@ func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	current := m.machine.getState()
 	response.ClusterId, response.Settings = current.Genesis.ClusterId, current.GetSettings()
 	response.ClusterVersion, response.SlowNodeIds = m.getClusterVersion().Encode(), m.memberHealth.listSlowNodes()
+	response.Epochs = current.GetEpochs()
 	current = m.getNewestState() // A member that waits after its restart applies nothing.
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
 	for record := range current.ListMembers() {

@@ -65,6 +65,9 @@ func (l *leader) receiveHeartbeat(
 // addWitnessedState fills the fields of response on which a store acts irreversibly.
 func (l *leader) addWitnessedState(witnessed state.State, request *pb.StoreHeartbeatRequest, response *pb.StoreHeartbeatResponse) {
 	response.MetaPositions = l.listMemberPositions()
+	if !witnessed.GetNode(request.NodeId).GetIsFenced() { // The fence may have been applied during this request.
+		response.Epochs = witnessed.GetEpochs()
+	}
 	response.ReadSafePoint, response.GcSafePoint = witnessed.ReadSafePoint, witnessed.GcSafePoint
 	response.OutcomeSafePoint, response.OutcomeGcSafePoint = witnessed.OutcomeSafePoint, witnessed.OutcomeGcSafePoint
 	if l.needsFirstRange(witnessed, request) {

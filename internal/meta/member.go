@@ -72,11 +72,13 @@ func (s *Server) runMember(ctx context.Context) error {
 	stored, err := s.loadState()
 	isNew := err == nil && stored.MetaState == nil
 	if isNew {
+		s.presentEpoch(nil)
 		stored, err = s.waitForCluster(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	s.presentEpoch(stored.Genesis)
 	m := &member{server: s, nodeID: s.directory.GetIdentity().NodeID, storePositions: map[kv.NodeID]*pb.LogPosition{}}
 	m.diskCheck.isNewDisk = isNew
 	m.diskCheck.isHistoryWitnessed.Store(isNew)
@@ -113,6 +115,7 @@ func (s *Server) runMember(ctx context.Context) error {
 		m.host.ResignLeadership(resignContext)
 		cancel()
 	}
+	s.rebuild.lastState.Store(m.getFullState().MetaState)
 	s.member.Store(nil)
 	s.formerPeerAddresses, s.unverifiedPosition = m.listPeerAddresses(), m.getUnverifiedPosition()
 	m.stop(nil)
@@ -245,7 +248,7 @@ func (m *member) listLaggingMembers() []kv.NodeID {
 func (m *member) consultPeers(ctx context.Context) (opened []probe, err error) {
 	current := m.machine.getState()
 	answers := m.server.probeMembers(ctx, m.listPeerAddresses())
-	err = cmp.Or(m.clusterCheck.checkProbes(&m.server.config, answers, m.leaderNodeID.Load() != 0),
+	err = cmp.Or(checkFencing(answers), m.clusterCheck.checkProbes(&m.server.config, answers, m.leaderNodeID.Load() != 0),
 		m.recordClusterVersion(answers), m.checkRecord(current.GetNode(m.nodeID), current.IsExcludedMember(m.nodeID)))
 	peerWait := ""
 	for _, answer := range answers {

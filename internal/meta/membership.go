@@ -97,7 +97,8 @@ func (l *leader) checkStoreRemoval(ctx context.Context, current state.State, nod
 		return err
 	}
 	stores := l.listStores(current)
-	return cmp.Or(current.CheckRemainingStores(nodeID, countUsableStores(stores, nodeID)), l.checkRemovalSpace(current, stores, nodeID))
+	err := cmp.Or(current.CheckRemainingStores(nodeID, countUsableStores(stores, nodeID)), l.checkRemovalSpace(current, stores, nodeID))
+	return l.explainRejectedRemoval(err, stores, nodeID)
 }
 
 // countUsableStores returns the number of stores that can take over the replicas of nodeID.

@@ -23,6 +23,8 @@ const storeContactTimeout = 1500 * time.Millisecond
 type diskCheck struct {
 	// newestState is the newest state at the end of the local log or of a peer's. An old disk lacks later nodes.
 	newestState atomic.Pointer[pb.MetaState]
+	// replayedState is the state at the end of the local log. Unlike the part that a peer sends, it has every field.
+	replayedState atomic.Pointer[pb.MetaState]
 	// storeAnswers maps a store's id to true once it has found the log current.
 	storeAnswers       sync.Map
 	askedStoreIDs      sync.Map // Its keys are the stores to which askStores has a call in progress.
@@ -57,6 +59,7 @@ func (m *member) replayLog() error {
 		}
 	}
 	m.diskCheck.newestState.Store(replayed.getState().MetaState)
+	m.diskCheck.replayedState.Store(replayed.getState().MetaState)
 	return nil
 }
 
@@ -237,6 +240,7 @@ func (m *member) exchangePositions(ctx context.Context, store *pb.NodeRecord, po
 func (s *Server) callWitness(ctx context.Context, store *pb.NodeRecord, positions *pb.LogPositions) (*pb.LogPositions, error) {
 	request := &pb.MetaPositionsRequest{
 		NodeId: store.NodeId, Positions: positions.GetPositions(), WitnessedEntry: positions.GetWitnessedEntry(),
+		MetaSummary: positions.GetMetaSummary(), MetaEpoch: s.rebuild.metaEpoch.Load(),
 	}
 	peer, response := s.pool.GetPeer(store.Address, transport.LaneRequest), &pb.LogPositions{}
 	timeout := probeTimeout

@@ -51,9 +51,12 @@ func (l *leader) registerStore(
 	// A draining store serves until it is removed, but has no successor.
 	record := l.getState().GetNode(request.NodeId)
 	// Only a meta group that has lost entries issues an id twice. Two disks under one id would vote with each other's state.
-	if record != nil && request.RegistrationToken != 0 && request.RegistrationToken != record.RegistrationToken {
+	if record.GetRegistrationToken() != 0 && request.RegistrationToken != 0 && request.RegistrationToken != record.RegistrationToken {
 		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "node_id=%d belongs to another data directory, at %s: keep this one, "+
 			"and start the store with an empty directory", request.NodeId, record.Address)
+	}
+	if response.IsFenced = record.GetIsFenced(); response.IsFenced {
+		return nil
 	}
 	if l.getState().WasRemovalRequested(request.NodeId) && record.GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED ||
 		l.getState().IsSuccessorRefused(request.ReplacedNodeId, request.RegistrationToken) {
@@ -79,10 +82,13 @@ func (l *leader) registerStore(
 	if err != nil {
 		return err
 	}
-	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	current := l.getState()
+	if response.IsFenced = current.GetNode(response.NodeId).GetIsFenced(); response.IsFenced { // The fence followed the registration.
+		return nil
+	}
+	l.stores.recordRegistration(response.NodeId, request.NodeId != 0, l.clock.readUptimeMs())
 	response.ReadSafePoint, response.ClusterVersion = current.ReadSafePoint, l.getClusterVersion().Encode()
-	response.OutcomeGcSafePoint = current.OutcomeGcSafePoint
+	response.OutcomeGcSafePoint, response.Epochs = current.OutcomeGcSafePoint, current.GetEpochs()
 	response.Settings, response.RecordedPosition = current.GetSettings(), current.GetPosition(response.NodeId)
 	position := l.stores.getActivity(response.NodeId).position
 	if state.IsPositionAhead(position, response.RecordedPosition) {

@@ -40,6 +40,8 @@ type Server struct {
 	wasInCluster atomic.Bool               // The node has had an id or has config.ClusterID, so it never founds a cluster.
 	isDiskStale  atomic.Bool               // waitForStaleDiskOutcome is running.
 	joinTime     atomic.Pointer[time.Time] // When this process joined an existing cluster, or nil.
+	rebuild      groupRebuild
+
 	// genesisRequests passes a new cluster to waitForCluster, which alone assigns the node's id.
 	genesisRequests chan genesisRequest
 	// formerPeerAddresses extends the join list after the node has retired an id. Only Run's goroutine uses it.
@@ -55,7 +57,7 @@ func NewServer(config node.Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		genesisRequests: make(chan genesisRequest),
+		genesisRequests: make(chan genesisRequest), rebuild: groupRebuild{requests: make(chan rebuildRequest)},
 	}
 	s.setIdleReason("the meta member is starting")
 	var err error
@@ -84,13 +86,7 @@ func NewServer(config node.Config) (*Server, error) {
 // Run serves until ctx ends, then hands over leadership, releases everything and returns nil.
 // It returns an error if the node cannot continue.
 func (s *Server) Run(ctx context.Context) error {
-	runMember := func() error { return s.runMemberDespiteDamage(ctx) }
-	err := node.RetryWithoutSpace(ctx, s.logger, runMember)
-	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
-		if err = s.retireOrResumeID(ctx, err); err == nil {
-			err = node.RetryWithoutSpace(ctx, s.logger, runMember)
-		}
-	}
+	err := s.runAcrossRebuilds(ctx)
 	s.setIdleReason("the meta member has stopped")
 	s.listener.Close()
 	s.pool.Close()
@@ -98,6 +94,18 @@ func (s *Server) Run(ctx context.Context) error {
 		err = nil
 	}
 	return errors.Join(err, s.directory.Close())
+}
+
+// runMembers serves under one node id after another, until ctx ends or a member fails.
+func (s *Server) runMembers(ctx context.Context) error {
+	runMember := func() error { return s.runMemberDespiteDamage(ctx) }
+	err := node.RetryWithoutSpace(ctx, s.logger, runMember)
+	for (errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, node.ErrIDRetired)) && ctx.Err() == nil {
+		if err = s.retireOrResumeID(ctx, err); err == nil {
+			err = node.RetryWithoutSpace(ctx, s.logger, runMember)
+		}
+	}
+	return err
 }
 
 func (s *Server) retireOrResumeID(ctx context.Context, cause error) error {
@@ -127,7 +135,8 @@ func (s *Server) CheckHealth() error {
 	case m.machine.getState().AppliedIndex == 0:
 		return fmt.Errorf("meta member node_id=%d waits for its first snapshot from the leader", m.nodeID)
 	case m.leaderNodeID.Load() == 0:
-		return errors.New("the meta group has no leader: a majority of its members must be running and reachable" +
+		return errors.New("the meta group has no leader: a majority of its members must be running and reachable (if their disks are lost for " +
+			"good, run `perkv recover meta`)" +
 			m.explainMissingLeader())
 	case m.isDiskFull.Load():
 		return errors.New("the disk of the meta member is full: free space")

@@ -33,7 +33,8 @@ func (s *Server) waitForStaleDiskOutcome(ctx context.Context, cause error) (*pb.
 	s.isDiskStale.Store(true)
 	defer s.isDiskStale.Store(false)
 	s.setIdleReason(fmt.Sprintf("the disk of meta member node_id=%d is old or corrupt, and the other members have no leader: "+
-		"start every member and store, or restore this member's newest data directory: %v", identity.NodeID, cause))
+		"start every member and store, or restore this member's newest data directory; if most members' newest disks are lost, "+
+		"run `perkv recover meta`: %v", identity.NodeID, cause))
 	for {
 		answers := s.probeMembers(ctx, slices.Concat(s.config.JoinAddresses, s.formerPeerAddresses))
 		intact := slices.DeleteFunc(slices.Clone(answers), func(p probe) bool { return p.GetGenesis().GetClusterId() != identity.ClusterID })

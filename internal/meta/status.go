@@ -49,6 +49,7 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 	b := statusBuilder{GetStatusResponse: response, current: l.getState()}
 	b.ClusterId, b.Settings = b.current.Genesis.ClusterId, b.current.GetSettings()
 	b.ClusterVersion = b.current.GetVersion().Encode()
+	b.Epochs, b.RangeRecovery = b.current.GetEpochs(), b.current.RangeRecovery
 	b.OracleLeaderAddress = l.server.config.AdvertiseAddress
 	stores := l.listStores(b.current)
 	b.availability, b.health = l.getAvailability(stores), l.getRangeHealth(b.current, stores)

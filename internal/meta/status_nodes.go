@@ -21,6 +21,7 @@ func newNodeStatus(record *pb.NodeRecord, isUp bool) *pb.NodeStatus {
 		HttpAddress: record.HttpAddress,
 		Zone:        record.Zone,
 		IsLive:      isUp,
+		IsFenced:    record.IsFenced,
 	}
 	switch {
 	case record.Phase == pb.NodePhase_NODE_PHASE_REPLACED:
@@ -81,6 +82,7 @@ func (b statusBuilder) addStores(ranges *directory.Directory, stores []storeView
 	for _, store := range stores {
 		status := newNodeStatus(store.record, store.IsUp)
 		status.IsWitness = slices.Contains(b.current.Witnesses.GetNodeIds(), store.NodeID)
+		status.IsDeclaredLost = b.current.IsNodeLost(store.NodeID)
 		b.Stores = append(b.Stores, status)
 		if status.State == "down" && store.isIsolated() {
 			status.State = "unreachable"
@@ -116,6 +118,11 @@ func (b statusBuilder) addStoreProblem(store storeView, stores []storeView, bloc
 		return slices.Contains(entry.Voters, nodeID)
 	})
 	switch fault := store.describeReachability(); {
+	case store.record.IsFenced:
+		if isNeeded {
+			b.addProblem("unavailable ranges include store %d, which a recovery has given up: repeat `perkv recover apply`, or run %s",
+				nodeID, formatRecoveryCommand(b.availability.isUp))
+		}
 	case state.IsRetired(store.record):
 		if isNeeded {
 			b.addProblem("unavailable ranges need store %d, which was replaced at %s: start a store, at that or another "+

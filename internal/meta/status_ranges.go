@@ -65,16 +65,18 @@ func (b statusBuilder) addUnavailableRanges() {
 	gaps, ranges := b.health.gaps, b.health.unavailable
 	for _, gap := range gaps[:min(len(gaps), maxNamedCount)] {
 		b.addProblem("the keys in %s are unavailable, because no store has reported their ranges: restart the stores "+
-			"that are down or replaced with their data directories", formatSpan(gap.StartKey, gap.EndKey))
+			"that are down or replaced with their data directories; if those are lost for good, run %s", formatSpan(gap.StartKey, gap.EndKey),
+			formatRecoveryCommand(b.availability.isUp))
 	}
 	lostCount := len(slices.DeleteFunc(slices.Clone(ranges), b.availability.hasMajority))
 	if lostCount > 0 {
 		b.addProblem("%d ranges have lost a majority of their replicas: restart the stores that are down or replaced with "+
-			"their data directories; if a majority is lost for good, restore a backup into a new cluster", lostCount)
+			"their data directories; if those are lost for good, run %s", lostCount, formatRecoveryCommand(b.availability.isUp))
 	}
 	if len(ranges) > lostCount {
 		b.addProblem("%d ranges have no leader that can commit, although most of their stores are up: restart those "+
-			"that have stopped, check the network and the disks, and keep every data directory", len(ranges)-lostCount)
+			"that have stopped, check the network and the disks, and keep every data directory; if they wait for a store that is lost for "+
+			"good, and `perkv node declare-lost` does not help, `perkv recover plan` shows how to rebuild them", len(ranges)-lostCount)
 	}
 	for _, entry := range ranges[:min(len(ranges), maxNamedCount)] {
 		b.addProblem("range %d with the keys in %s is unavailable: voters=%v, down or unreachable=%v",

@@ -115,6 +115,7 @@ func (l *leader) listUnrepairedStores(current state.State) []kv.NodeID {
 	var replacedIDs, recentIDs, silentIDs []kv.NodeID
 	for store := range current.ListStores() {
 		switch nodeID := store.NodeId; {
+		case store.IsFenced:
 		case state.IsRetired(store):
 			replacedIDs = append(replacedIDs, nodeID)
 		case current.IsNodeLost(nodeID):

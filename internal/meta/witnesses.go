@@ -125,6 +125,7 @@ func (l *leader) runWitnessRounds(ctx context.Context) {
 		positions := &pb.LogPositions{
 			Positions:      l.listMemberPositions(), // They cover the acknowledgements of every entry of current.
 			WitnessedEntry: &pb.EntryId{Term: current.AppliedTerm, Index: current.AppliedIndex},
+			MetaSummary:    current.EncodeSummary(),
 		}
 		// A voter may have restarted on an old disk, and asked the stores, before they saved positions. The barrier proves that a
 		// quorum still holds the entries.

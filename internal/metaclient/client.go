@@ -49,6 +49,8 @@ type Client struct {
 
 	firstEndpoint string // The one whose answer Connect has used.
 
+	recoveredAddresses atomic.Pointer[[]string]
+
 	probeMutex    sync.Mutex
 	lastProbeTime time.Time
 
@@ -83,7 +85,7 @@ func Connect(
 	pool.SetClusterID(cluster.ClusterId)
 	c := &Client{pool: pool, endpoints: slices.Concat(endpoints, knownAddresses), firstEndpoint: address}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.cluster.Store(cluster)
+	c.storeCluster(cluster)
 	c.batcher.planner.seed = maphash.MakeSeed()
 	if cluster.LeaderAddress != "" {
 		address = cluster.LeaderAddress
@@ -102,6 +104,12 @@ func NewClusterRequest() *pb.GetClusterRequest { return &pb.GetClusterRequest{Fo
 
 // GetCluster returns the most recent description of the cluster. The caller must not modify it.
 func (c *Client) GetCluster() *pb.GetClusterResponse { return c.cluster.Load() }
+
+// storeCluster also makes the pool reject the nodes that a recovery has fenced.
+func (c *Client) storeCluster(cluster *pb.GetClusterResponse) {
+	c.pool.RaiseEpochs(cluster.Epochs)
+	c.cluster.Store(cluster)
+}
 
 // Call sends an idempotent request to the meta leader, and retries failovers until ctx ends.
 func (c *Client) Call(ctx context.Context, method transport.Method, request, response transport.Message) error {
@@ -152,7 +160,7 @@ func (c *Client) callLeader(ctx context.Context, method transport.Method, reques
 		err = c.handleFailure(leader, err)
 	}
 	if heartbeat, ok := response.(*pb.StoreHeartbeatResponse); ok && err == nil && heartbeat.Cluster != nil {
-		c.cluster.Store(heartbeat.Cluster)
+		c.storeCluster(heartbeat.Cluster)
 	}
 	return err
 }

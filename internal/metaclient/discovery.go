@@ -35,7 +35,7 @@ func (t ClusterTally) SelectCluster(pendingCount int) (selectedID uint64) {
 // NotInitializedMessage describes an empty meta member that has found no cluster. It cannot tell a new cluster from one
 // whose other members are down.
 const NotInitializedMessage = "the meta member is not initialized: if the cluster already exists, start its other " +
-	"members; only for a new cluster, run `perkv init`"
+	"members, or run `perkv recover meta` if their disks are lost; only for a new cluster, run `perkv init`"
 
 type endpointAnswer struct {
 	address string

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ func (c *Client) handleFailure(failed *member, err error) error {
 	switch {
 	case coded.LeaderAddress != "" && coded.LeaderAddress != failed.address:
 		if next := c.newMember(coded.LeaderAddress); c.leader.CompareAndSwap(failed, next) {
-			c.requestCluster(next, c.cluster.Store) // The new leader may be a member that this client does not know.
+			c.requestCluster(next, c.storeCluster) // The new leader may be a member that this client does not know.
 		}
 	case IsTransient(err), coded.Code == pb.Code_CODE_INTERNAL:
 		c.probeMembers(failed)
@@ -45,7 +46,7 @@ func (c *Client) probeMembers(failed *member) {
 			if cluster.LeaderAddress == failed.address {
 				c.pool.OfferProxy(failed.address, address)
 			} else if cluster.LeaderAddress != "" && c.leader.CompareAndSwap(failed, c.newMember(cluster.LeaderAddress)) {
-				c.cluster.Store(cluster)
+				c.storeCluster(cluster)
 			}
 		})
 	}
@@ -53,10 +54,13 @@ func (c *Client) probeMembers(failed *member) {
 
 // listAddresses returns the known members and the configured endpoints, each once.
 func (c *Client) listAddresses() []string {
-	addresses := slices.Concat(c.endpoints, c.listMemberAddresses())
+	addresses := slices.Concat(c.endpoints, c.listMemberAddresses(), *cmp.Or(c.recoveredAddresses.Load(), new([]string)))
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
 }
+
+// SetRecoveredAddresses adds the members of a recovered meta group to the searches for the leader.
+func (c *Client) SetRecoveredAddresses(addresses []string) { c.recoveredAddresses.Store(&addresses) }
 
 func (c *Client) listMemberAddresses() (addresses []string) {
 	for _, node := range c.GetCluster().Members {
@@ -96,7 +100,7 @@ func (c *Client) refreshMembers() {
 		cluster := &pb.GetClusterResponse{}
 		err := c.newMember(address).peer.Call(c.lifetime, transport.MethodGetCluster, NewClusterRequest(), cluster, probeTimeout)
 		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && cluster.LeaderAddress == address {
-			c.cluster.Store(cluster)
+			c.storeCluster(cluster)
 			return
 		}
 	}
@@ -107,7 +111,7 @@ func (c *Client) refreshMembers() {
 			}
 			c.requestCluster(c.newMember(answer.LeaderAddress), func(cluster *pb.GetClusterResponse) {
 				if cluster.LeaderAddress == answer.LeaderAddress {
-					c.cluster.Store(cluster)
+					c.storeCluster(cluster)
 				}
 			})
 		})

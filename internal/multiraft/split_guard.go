@@ -99,7 +99,7 @@ func (g *Group) startSplitResolution(split loggedSplit) {
 	h := g.host
 	g.isResolvingSplit = h.startGoroutine(func() {
 		outcome := SplitCommitted
-		if !h.hasSeenGroup(split.GetGroupID()) {
+		if !h.HasSeenGroup(split.GetGroupID()) {
 			outcome = split.ResolveOutcome(h.ctx, g.replicaID)
 		}
 		if outcome == SplitUnknown {
@@ -121,8 +121,8 @@ func (g *Group) finishSplitResolution(split loggedSplit, outcome SplitOutcome) {
 	g.markDirty() // Repeats a pending removal.
 }
 
-// hasSeenGroup reports whether this node has or had a replica of groupID, which proves that the group was created.
-func (h *Host) hasSeenGroup(groupID uint64) bool {
+// HasSeenGroup reports whether this node has or had a replica of groupID, which proves that the group was created.
+func (h *Host) HasSeenGroup(groupID uint64) bool {
 	h.groupMutex.RLock()
 	defer h.groupMutex.RUnlock()
 	return h.groups[groupID] != nil || h.tombstones[groupID] != 0
@@ -130,7 +130,7 @@ func (h *Host) hasSeenGroup(groupID uint64) bool {
 
 // answerSplitQuery needs no replica of the group that was split.
 func (l *loop) answerSplitQuery(query *message) {
-	if l.host.hasSeenGroup(query.rejectHint) {
+	if l.host.HasSeenGroup(query.rejectHint) {
 		reply := *query
 		reply.kind, reply.from, reply.to = msgSplitCommitted, query.to, query.from
 		l.sendMessage(&reply)

@@ -65,7 +65,7 @@ func TestReplicaThatMissedTheCommitOfASplitKeepsItsData(t *testing.T) {
 					c.network.IsolateHost("node2")
 					c.waitUntil(10*time.Second, "a snapshot on node_id=3", func() bool {
 						return c.getProcess(3).installCount.Load() > 0 &&
-							(proofSource != "peer" || c.getProcess(3).host.hasSeenGroup(2))
+							(proofSource != "peer" || c.getProcess(3).host.HasSeenGroup(2))
 					})
 					time.Sleep(time.Second)
 					deleteParent(c)

@@ -124,23 +124,29 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 	batch := r.engine.db.NewBatch()
 	ranges := make([]*Range, len(right))
 	for index, state := range slices.Backward(right) {
-		part := r.engine.newRange(state, r.statistics)
-		part.generation.Store(r.generation.Load())
-		part.commitFloor.Store(r.commitFloor.Load())
-		part.rollbackFloor = r.rollbackFloor
-		part.garbage.intervals, part.garbage.deletedSize = slices.Clone(r.garbage.intervals), r.garbage.deletedSize
-		for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
-			// A commit that began under r's latches can no longer apply, and must not change the mark of a later attempt.
-			moved := lock.clone()
-			moved.commitTS.Store(0)
-			part.locks.setLock(moved)
-		}
-		part.locks.reportSize()
+		part := r.splitOffPart(state)
 		part.addCheckpoint(batch, state)
 		ranges[index] = part
 	}
 	r.addCheckpoint(batch, left)
 	return ranges, r.engine.commitTrackedBatch(batch, &r.engine.layoutFlushNumber)
+}
+
+// splitOffPart returns a new range with state, which takes the locks from its start key on. The caller holds the mutex.
+func (r *Range) splitOffPart(state *pb.RangeState) *Range {
+	part := r.engine.newRange(state, r.statistics)
+	part.generation.Store(r.generation.Load())
+	part.commitFloor.Store(r.commitFloor.Load())
+	part.rollbackFloor = r.rollbackFloor
+	part.garbage.intervals, part.garbage.deletedSize = slices.Clone(r.garbage.intervals), r.garbage.deletedSize
+	for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
+		// A commit that began under r's latches can no longer apply, and must not change the mark of a later attempt.
+		moved := lock.clone()
+		moved.commitTS.Store(0)
+		part.locks.setLock(moved)
+	}
+	part.locks.reportSize()
+	return part
 }
 
 // checkPartition returns an error unless parts are not empty and cover the range's span in order.

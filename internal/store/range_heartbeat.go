@@ -259,7 +259,7 @@ func (s *store) applyHeartbeatResponse(response *pb.StoreHeartbeatResponse) (err
 			view.group.RemoveIfExcluded(descriptor.Membership)
 		}
 	}
-	err = s.recordClusterVersion(response)
+	err = errors.Join(s.recordClusterVersion(response), s.epochs.adoptEpochs(response.Epochs))
 	for _, nodeID := range response.ReleasedNodeIds {
 		err = errors.Join(err, s.directory.DeleteFormerNode(nodeID))
 	}

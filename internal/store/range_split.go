@@ -81,18 +81,25 @@ func (r *replica) suspendRequests(run func() error) error {
 	return run()
 }
 
+// splitDescriptor returns the descriptors into which command divides parent.
+func splitDescriptor(parent *pb.RangeDescriptor, command *pb.SplitCommand) (left *pb.RangeDescriptor, right []*pb.RangeDescriptor) {
+	boundaries := append(slices.Clone(command.Keys), parent.EndKey)
+	left = parent.CloneVT()
+	left.EndKey, left.Version = boundaries[0], parent.Version+uint64(len(command.Keys))
+	for i, rangeID := range command.RangeIds {
+		right = append(right, &pb.RangeDescriptor{
+			RangeId: rangeID, StartKey: boundaries[i], EndKey: boundaries[i+1], Version: left.Version, Membership: parent.Membership,
+		})
+	}
+	return left, right
+}
+
 func (r *replica) applySplit(command *pb.SplitCommand) error {
 	view := r.view.Load()
-	parent, version := view.descriptor, view.descriptor.Version+uint64(len(command.Keys))
-	boundaries := append(slices.Clone(command.Keys), parent.EndKey)
-	left := parent.CloneVT()
-	left.EndKey, left.Version = boundaries[0], version
-	right := make([]*pb.RangeState, len(command.Keys))
-	for i, rangeID := range command.RangeIds {
-		right[i] = newInitialState(&pb.RangeDescriptor{
-			RangeId: rangeID, StartKey: boundaries[i], EndKey: boundaries[i+1], Version: version,
-			Membership: parent.Membership,
-		})
+	left, children := splitDescriptor(view.descriptor, command)
+	right := make([]*pb.RangeState, len(children))
+	for i, child := range children {
+		right[i] = newInitialState(child)
 	}
 	r.requestSizeEstimate()
 	return r.store.replicas.update(func() error {

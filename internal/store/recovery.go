@@ -12,6 +12,8 @@ import (
 	"github.com/perkv/perkv/internal/fsutil"
 	"github.com/perkv/perkv/internal/incident"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -21,6 +23,7 @@ type recoveryState struct {
 	quarantined   []multiraft.UninitializedReplica // Constant once the host has started.
 	metaPositions *metaPositions
 	outbox        *incident.Outbox
+	epochs        *storeEpochs
 }
 
 // recoverReplicas opens the engine and the log, and starts the replicas once it has compared the disk with recorded.
@@ -53,7 +56,7 @@ func (s *store) recoverReplicas(ctx context.Context, recorded *pb.LogPosition) e
 
 func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 	clusterID, shares := s.directory.GetIdentity().ClusterID, admission.GetMemoryShares(s.config.MemoryLimit)
-	segmentSize, maxLogSize := s.getLogSizes()
+	segmentSize, maxLogSize := getLogSizes(s.config, s.directory)
 	resumption, err := s.loadResumption()
 	if err != nil {
 		return err
@@ -81,6 +84,8 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 
 // startRecovery begins to save what other nodes need after a restart, and to delete the data of former node ids.
 func (s *store) startRecovery() {
+	transport.HandleFunc(s.listener, transport.MethodRebuildRanges, (&rangeRebuilder{store: s, mutex: syncutil.NewIOMutex()}).rebuildRanges)
+	transport.HandleFunc(s.listener, transport.MethodScanTransactions, s.serveScanTransactions)
 	s.runPeriodically(5*recoveryInterval, s.releaseFormerNodes)
 	members := metaMembers{directory: s.directory}
 	s.runPeriodically(metaPositionsSaveInterval, func() {

@@ -22,7 +22,8 @@ const (
 	metaPositionsFile           = "meta-positions"
 	metaPositionsReportInterval = 500 * time.Millisecond
 	metaPositionsSaveInterval   = time.Second
-	// metaPositionsFileSize is constant, so that a full disk can overwrite the file. It exceeds 32 positions by over 127 bytes.
+	// metaPositionsFileSize is constant, so that a full disk can overwrite the file. It exceeds 32 positions and a MetaSummary
+	// by over 127 bytes.
 	metaPositionsFileSize = 2048
 	paddingHeaderSize     = 1 + 2 // The tag and the length of LogPositions.padding.
 )
@@ -37,6 +38,7 @@ type metaPositions struct {
 	saved      *pb.LogPositions
 
 	isRegistered atomic.Bool
+	minMetaEpoch uint32 // Guarded by mergeMutex.
 }
 
 // loadMetaPositions starts without positions if the file is absent or damaged: other nodes hold copies.
@@ -67,6 +69,9 @@ func (m *metaPositions) servePositions(
 	}
 	response.IsRegistered = m.isRegistered.Load()
 	request = request.CloneVT()
+	if err := m.mergeSummary(request); err != nil {
+		return err
+	}
 	m.mergePositions(request.Positions, request.WitnessedEntry)
 	current := m.current.Load()
 	if response.Positions, response.WitnessedEntry = current.Positions, current.WitnessedEntry; len(request.Positions) == 0 {
@@ -108,6 +113,30 @@ func (m *metaPositions) startReports(
 	}
 }
 
+// mergeSummary keeps the summary of the later entry. It rejects a meta group that raiseMetaEpoch has fenced.
+func (m *metaPositions) mergeSummary(request *pb.MetaPositionsRequest) error {
+	m.mergeMutex.Lock()
+	defer m.mergeMutex.Unlock()
+	if request.MetaEpoch < m.minMetaEpoch {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "meta_epoch=%d is fenced: expected at least %d", request.MetaEpoch, m.minMetaEpoch)
+	}
+	if len(request.MetaSummary) > kv.MaxMetaSummarySize {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "meta_summary has %d bytes: expected at most %d", len(request.MetaSummary),
+			kv.MaxMetaSummarySize)
+	}
+	if current := m.current.Load(); len(request.MetaSummary) > 0 && kv.CompareEntries(request.WitnessedEntry, current.WitnessedEntry) >= 0 {
+		m.current.Store(&pb.LogPositions{Positions: current.Positions, WitnessedEntry: request.WitnessedEntry, MetaSummary: request.MetaSummary})
+	}
+	return nil
+}
+
+// raiseMetaEpoch ends the witnessing for earlier meta groups. Afterwards, current has every summary that they have had acknowledged.
+func (m *metaPositions) raiseMetaEpoch(metaEpoch uint32) {
+	m.mergeMutex.Lock()
+	defer m.mergeMutex.Unlock()
+	m.minMetaEpoch = max(m.minMetaEpoch, metaEpoch)
+}
+
 // mergePositions keeps the higher position of each member, and the later entry.
 func (m *metaPositions) mergePositions(received []*pb.LogPosition, entry *pb.EntryId) {
 	const maxPositionCount = 32 // Members that were replaced long ago are dropped.
@@ -123,7 +152,9 @@ func (m *metaPositions) mergePositions(received []*pb.LogPosition, entry *pb.Ent
 		}
 	}
 	entry = slices.MaxFunc([]*pb.EntryId{m.current.Load().WitnessedEntry, entry}, kv.CompareEntries)
-	m.current.Store(&pb.LogPositions{Positions: positions[max(len(positions)-maxPositionCount, 0):], WitnessedEntry: entry})
+	m.current.Store(&pb.LogPositions{
+		Positions: positions[max(len(positions)-maxPositionCount, 0):], WitnessedEntry: entry, MetaSummary: m.current.Load().MetaSummary,
+	})
 }
 
 // savePositions is writePositions without the errors that its next call may not have.

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -51,6 +53,7 @@ type Server struct {
 	current    atomic.Pointer[store] // Nil while the store is not serving.
 	corruption error                 // The mvcc.ErrCorrupt that ended the last runNode, or nil.
 	stopRecord *pb.StopRecord        // Of the last host that this process has started and closed, or nil.
+	filesMutex syncutil.IOMutex      // Held while the engine or the log is open.
 }
 
 // NewServer locks the data directory and listens, or fails at once.
@@ -65,7 +68,7 @@ func NewServer(config node.Config) (*Server, error) {
 	if err := config.CheckClusterID(directory.GetIdentity().ClusterID); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	server := &Server{config: config, directory: directory}
+	server := &Server{config: config, directory: directory, filesMutex: syncutil.NewIOMutex()}
 	if err := server.openListener(); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
@@ -141,32 +144,44 @@ func (s *Server) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	pool := transport.NewPool(transport.PoolConfig{
+		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger, IsNode: true,
+	})
+	defer pool.Close()
+	epochs, err := loadEpochs(s.directory, s.listener, pool, positions)
+	if err != nil {
+		return err
+	}
+	s.serveRecoveryRequests(epochs)
+
 	// A restarting meta member asks before any leader can register this store.
 	s.listener.SetClusterID(s.directory.GetIdentity().ClusterID)
 	transport.Handle(s.listener, transport.MethodGetMetaPositions,
 		transport.Handler[pb.MetaPositionsRequest, pb.LogPositions]{Serve: positions.servePositions})
 	transport.HandleFunc(s.listener, transport.MethodProbeStore, s.answerProbe)
-	pool := transport.NewPool(transport.PoolConfig{
-		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger, IsNode: true,
-	})
-	defer pool.Close()
-	meta, err := s.connectToMeta(ctx, pool)
+	meta, err := s.connectToMeta(ctx, pool, epochs)
 	if err != nil {
 		return err
 	}
 	defer meta.Close()
+	epochs.setMetaClient(meta)
 	stopReports := positions.startReports(ctx, pool, meta, s.config.JoinAddresses)
 	registration, err := s.registerStore(ctx, meta, positions)
 	stopReports()
 	if err != nil {
 		return err
 	}
+	if err := epochs.adoptEpochs(registration.Epochs); err != nil {
+		return err
+	}
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
 	positions.isRegistered.Store(true)
 	s.listener.SetClusterID(meta.GetCluster().ClusterId)
 	pool.SetLocalServer(s.config.AdvertiseAddress, s.listener)
 
 	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings, positions)
-	current.stopRecord = s.stopRecord
+	current.stopRecord, current.epochs = s.stopRecord, epochs
 	defer func() {
 		current.closeComponents()
 		if current.host != nil {
@@ -209,13 +224,15 @@ func (s *Server) answerProbe(_ context.Context, _ *pb.Empty, response *pb.NodeRe
 }
 
 // connectToMeta waits for an initialized cluster.
-func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool) (*metaclient.Client, error) {
-	clusterID, savedAddresses := cmp.Or(s.directory.GetIdentity().ClusterID, s.config.ClusterID), loadMetaAddresses(s.directory)
+func (s *Server) connectToMeta(ctx context.Context, pool *transport.Pool, epochs *storeEpochs) (*metaclient.Client, error) {
+	clusterID, memberAddresses := cmp.Or(s.directory.GetIdentity().ClusterID, s.config.ClusterID), loadMetaAddresses(s.directory)
 	for attemptCount := 0; ; attemptCount++ {
+		savedAddresses := slices.Concat(memberAddresses, epochs.listMetaAddresses())
 		meta, err := s.connectToJoinAddresses(ctx, pool, clusterID, savedAddresses)
 		if kv.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) && s.config.ClusterID == 0 { // Otherwise the directory is right.
-			return nil, fmt.Errorf("data directory %q belongs to another cluster: correct --join or use an empty directory: %w",
-				s.config.DataDirectory, err)
+			return nil, fmt.Errorf("data directory %q belongs to another cluster than the members of --join, and may hold the only copy "+
+				"of its data, so keep it: correct --join; if that cluster's meta is lost, start empty members without `perkv init`, "+
+				"and run `perkv recover meta`: %w", s.config.DataDirectory, err)
 		}
 		if err == nil {
 			return meta, nil
@@ -263,6 +280,9 @@ func (s *Server) registerStore(ctx context.Context, meta *metaclient.Client, pos
 		if _, markerError := s.directory.ReadFile(removedMarkerFile); markerError != nil {
 			err = fmt.Errorf("%w: another store has replaced it", node.ErrIDRetired)
 		}
+	} else if err == nil && response.IsFenced {
+		err = kv.NewError(pb.Code_CODE_NODE_REMOVED, "`perkv recover apply` has given up this store: its data directory may hold the only "+
+			"copy of the commits that were lost, so keep it until they are reconciled, and add the machine with another, empty one")
 	} else if err == nil && response.WasDrained {
 		err = kv.NewError(pb.Code_CODE_NODE_REMOVED,
 			"the store was removed from the cluster: keep its data directory while `perkv status` lists it, "+

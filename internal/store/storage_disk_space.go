@@ -4,8 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/datadir"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/node"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -187,7 +189,7 @@ func (r *replica) updateExhaustionDuration(isExhausted bool) time.Duration {
 
 // getLogSizes returns the segment size and the maximum size of the Raft log. The reserve bounds them, and with them the
 // unflushed writes.
-func (s *store) getLogSizes() (segmentSize, maxSize int64) {
-	memoryLimit, reserveSize := s.config.MemoryLimit, max(s.directory.GetReserveSize(), minLogReserveSize)
+func getLogSizes(config node.Config, directory *datadir.Directory) (segmentSize, maxSize int64) {
+	memoryLimit, reserveSize := config.MemoryLimit, max(directory.GetReserveSize(), minLogReserveSize)
 	return min(memoryLimit/128, 32<<20, reserveSize/reserveSegmentCount), min(memoryLimit/8, 1<<30, reserveSize)
 }

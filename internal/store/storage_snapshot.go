@@ -105,6 +105,11 @@ func (s *store) createFirstRange(descriptor *pb.RangeDescriptor) error {
 	if len(s.replicas.listReplicas()) > 0 || s.engine.HasQuarantine() {
 		return nil
 	}
+	return s.createEmptyRange(descriptor)
+}
+
+// createEmptyRange durably creates the local replica of descriptor, whose span the caller has claimed.
+func (s *store) createEmptyRange(descriptor *pb.RangeDescriptor) error {
 	columns, err := s.engine.CreateRange(newInitialState(descriptor))
 	if err != nil {
 		return err

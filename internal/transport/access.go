@@ -41,6 +41,9 @@ func getRequiredRole(method Method) security.Role {
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost,
 		MethodChangeSetting, MethodMaintainNode, MethodAcknowledgeIncidents, MethodFinalizeUpgrade:
 		return security.RoleAdmin
+	case MethodInspectStore, MethodRebuildRanges, MethodScanTransactions, MethodSealStore, MethodRecordRecovery, MethodInspectMember,
+		MethodRebuildMeta:
+		return security.RoleAdmin
 	default:
 		return security.RoleNode
 	}
@@ -61,7 +64,7 @@ func isPriorityMethod(method Method) bool {
 
 // isBootstrapMethod reports whether a caller without a cluster id may use method.
 func isBootstrapMethod(method Method) bool {
-	return method == MethodGetCluster || method == MethodInit ||
+	return method == MethodGetCluster || method == MethodInit || method == MethodInspectStore || method == MethodInspectMember ||
 		method >= FirstMetaPeerMethod && method < FirstRaftMethod
 }
 
@@ -78,6 +81,9 @@ func (c *serverConnection) authorizeFrame(header FrameHeader) error {
 				"method %d requires the %s role: the caller's certificate has the %s role",
 				header.Method, requiredRole, c.role)
 		}
+	}
+	if err := c.checkCallerEpoch(); err != nil {
+		return err
 	}
 	localClusterID := c.server.clusterID.Load()
 	if c.clusterID != 0 || isBootstrapMethod(header.Method) {

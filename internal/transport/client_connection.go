@@ -22,10 +22,12 @@ type clientConnection struct {
 	hasReceived  atomic.Bool             // Whether a byte arrived since the last sweep.
 	isAnswerDue  bool                    // Whether a frame was queued since a sweep last saw hasReceived.
 	silentSweeps int
+	epochs       connectionEpochs // Set with abort.
+	replaced     chan struct{}    // Closed once the Peer no longer uses the connection, unless the Pool is closed.
 }
 
 func (p *Peer) newConnection() *clientConnection {
-	return &clientConnection{queue: newSendQueue(&p.mutex)}
+	return &clientConnection{queue: newSendQueue(&p.mutex), replaced: make(chan struct{})}
 }
 
 // runConnections serves connection, and then redials for as long as the Peer is down and in use. At most one
@@ -76,6 +78,7 @@ func (p *Peer) runConnections(connection *clientConnection) {
 			p.pool.reportSilence(p.address, failure)
 		}
 		failCalls(calls, callError)
+		close(connection.replaced)
 		if isIdle {
 			return
 		}
@@ -137,7 +140,8 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	pacing := detectPacing(socket)
 	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
-	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID, pool.config.IsNode)
+	epochs := connectionEpochs{caller: pool.epochs.getPolicy().Own}
+	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID, pool.config.IsNode, &epochs)
 	if err != nil {
 		return err
 	}
@@ -145,7 +149,11 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 		defer security.RepeatVerification(tlsConfig, secured.ConnectionState(), abort)()
 	}
 	p.mutex.Lock()
-	p.connection, p.downError, connection.abort = connection, nil, abort
+	if err := epochs.checkEpochs(pool.epochs.getPolicy()); err != nil { // Pool.RaiseEpochs needs the mutex to visit this Peer.
+		p.mutex.Unlock()
+		return err
+	}
+	p.connection, p.downError, connection.abort, connection.epochs = connection, nil, abort, epochs
 	connection.getRoundTrip = func() time.Duration {
 		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
 			return readRoundTrip(tcp)

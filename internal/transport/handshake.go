@@ -105,9 +105,9 @@ func explainTLSError(err error) error {
 	return err
 }
 
-// runClientHandshake returns the stream that carries the frames of socket, which is connected to address.
+// runClientHandshake returns the stream that carries the frames of socket, which is connected to address. It sets epochs.server.
 func runClientHandshake(
-	socket net.Conn, address string, config *tls.Config, clusterID uint64, isNode bool,
+	socket net.Conn, address string, config *tls.Config, clusterID uint64, isNode bool, epochs *connectionEpochs,
 ) (net.Conn, error) {
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	stream := socket
@@ -119,7 +119,7 @@ func runClientHandshake(
 	}
 	var flags uint16
 	if isNode {
-		flags = flagIsNode
+		flags = flagIsNode | epochs.caller.encodeFlags()
 	}
 	if err := writeHello(stream, flags, clusterID); err != nil {
 		return nil, err
@@ -132,6 +132,7 @@ func runClientHandshake(
 	if _, err := checkHello(hello, clusterID); err != nil {
 		return nil, err
 	}
+	epochs.server = decodeEpoch(hello)
 	return stream, socket.SetDeadline(time.Time{})
 }
 
@@ -168,7 +169,10 @@ func (c *serverConnection) runHandshake(accepted net.Conn, config *tls.Config) e
 	localClusterID := c.server.clusterID.Load()
 	c.clusterID, err = checkHello(hello, localClusterID)
 	isNode := c.role == security.RoleNode && binary.LittleEndian.Uint16(hello[6:])&flagIsNode != 0
-	var flags uint16
+	if isNode {
+		c.callerEpoch = new(decodeEpoch(hello))
+	}
+	flags := c.server.epochs.getPolicy().Own.encodeFlags()
 	if err == nil && !c.server.connections.admitCaller(accepted, isNode) {
 		flags, err = flagIsFull, errTooManyConnections
 	}

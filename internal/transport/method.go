@@ -44,6 +44,17 @@ const (
 	MethodCommitOnePhase Method = 37 // PrewriteRequest, PrewriteResponse. It is not idempotent: a caller sends each start_ts once.
 )
 
+// Methods of a recovery from a lost majority. Stores serve the first four, and meta members the others.
+const (
+	MethodInspectStore     Method = 21 // InspectStoreRequest, InspectStoreResponse.
+	MethodRebuildRanges    Method = 22 // RebuildRangesRequest, Empty.
+	MethodScanTransactions Method = 23 // ScanTransactionsRequest, ScanTransactionsResponse.
+	MethodSealStore        Method = 57 // SealStoreRequest, InspectStoreResponse.
+	MethodRecordRecovery   Method = 95 // RecordRecoveryRequest, RangeRecovery.
+	MethodInspectMember    Method = 96 // Empty, InspectMemberResponse. Any member serves it.
+	MethodRebuildMeta      Method = 99 // RebuildMetaRequest, Empty. Any member serves it.
+)
+
 // Methods that both stores and meta members serve. See Server.EnableForwarding.
 const (
 	MethodForward Method = 60 // A call for another node, and its reply.

@@ -38,6 +38,7 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	clusterID  atomic.Uint64
+	epochs     epochPolicyCell
 	refusal    atomic.Pointer[pb.Error]
 	local      atomic.Pointer[localServer]
 	waiters    sync.Pool // Of chan callResult, with capacity 1 and empty.

@@ -39,6 +39,7 @@ type Server struct {
 	config          ServerConfig
 	listener        net.Listener
 	clusterID       atomic.Uint64
+	epochs          epochPolicyCell
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	receivers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte) error]
 	observers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte)]

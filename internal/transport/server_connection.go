@@ -29,6 +29,7 @@ type serverConnection struct {
 
 	// Only the reader goroutine uses these.
 	clusterID       uint64
+	callerEpoch     *NodeEpoch // Nil unless the caller is a node.
 	lastPongTime    time.Time
 	lastReadTime    time.Time
 	hasPartialFrame bool // A pause is then a slow link, and no reply will prove liveness.

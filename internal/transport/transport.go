@@ -10,7 +10,7 @@
 //  1. A call id is never reused on a Peer, so a late or duplicate reply matches no other call.
 //  2. The transport never resends a frame.
 //  3. Every queue is bounded (limits.go), and an idle connection causes no wake-up.
-//  4. A caller without a cluster id may use only GetCluster, Init and the meta peer methods.
+//  4. A caller without a cluster id may use only GetCluster, Init, the inspections of a recovery and the meta peer methods.
 package transport
 
 import (

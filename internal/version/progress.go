@@ -47,7 +47,9 @@ func NewProgress(status *pb.GetStatusResponse) Progress {
 		if index < len(status.MetaMembers) {
 			role = "meta member"
 		}
-		if cause := p.describeBlocker(node); cause != "" {
+		// Only a recovery, which needs the finalization, can remove such a store. With an old binary, it cannot register again.
+		isUnremovable := node.IsDeclaredLost && !node.IsLive && status.UnavailableRangeCount > 0
+		if cause := p.describeBlocker(node); cause != "" && !isUnremovable {
 			p.Blockers = append(p.Blockers, fmt.Sprintf("%s %d at %s %s", role, node.NodeId, node.Address, cause))
 		}
 	}

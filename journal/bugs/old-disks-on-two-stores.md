@@ -15,7 +15,8 @@
     without that commit.
   - Resuming whenever the record exists. If only the newest disk has a commit, it would then count as old when the operator restores it.
 - **Open:** if both stores crashed, nothing outside their lost disks tells whether they committed without the third in their last moments. A
-  proof would need a record on a third node before each acknowledgement. `TestRangeSurvivesOldDisksOnTwoCrashedStores` is an expected failure.
+  proof would need a record on a third node before each acknowledgement. [`perkv recover`](../lost-majority.md) ends the wait
+  (`TestRangeWaitsBesideOldDisksOnTwoCrashedStores`).
   A store with over about 5,000 replicas, or one that stops while meta is down, saves no record. A store also retires if no other has the last entry of
   one of its ranges, as after all stores were stopped together under load.
 - **Cost:** a graceful stop makes one more call to meta, for at most 0.5 s. Meta keeps up to 128 KiB for each stopped store. Beside an absent store,

@@ -663,9 +663,10 @@ type Error struct {
 	// With CODE_WRITE_CONFLICT: key has a put or delete above the read_ts of its mutation, and not only a lock record.
 	HasNewerVersion bool `protobuf:"varint,7,opt,name=has_newer_version,json=hasNewerVersion,proto3" json:"has_newer_version,omitempty"`
 	// With CODE_OVERLOADED: only a queue for contended keys is full, so requests for other keys need no throttling.
-	IsQueueFull   bool `protobuf:"varint,10,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsQueueFull    bool `protobuf:"varint,10,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`
+	IsCallerFenced bool `protobuf:"varint,245,opt,name=is_caller_fenced,json=isCallerFenced,proto3" json:"is_caller_fenced,omitempty"` // With CODE_UNAVAILABLE: the caller is a node with an outdated recovery epoch.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -754,12 +755,20 @@ func (x *Error) GetIsQueueFull() bool {
 	return false
 }
 
+func (x *Error) GetIsCallerFenced() bool {
+	if x != nil {
+		return x.IsCallerFenced
+	}
+	return false
+}
+
 type LogPositions struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Positions      []*LogPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
 	Padding        []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`                                     // Only in a store's file, where it reserves disk space.
 	IsRegistered   bool                   `protobuf:"varint,3,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`      // Only in a reply. A meta leader has acknowledged the registration of the store's current process.
 	WitnessedEntry *EntryId               `protobuf:"bytes,4,opt,name=witnessed_entry,json=witnessedEntry,proto3" json:"witnessed_entry,omitempty"` // The last entry for which a meta leader has had positions saved.
+	MetaSummary    []byte                 `protobuf:"bytes,245,opt,name=meta_summary,json=metaSummary,proto3" json:"meta_summary,omitempty"`        // The MetaSummary of witnessed_entry, once the cluster is finalized.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -822,12 +831,21 @@ func (x *LogPositions) GetWitnessedEntry() *EntryId {
 	return nil
 }
 
+func (x *LogPositions) GetMetaSummary() []byte {
+	if x != nil {
+		return x.MetaSummary
+	}
+	return nil
+}
+
 // MetaPositionsRequest asks the store node_id for its record of the meta members' logs, after it has saved positions.
 type MetaPositionsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NodeId         uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Positions      []*LogPosition         `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	WitnessedEntry *EntryId               `protobuf:"bytes,3,opt,name=witnessed_entry,json=witnessedEntry,proto3" json:"witnessed_entry,omitempty"`
+	MetaSummary    []byte                 `protobuf:"bytes,245,opt,name=meta_summary,json=metaSummary,proto3" json:"meta_summary,omitempty"`
+	MetaEpoch      uint32                 `protobuf:"varint,246,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"` // Of the sender.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -881,6 +899,20 @@ func (x *MetaPositionsRequest) GetWitnessedEntry() *EntryId {
 		return x.WitnessedEntry
 	}
 	return nil
+}
+
+func (x *MetaPositionsRequest) GetMetaSummary() []byte {
+	if x != nil {
+		return x.MetaSummary
+	}
+	return nil
+}
+
+func (x *MetaPositionsRequest) GetMetaEpoch() uint32 {
+	if x != nil {
+		return x.MetaEpoch
+	}
+	return 0
 }
 
 // EntryId identifies an entry of a Raft log.
@@ -1143,6 +1175,120 @@ func (x *ResumptionRecord) GetFinalLogs() *FinalLogs {
 	return nil
 }
 
+// RecoveryEpochs count the recoveries from a lost majority. A process that knows them rejects the nodes that they have fenced.
+type RecoveryEpochs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreEpoch    uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"` // Raised by each recovery of ranges. Every store that is not fenced adopts it.
+	MetaEpoch     uint32                 `protobuf:"varint,2,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`    // Raised by each recovery of meta. It is constant for the node id of a meta member.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryEpochs) Reset() {
+	*x = RecoveryEpochs{}
+	mi := &file_perkvpb_common_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryEpochs) ProtoMessage() {}
+
+func (x *RecoveryEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryEpochs.ProtoReflect.Descriptor instead.
+func (*RecoveryEpochs) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoveryEpochs) GetStoreEpoch() uint32 {
+	if x != nil {
+		return x.StoreEpoch
+	}
+	return 0
+}
+
+func (x *RecoveryEpochs) GetMetaEpoch() uint32 {
+	if x != nil {
+		return x.MetaEpoch
+	}
+	return 0
+}
+
+// RangeRecovery records that a plan of `perkv recover apply` has begun.
+type RangeRecovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreEpoch    uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"`
+	PlanDigest    uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	FirstRangeId  uint64                 `protobuf:"varint,3,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"` // The rebuilt ranges have consecutive ids, in key order.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeRecovery) Reset() {
+	*x = RangeRecovery{}
+	mi := &file_perkvpb_common_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeRecovery) ProtoMessage() {}
+
+func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeRecovery.ProtoReflect.Descriptor instead.
+func (*RangeRecovery) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RangeRecovery) GetStoreEpoch() uint32 {
+	if x != nil {
+		return x.StoreEpoch
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetPlanDigest() uint64 {
+	if x != nil {
+		return x.PlanDigest
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetFirstRangeId() uint64 {
+	if x != nil {
+		return x.FirstRangeId
+	}
+	return 0
+}
+
 var File_perkvpb_common_proto protoreflect.FileDescriptor
 
 const file_perkvpb_common_proto_rawDesc = "" +
@@ -1187,7 +1333,7 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x10range_size_bytes\x18\x02 \x01(\x04R\x0erangeSizeBytes\x12&\n" +
 	"\x0fgc_retention_ms\x18\x03 \x01(\x04R\rgcRetentionMs\x121\n" +
 	"\x15store_repair_delay_ms\x18\x04 \x01(\x04R\x12storeRepairDelayMs\x121\n" +
-	"\x14outcome_retention_ms\x18\x96\x01 \x01(\x04R\x12outcomeRetentionMs\"\xa4\x02\n" +
+	"\x14outcome_retention_ms\x18\x96\x01 \x01(\x04R\x12outcomeRetentionMs\"\xcf\x02\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.perkv.cluster.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -1197,16 +1343,21 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12*\n" +
 	"\x11has_newer_version\x18\a \x01(\bR\x0fhasNewerVersion\x12\"\n" +
 	"\ris_queue_full\x18\n" +
-	" \x01(\bR\visQueueFull\"\xc8\x01\n" +
+	" \x01(\bR\visQueueFull\x12)\n" +
+	"\x10is_caller_fenced\x18\xf5\x01 \x01(\bR\x0eisCallerFenced\"\xec\x01\n" +
 	"\fLogPositions\x128\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12\x18\n" +
 	"\apadding\x18\x02 \x01(\fR\apadding\x12#\n" +
 	"\ris_registered\x18\x03 \x01(\bR\fisRegistered\x12?\n" +
-	"\x0fwitnessed_entry\x18\x04 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\"\xaa\x01\n" +
+	"\x0fwitnessed_entry\x18\x04 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\x12\"\n" +
+	"\fmeta_summary\x18\xf5\x01 \x01(\fR\vmetaSummary\"\xee\x01\n" +
 	"\x14MetaPositionsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x128\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1a.perkv.cluster.LogPositionR\tpositions\x12?\n" +
-	"\x0fwitnessed_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\"3\n" +
+	"\x0fwitnessed_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\x0ewitnessedEntry\x12\"\n" +
+	"\fmeta_summary\x18\xf5\x01 \x01(\fR\vmetaSummary\x12\x1e\n" +
+	"\n" +
+	"meta_epoch\x18\xf6\x01 \x01(\rR\tmetaEpoch\"3\n" +
 	"\aEntryId\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xca\x01\n" +
@@ -1228,7 +1379,18 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\n" +
 	"vote_floor\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tvoteFloor\x127\n" +
 	"\n" +
-	"final_logs\x18\x14 \x01(\v2\x18.perkv.cluster.FinalLogsR\tfinalLogs*\xa1\x04\n" +
+	"final_logs\x18\x14 \x01(\v2\x18.perkv.cluster.FinalLogsR\tfinalLogs\"P\n" +
+	"\x0eRecoveryEpochs\x12\x1f\n" +
+	"\vstore_epoch\x18\x01 \x01(\rR\n" +
+	"storeEpoch\x12\x1d\n" +
+	"\n" +
+	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\"w\n" +
+	"\rRangeRecovery\x12\x1f\n" +
+	"\vstore_epoch\x18\x01 \x01(\rR\n" +
+	"storeEpoch\x12\x1f\n" +
+	"\vplan_digest\x18\x02 \x01(\x06R\n" +
+	"planDigest\x12$\n" +
+	"\x0efirst_range_id\x18\x03 \x01(\x04R\ffirstRangeId*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1268,7 +1430,7 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_perkvpb_common_proto_goTypes = []any{
 	(Code)(0),                    // 0: perkv.cluster.Code
 	(*Empty)(nil),                // 1: perkv.cluster.Empty
@@ -1286,6 +1448,8 @@ var file_perkvpb_common_proto_goTypes = []any{
 	(*FinalLog)(nil),             // 13: perkv.cluster.FinalLog
 	(*FinalLogs)(nil),            // 14: perkv.cluster.FinalLogs
 	(*ResumptionRecord)(nil),     // 15: perkv.cluster.ResumptionRecord
+	(*RecoveryEpochs)(nil),       // 16: perkv.cluster.RecoveryEpochs
+	(*RangeRecovery)(nil),        // 17: perkv.cluster.RangeRecovery
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	2,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
@@ -1318,7 +1482,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

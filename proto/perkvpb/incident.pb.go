@@ -27,22 +27,26 @@ type IncidentKind int32
 
 const (
 	IncidentKind_INCIDENT_KIND_UNSPECIFIED       IncidentKind = 0
-	IncidentKind_INCIDENT_KIND_ENTRIES_DISCARDED IncidentKind = 1 // A replica discarded corrupt log entries that no other replica has.
-	IncidentKind_INCIDENT_KIND_PEER_LOST         IncidentKind = 2 // A restarted node continued without the log of a lost peer.
-	IncidentKind_INCIDENT_KIND_LOG_CONFLICT      IncidentKind = 3 // A range's leader lacks an entry that a replica has committed.
-	IncidentKind_INCIDENT_KIND_META_STATE_LOST   IncidentKind = 4 // A meta member had changes that the leader lacks.
-	IncidentKind_INCIDENT_KIND_ORACLE_BEHIND     IncidentKind = 5 // A store has a timestamp that the oracle has no record of.
+	IncidentKind_INCIDENT_KIND_ENTRIES_DISCARDED IncidentKind = 1   // A replica discarded corrupt log entries that no other replica has.
+	IncidentKind_INCIDENT_KIND_PEER_LOST         IncidentKind = 2   // A restarted node continued without the log of a lost peer.
+	IncidentKind_INCIDENT_KIND_LOG_CONFLICT      IncidentKind = 3   // A range's leader lacks an entry that a replica has committed.
+	IncidentKind_INCIDENT_KIND_META_STATE_LOST   IncidentKind = 4   // A meta member had changes that the leader lacks.
+	IncidentKind_INCIDENT_KIND_ORACLE_BEHIND     IncidentKind = 5   // A store has a timestamp that the oracle has no record of.
+	IncidentKind_INCIDENT_KIND_RANGES_RECOVERED  IncidentKind = 245 // `perkv recover apply` has rebuilt ranges that had lost their majority.
+	IncidentKind_INCIDENT_KIND_META_RECOVERED    IncidentKind = 246 // `perkv recover meta` has rebuilt the meta group.
 )
 
 // Enum value maps for IncidentKind.
 var (
 	IncidentKind_name = map[int32]string{
-		0: "INCIDENT_KIND_UNSPECIFIED",
-		1: "INCIDENT_KIND_ENTRIES_DISCARDED",
-		2: "INCIDENT_KIND_PEER_LOST",
-		3: "INCIDENT_KIND_LOG_CONFLICT",
-		4: "INCIDENT_KIND_META_STATE_LOST",
-		5: "INCIDENT_KIND_ORACLE_BEHIND",
+		0:   "INCIDENT_KIND_UNSPECIFIED",
+		1:   "INCIDENT_KIND_ENTRIES_DISCARDED",
+		2:   "INCIDENT_KIND_PEER_LOST",
+		3:   "INCIDENT_KIND_LOG_CONFLICT",
+		4:   "INCIDENT_KIND_META_STATE_LOST",
+		5:   "INCIDENT_KIND_ORACLE_BEHIND",
+		245: "INCIDENT_KIND_RANGES_RECOVERED",
+		246: "INCIDENT_KIND_META_RECOVERED",
 	}
 	IncidentKind_value = map[string]int32{
 		"INCIDENT_KIND_UNSPECIFIED":       0,
@@ -51,6 +55,8 @@ var (
 		"INCIDENT_KIND_LOG_CONFLICT":      3,
 		"INCIDENT_KIND_META_STATE_LOST":   4,
 		"INCIDENT_KIND_ORACLE_BEHIND":     5,
+		"INCIDENT_KIND_RANGES_RECOVERED":  245,
+		"INCIDENT_KIND_META_RECOVERED":    246,
 	}
 )
 
@@ -346,14 +352,16 @@ const file_perkvpb_incident_proto_rawDesc = "" +
 	"\x0fis_acknowledged\x18\n" +
 	" \x01(\bR\x0eisAcknowledged\"/\n" +
 	"\x1bAcknowledgeIncidentsRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids*\xd3\x01\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids*\x9b\x02\n" +
 	"\fIncidentKind\x12\x1d\n" +
 	"\x19INCIDENT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fINCIDENT_KIND_ENTRIES_DISCARDED\x10\x01\x12\x1b\n" +
 	"\x17INCIDENT_KIND_PEER_LOST\x10\x02\x12\x1e\n" +
 	"\x1aINCIDENT_KIND_LOG_CONFLICT\x10\x03\x12!\n" +
 	"\x1dINCIDENT_KIND_META_STATE_LOST\x10\x04\x12\x1f\n" +
-	"\x1bINCIDENT_KIND_ORACLE_BEHIND\x10\x05B&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"\x1bINCIDENT_KIND_ORACLE_BEHIND\x10\x05\x12#\n" +
+	"\x1eINCIDENT_KIND_RANGES_RECOVERED\x10\xf5\x01\x12!\n" +
+	"\x1cINCIDENT_KIND_META_RECOVERED\x10\xf6\x01B&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_incident_proto_rawDescOnce sync.Once

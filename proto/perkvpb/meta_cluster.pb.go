@@ -33,6 +33,7 @@ type GetClusterResponse struct {
 	SlowNodeIds           []uint32               `protobuf:"varint,280,rep,packed,name=slow_node_ids,json=slowNodeIds,proto3" json:"slow_node_ids,omitempty"`                     // Stores and members that should be queried only if no other can respond.
 	ClusterVersion        *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	MemberVersion         *NodeVersion           `protobuf:"bytes,101,opt,name=member_version,json=memberVersion,proto3" json:"member_version,omitempty"` // Of the responding member. Only GetCluster sets it.
+	Epochs                *RecoveryEpochs        `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`                                    // Absent before the first recovery.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -119,6 +120,13 @@ func (x *GetClusterResponse) GetClusterVersion() *ClusterVersion {
 func (x *GetClusterResponse) GetMemberVersion() *NodeVersion {
 	if x != nil {
 		return x.MemberVersion
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetEpochs() *RecoveryEpochs {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -385,6 +393,8 @@ type RegisterStoreResponse struct {
 	ReadSafePoint      uint64                 `protobuf:"varint,15,opt,name=read_safe_point,json=readSafePoint,proto3" json:"read_safe_point,omitempty"` // No store has collected versions above it.
 	ClusterVersion     *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	OutcomeGcSafePoint uint64                 `protobuf:"varint,150,opt,name=outcome_gc_safe_point,json=outcomeGcSafePoint,proto3" json:"outcome_gc_safe_point,omitempty"` // No store has lost an outcome above it. It is 0 until the cluster is finalized.
+	Epochs             *RecoveryEpochs        `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	IsFenced           bool                   `protobuf:"varint,246,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"` // A recovery has given up the store. Nothing was registered, and the store must exit.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -468,6 +478,20 @@ func (x *RegisterStoreResponse) GetOutcomeGcSafePoint() uint64 {
 	return 0
 }
 
+func (x *RegisterStoreResponse) GetEpochs() *RecoveryEpochs {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *RegisterStoreResponse) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
 // RemoveNodeRequest drains and removes a store, or removes a meta member. It returns once the removal is accepted;
 // the node is "draining" in the status until the removal has finished, and absent afterwards.
 type RemoveNodeRequest struct {
@@ -518,7 +542,7 @@ var File_perkvpb_meta_cluster_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\xb4\x03\n" +
+	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\xec\x03\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
@@ -528,7 +552,8 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x17former_member_addresses\x18\x05 \x03(\tR\x15formerMemberAddresses\x12#\n" +
 	"\rslow_node_ids\x18\x98\x02 \x03(\rR\vslowNodeIds\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12A\n" +
-	"\x0emember_version\x18e \x01(\v2\x1a.perkv.cluster.NodeVersionR\rmemberVersion\"y\n" +
+	"\x0emember_version\x18e \x01(\v2\x1a.perkv.cluster.NodeVersionR\rmemberVersion\x126\n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\"y\n" +
 	"\vInitRequest\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12.\n" +
 	"\x13max_cluster_version\x18d \x01(\rR\x11maxClusterVersion\"[\n" +
@@ -545,7 +570,7 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\x12registration_token\x18\x05 \x01(\x06R\x11registrationToken\x12(\n" +
 	"\x10replaced_node_id\x18\x06 \x01(\rR\x0ereplacedNodeId\x12A\n" +
 	"\x0emeta_positions\x18\a \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xfa\x02\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xd0\x03\n" +
 	"\x15RegisterStoreResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12G\n" +
 	"\x11recorded_position\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\x10recordedPosition\x12:\n" +
@@ -554,7 +579,9 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"wasDrained\x12&\n" +
 	"\x0fread_safe_point\x18\x0f \x01(\x04R\rreadSafePoint\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x122\n" +
-	"\x15outcome_gc_safe_point\x18\x96\x01 \x01(\x04R\x12outcomeGcSafePoint\",\n" +
+	"\x15outcome_gc_safe_point\x18\x96\x01 \x01(\x04R\x12outcomeGcSafePoint\x126\n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12\x1c\n" +
+	"\tis_fenced\x18\xf6\x01 \x01(\bR\bisFenced\",\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeIdB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
@@ -583,25 +610,28 @@ var file_perkvpb_meta_cluster_proto_goTypes = []any{
 	(*ClusterSettings)(nil),       // 8: perkv.cluster.ClusterSettings
 	(*ClusterVersion)(nil),        // 9: perkv.cluster.ClusterVersion
 	(*NodeVersion)(nil),           // 10: perkv.cluster.NodeVersion
-	(*LogPosition)(nil),           // 11: perkv.cluster.LogPosition
+	(*RecoveryEpochs)(nil),        // 11: perkv.cluster.RecoveryEpochs
+	(*LogPosition)(nil),           // 12: perkv.cluster.LogPosition
 }
 var file_perkvpb_meta_cluster_proto_depIdxs = []int32{
 	7,  // 0: perkv.cluster.GetClusterResponse.members:type_name -> perkv.cluster.NodeAddress
 	8,  // 1: perkv.cluster.GetClusterResponse.settings:type_name -> perkv.cluster.ClusterSettings
 	9,  // 2: perkv.cluster.GetClusterResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
 	10, // 3: perkv.cluster.GetClusterResponse.member_version:type_name -> perkv.cluster.NodeVersion
-	8,  // 4: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
-	7,  // 5: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
-	11, // 6: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
-	10, // 7: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
-	11, // 8: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
-	8,  // 9: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
-	9,  // 10: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 4: perkv.cluster.GetClusterResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	8,  // 5: perkv.cluster.InitRequest.settings:type_name -> perkv.cluster.ClusterSettings
+	7,  // 6: perkv.cluster.GetNodesResponse.nodes:type_name -> perkv.cluster.NodeAddress
+	12, // 7: perkv.cluster.RegisterStoreRequest.meta_positions:type_name -> perkv.cluster.LogPosition
+	10, // 8: perkv.cluster.RegisterStoreRequest.version:type_name -> perkv.cluster.NodeVersion
+	12, // 9: perkv.cluster.RegisterStoreResponse.recorded_position:type_name -> perkv.cluster.LogPosition
+	8,  // 10: perkv.cluster.RegisterStoreResponse.settings:type_name -> perkv.cluster.ClusterSettings
+	9,  // 11: perkv.cluster.RegisterStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	11, // 12: perkv.cluster.RegisterStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_cluster_proto_init() }

@@ -31,6 +31,7 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 	r.Settings = m.Settings.CloneVT()
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	r.MemberVersion = m.MemberVersion.CloneVT()
+	r.Epochs = m.Epochs.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*NodeAddress, len(rhs))
 		for k, v := range rhs {
@@ -164,6 +165,8 @@ func (m *RegisterStoreResponse) CloneVT() *RegisterStoreResponse {
 	r.ReadSafePoint = m.ReadSafePoint
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	r.OutcomeGcSafePoint = m.OutcomeGcSafePoint
+	r.Epochs = m.Epochs.CloneVT()
+	r.IsFenced = m.IsFenced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -237,6 +240,9 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 		return false
 	}
 	if !this.MemberVersion.EqualVT(that.MemberVersion) {
+		return false
+	}
+	if !this.Epochs.EqualVT(that.Epochs) {
 		return false
 	}
 	if len(this.SlowNodeIds) != len(that.SlowNodeIds) {
@@ -422,6 +428,12 @@ func (this *RegisterStoreResponse) EqualVT(that *RegisterStoreResponse) bool {
 	if this.OutcomeGcSafePoint != that.OutcomeGcSafePoint {
 		return false
 	}
+	if !this.Epochs.EqualVT(that.Epochs) {
+		return false
+	}
+	if this.IsFenced != that.IsFenced {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -502,6 +514,18 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.Epochs != nil {
+		size, err := m.Epochs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.MemberVersion != nil {
 		size, err := m.MemberVersion.MarshalToSizedBufferVT(dAtA[:i])
@@ -856,6 +880,30 @@ func (m *RegisterStoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Epochs != nil {
+		size, err := m.Epochs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.OutcomeGcSafePoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeGcSafePoint))
 		i--
@@ -995,6 +1043,10 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 		l = m.MemberVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Epochs != nil {
+		l = m.Epochs.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.SlowNodeIds) > 0 {
 		l = 0
 		for _, e := range m.SlowNodeIds {
@@ -1129,6 +1181,13 @@ func (m *RegisterStoreResponse) SizeVT() (n int) {
 	}
 	if m.OutcomeGcSafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeGcSafePoint))
+	}
+	if m.Epochs != nil {
+		l = m.Epochs.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFenced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1389,6 +1448,42 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 				m.MemberVersion = &NodeVersion{}
 			}
 			if err := m.MemberVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 245:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Epochs == nil {
+				m.Epochs = &RecoveryEpochs{}
+			}
+			if err := m.Epochs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2307,6 +2402,62 @@ func (m *RegisterStoreResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 245:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Epochs == nil {
+				m.Epochs = &RecoveryEpochs{}
+			}
+			if err := m.Epochs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 246:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2649,6 +2800,42 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.MemberVersion = &NodeVersion{}
 			}
 			if err := m.MemberVersion.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 245:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Epochs == nil {
+				m.Epochs = &RecoveryEpochs{}
+			}
+			if err := m.Epochs.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3579,6 +3766,62 @@ func (m *RegisterStoreResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 245:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Epochs == nil {
+				m.Epochs = &RecoveryEpochs{}
+			}
+			if err := m.Epochs.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 246:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

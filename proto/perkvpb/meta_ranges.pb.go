@@ -684,6 +684,7 @@ type StoreHeartbeatResponse struct {
 	WatchedPeerIds     []uint32            `protobuf:"varint,60,rep,packed,name=watched_peer_ids,json=watchedPeerIds,proto3" json:"watched_peer_ids,omitempty"` // The running unreachable_peer_ids. They stay monitored without a shared range.
 	ReachabilityFault  string              `protobuf:"bytes,61,opt,name=reachability_fault,json=reachabilityFault,proto3" json:"reachability_fault,omitempty"`  // Why other nodes cannot use the store, or empty.
 	IsLagging          bool                `protobuf:"varint,62,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`                         // The store is in recent lagging_peer_ids.
+	Epochs             *RecoveryEpochs     `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`                                                // Of the witnessed state.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -821,6 +822,13 @@ func (x *StoreHeartbeatResponse) GetIsLagging() bool {
 		return x.IsLagging
 	}
 	return false
+}
+
+func (x *StoreHeartbeatResponse) GetEpochs() *RecoveryEpochs {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
 }
 
 // RemovalCheck asks the range leaders for proof that no range has a replica on the leaving stores node_ids.
@@ -1129,7 +1137,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x13serving_interval_ms\x18= \x01(\rR\x11servingIntervalMs\x12$\n" +
 	"\x0eheard_peer_ids\x18> \x03(\rR\fheardPeerIds\x12$\n" +
 	"\x0estuck_peer_ids\x18? \x03(\rR\fstuckPeerIds\x12(\n" +
-	"\x10lagging_peer_ids\x18@ \x03(\rR\x0elaggingPeerIds\"\xfc\x05\n" +
+	"\x10lagging_peer_ids\x18@ \x03(\rR\x0elaggingPeerIds\"\xb4\x06\n" +
 	"\x16StoreHeartbeatResponse\x12%\n" +
 	"\x0edirectory_term\x18\x01 \x01(\x04R\rdirectoryTerm\x12&\n" +
 	"\x0fread_safe_point\x18\x02 \x01(\x04R\rreadSafePoint\x12\"\n" +
@@ -1147,7 +1155,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x10watched_peer_ids\x18< \x03(\rR\x0ewatchedPeerIds\x12-\n" +
 	"\x12reachability_fault\x18= \x01(\tR\x11reachabilityFault\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18> \x01(\bR\tisLagging\"9\n" +
+	"is_lagging\x18> \x01(\bR\tisLagging\x126\n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\"9\n" +
 	"\fRemovalCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"/\n" +
@@ -1193,6 +1202,7 @@ var file_perkvpb_meta_ranges_proto_goTypes = []any{
 	(*KeySpan)(nil),                  // 16: perkv.cluster.KeySpan
 	(*HealthReport)(nil),             // 17: perkv.cluster.HealthReport
 	(*GetClusterResponse)(nil),       // 18: perkv.cluster.GetClusterResponse
+	(*RecoveryEpochs)(nil),           // 19: perkv.cluster.RecoveryEpochs
 }
 var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	12, // 0: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
@@ -1213,12 +1223,13 @@ var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	15, // 15: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
 	18, // 16: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
 	7,  // 17: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
-	16, // 18: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 18: perkv.cluster.StoreHeartbeatResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	16, // 19: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_ranges_proto_init() }

@@ -266,6 +266,7 @@ func (m *StoreHeartbeatResponse) CloneVT() *StoreHeartbeatResponse {
 	r.RemovalCheck = m.RemovalCheck.CloneVT()
 	r.ReachabilityFault = m.ReachabilityFault
 	r.IsLagging = m.IsLagging
+	r.Epochs = m.Epochs.CloneVT()
 	if rhs := m.NewerRanges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -894,6 +895,9 @@ func (this *StoreHeartbeatResponse) EqualVT(that *StoreHeartbeatResponse) bool {
 		return false
 	}
 	if this.OutcomeGcSafePoint != that.OutcomeGcSafePoint {
+		return false
+	}
+	if !this.Epochs.EqualVT(that.Epochs) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1744,6 +1748,18 @@ func (m *StoreHeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Epochs != nil {
+		size, err := m.Epochs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.OutcomeGcSafePoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeGcSafePoint))
 		i--
@@ -2479,6 +2495,10 @@ func (m *StoreHeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.OutcomeGcSafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutcomeGcSafePoint))
+	}
+	if m.Epochs != nil {
+		l = m.Epochs.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4998,6 +5018,42 @@ func (m *StoreHeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 245:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Epochs == nil {
+				m.Epochs = &RecoveryEpochs{}
+			}
+			if err := m.Epochs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7906,6 +7962,42 @@ func (m *StoreHeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 245:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Epochs == nil {
+				m.Epochs = &RecoveryEpochs{}
+			}
+			if err := m.Epochs.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

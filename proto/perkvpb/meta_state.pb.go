@@ -89,6 +89,7 @@ type NodeRecord struct {
 	Phase             NodePhase              `protobuf:"varint,7,opt,name=phase,proto3,enum=perkv.cluster.NodePhase" json:"phase,omitempty"`
 	WasDrained        bool                   `protobuf:"varint,8,opt,name=was_drained,json=wasDrained,proto3" json:"was_drained,omitempty"`    // RemoveNode was accepted, so the node's data directory must not join again.
 	WasReplaced       bool                   `protobuf:"varint,9,opt,name=was_replaced,json=wasReplaced,proto3" json:"was_replaced,omitempty"` // The node was replaced when it was removed. Data directory format 1 has neither flag.
+	IsFenced          bool                   `protobuf:"varint,245,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`        // A recovery has given up the store, which never registers again.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -186,6 +187,13 @@ func (x *NodeRecord) GetWasReplaced() bool {
 	return false
 }
 
+func (x *NodeRecord) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
 // Genesis describes a new cluster. Every founder derives the same initial state from it.
 type Genesis struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -193,6 +201,7 @@ type Genesis struct {
 	Settings       *ClusterSettings       `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Founders       []*NodeRecord          `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Active from the start. 0 means version 1.
+	MetaEpoch      uint32                 `protobuf:"varint,245,opt,name=meta_epoch,json=metaEpoch,proto3" json:"meta_epoch,omitempty"`                // Not 0 if a recovery has founded the group. founders is then empty.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -251,6 +260,13 @@ func (x *Genesis) GetFounders() []*NodeRecord {
 func (x *Genesis) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Genesis) GetMetaEpoch() uint32 {
+	if x != nil {
+		return x.MetaEpoch
 	}
 	return 0
 }
@@ -651,6 +667,7 @@ type MetaState struct {
 	OutcomeSamples               []*TimestampSample     `protobuf:"bytes,152,rep,name=outcome_samples,json=outcomeSamples,proto3" json:"outcome_samples,omitempty"` // Oldest first. They span the outcome retention.
 	Padding                      []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                      // Only in the state file, where it reserves disk space.
 	ClusterVersion               *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent until the first finalization.
+	RangeRecovery                *RangeRecovery         `protobuf:"bytes,245,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`    // The last one.
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -912,6 +929,13 @@ func (x *MetaState) GetPadding() []byte {
 func (x *MetaState) GetClusterVersion() *ClusterVersion {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return nil
+}
+
+func (x *MetaState) GetRangeRecovery() *RangeRecovery {
+	if x != nil {
+		return x.RangeRecovery
 	}
 	return nil
 }
@@ -1376,6 +1400,7 @@ type MetaCommand struct {
 	//	*MetaCommand_Barrier
 	//	*MetaCommand_SetWitnesses
 	//	*MetaCommand_RaiseClusterVersion
+	//	*MetaCommand_RecordRecovery
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1643,6 +1668,15 @@ func (x *MetaCommand) GetRaiseClusterVersion() *ClusterVersion {
 	return nil
 }
 
+func (x *MetaCommand) GetRecordRecovery() *RecordRecoveryRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_RecordRecovery); ok {
+			return x.RecordRecovery
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1747,6 +1781,10 @@ type MetaCommand_RaiseClusterVersion struct {
 	RaiseClusterVersion *ClusterVersion `protobuf:"bytes,100,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
 }
 
+type MetaCommand_RecordRecovery struct {
+	RecordRecovery *RecordRecoveryRequest `protobuf:"bytes,245,opt,name=record_recovery,json=recordRecovery,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1796,6 +1834,8 @@ func (*MetaCommand_Barrier) isMetaCommand_Command() {}
 func (*MetaCommand_SetWitnesses) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseClusterVersion) isMetaCommand_Command() {}
+
+func (*MetaCommand_RecordRecovery) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2154,11 +2194,97 @@ func (x *JoinClusterResponse) GetWasDrained() bool {
 	return false
 }
 
+// RecordRecoveryRequest fences the lost stores, raises the store epoch and records the incident. If its plan is the last one, it only
+// replaces the incident's summary. The response is the RangeRecovery.
+type RecordRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreEpoch    uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"` // One above the current one.
+	PlanDigest    uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	LostNodeIds   []uint32               `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	RangeCount    uint32                 `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Incident      *Incident              `protobuf:"bytes,5,opt,name=incident,proto3" json:"incident,omitempty"`
+	FirstRangeId  uint64                 `protobuf:"varint,6,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"` // The leader sets it in the command.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRecoveryRequest) Reset() {
+	*x = RecordRecoveryRequest{}
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRecoveryRequest) ProtoMessage() {}
+
+func (x *RecordRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_meta_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*RecordRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_meta_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecordRecoveryRequest) GetStoreEpoch() uint32 {
+	if x != nil {
+		return x.StoreEpoch
+	}
+	return 0
+}
+
+func (x *RecordRecoveryRequest) GetPlanDigest() uint64 {
+	if x != nil {
+		return x.PlanDigest
+	}
+	return 0
+}
+
+func (x *RecordRecoveryRequest) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *RecordRecoveryRequest) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *RecordRecoveryRequest) GetIncident() *Incident {
+	if x != nil {
+		return x.Incident
+	}
+	return nil
+}
+
+func (x *RecordRecoveryRequest) GetFirstRangeId() uint64 {
+	if x != nil {
+		return x.FirstRangeId
+	}
+	return 0
+}
+
 var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xb2\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xd0\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -2170,13 +2296,16 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x05phase\x18\a \x01(\x0e2\x18.perkv.cluster.NodePhaseR\x05phase\x12\x1f\n" +
 	"\vwas_drained\x18\b \x01(\bR\n" +
 	"wasDrained\x12!\n" +
-	"\fwas_replaced\x18\t \x01(\bR\vwasReplaced\"\xc4\x01\n" +
+	"\fwas_replaced\x18\t \x01(\bR\vwasReplaced\x12\x1c\n" +
+	"\tis_fenced\x18\xf5\x01 \x01(\bR\bisFenced\"\xe4\x01\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x125\n" +
 	"\bfounders\x18\x03 \x03(\v2\x19.perkv.cluster.NodeRecordR\bfounders\x12'\n" +
-	"\x0fcluster_version\x18d \x01(\rR\x0eclusterVersion\"h\n" +
+	"\x0fcluster_version\x18d \x01(\rR\x0eclusterVersion\x12\x1e\n" +
+	"\n" +
+	"meta_epoch\x18\xf5\x01 \x01(\rR\tmetaEpoch\"h\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -2199,7 +2328,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xac\r\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xf2\r\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -2238,7 +2367,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x15outcome_gc_safe_point\x18\x97\x01 \x01(\x04R\x12outcomeGcSafePoint\x12H\n" +
 	"\x0foutcome_samples\x18\x98\x01 \x03(\v2\x1e.perkv.cluster.TimestampSampleR\x0eoutcomeSamples\x12\x18\n" +
 	"\apadding\x18F \x01(\fR\apadding\x12F\n" +
-	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersionJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12D\n" +
+	"\x0erange_recovery\x18\xf5\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecoveryJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
 	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\x12\x16\n" +
@@ -2276,7 +2406,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bincident\x18\x01 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12J\n" +
 	"\x0fdiscarded_state\x18\x02 \x01(\v2!.perkv.cluster.DiscardedMetaStateR\x0ediscardedState\"I\n" +
 	"\x0eIncidentOutbox\x127\n" +
-	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xd3\v\n" +
+	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xa5\f\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -2307,7 +2437,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x11declare_node_lost\x18\x1f \x01(\rH\x00R\x0fdeclareNodeLost\x12\x1a\n" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
 	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnesses\x12S\n" +
-	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersionB\t\n" +
+	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersion\x12P\n" +
+	"\x0frecord_recovery\x18\xf5\x01 \x01(\v2$.perkv.cluster.RecordRecoveryRequestH\x00R\x0erecordRecoveryB\t\n" +
 	"\acommand\"\xd6\x01\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
@@ -2350,7 +2481,17 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
 	"\vwas_drained\x18\x03 \x01(\bR\n" +
-	"wasDrained*l\n" +
+	"wasDrained\"\xf9\x01\n" +
+	"\x15RecordRecoveryRequest\x12\x1f\n" +
+	"\vstore_epoch\x18\x01 \x01(\rR\n" +
+	"storeEpoch\x12\x1f\n" +
+	"\vplan_digest\x18\x02 \x01(\x06R\n" +
+	"planDigest\x12\"\n" +
+	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\x12\x1f\n" +
+	"\vrange_count\x18\x04 \x01(\rR\n" +
+	"rangeCount\x123\n" +
+	"\bincident\x18\x05 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12$\n" +
+	"\x0efirst_range_id\x18\x06 \x01(\x04R\ffirstRangeId*l\n" +
 	"\tNodePhase\x12\x15\n" +
 	"\x11NODE_PHASE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_PHASE_DRAINING\x10\x01\x12\x17\n" +
@@ -2370,7 +2511,7 @@ func file_perkvpb_meta_state_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_meta_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_perkvpb_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_perkvpb_meta_state_proto_goTypes = []any{
 	(NodePhase)(0),                      // 0: perkv.cluster.NodePhase
 	(*NodeRecord)(nil),                  // 1: perkv.cluster.NodeRecord
@@ -2393,89 +2534,94 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*ProbeMemberRequest)(nil),          // 18: perkv.cluster.ProbeMemberRequest
 	(*ProbeMemberResponse)(nil),         // 19: perkv.cluster.ProbeMemberResponse
 	(*JoinClusterResponse)(nil),         // 20: perkv.cluster.JoinClusterResponse
-	nil,                                 // 21: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	(*ClusterSettings)(nil),             // 22: perkv.cluster.ClusterSettings
-	(*Membership)(nil),                  // 23: perkv.cluster.Membership
-	(*Incident)(nil),                    // 24: perkv.cluster.Incident
-	(*LogPosition)(nil),                 // 25: perkv.cluster.LogPosition
-	(*RangeDescriptor)(nil),             // 26: perkv.cluster.RangeDescriptor
-	(*Administration)(nil),              // 27: perkv.cluster.Administration
-	(*FenceRecord)(nil),                 // 28: perkv.cluster.FenceRecord
-	(*ClusterVersion)(nil),              // 29: perkv.cluster.ClusterVersion
-	(*NodeVersion)(nil),                 // 30: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 31: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 32: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 33: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 34: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),          // 35: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 36: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 37: perkv.cluster.EntryId
+	(*RecordRecoveryRequest)(nil),       // 21: perkv.cluster.RecordRecoveryRequest
+	nil,                                 // 22: perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	(*ClusterSettings)(nil),             // 23: perkv.cluster.ClusterSettings
+	(*Membership)(nil),                  // 24: perkv.cluster.Membership
+	(*Incident)(nil),                    // 25: perkv.cluster.Incident
+	(*LogPosition)(nil),                 // 26: perkv.cluster.LogPosition
+	(*RangeDescriptor)(nil),             // 27: perkv.cluster.RangeDescriptor
+	(*Administration)(nil),              // 28: perkv.cluster.Administration
+	(*FenceRecord)(nil),                 // 29: perkv.cluster.FenceRecord
+	(*ClusterVersion)(nil),              // 30: perkv.cluster.ClusterVersion
+	(*RangeRecovery)(nil),               // 31: perkv.cluster.RangeRecovery
+	(*NodeVersion)(nil),                 // 32: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 33: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 34: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 35: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 36: perkv.cluster.UpdateFencesRequest
+	(*GetClusterResponse)(nil),          // 37: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 38: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 39: perkv.cluster.EntryId
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
-	22, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
+	23, // 1: perkv.cluster.Genesis.settings:type_name -> perkv.cluster.ClusterSettings
 	1,  // 2: perkv.cluster.Genesis.founders:type_name -> perkv.cluster.NodeRecord
 	3,  // 3: perkv.cluster.HoldChange.hold:type_name -> perkv.cluster.HoldRecord
 	7,  // 4: perkv.cluster.PlacementLayer.groups:type_name -> perkv.cluster.PlacementGroup
 	8,  // 5: perkv.cluster.PlacementLayout.layers:type_name -> perkv.cluster.PlacementLayer
-	23, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
+	24, // 6: perkv.cluster.MetaState.membership:type_name -> perkv.cluster.Membership
 	2,  // 7: perkv.cluster.MetaState.genesis:type_name -> perkv.cluster.Genesis
 	1,  // 8: perkv.cluster.MetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	24, // 9: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
-	25, // 10: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
+	25, // 9: perkv.cluster.MetaState.incidents:type_name -> perkv.cluster.Incident
+	26, // 10: perkv.cluster.MetaState.positions:type_name -> perkv.cluster.LogPosition
 	6,  // 11: perkv.cluster.MetaState.down_stores:type_name -> perkv.cluster.DownStore
 	5,  // 12: perkv.cluster.MetaState.samples:type_name -> perkv.cluster.TimestampSample
 	3,  // 13: perkv.cluster.MetaState.holds:type_name -> perkv.cluster.HoldRecord
-	26, // 14: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
+	27, // 14: perkv.cluster.MetaState.first_range:type_name -> perkv.cluster.RangeDescriptor
 	9,  // 15: perkv.cluster.MetaState.layout:type_name -> perkv.cluster.PlacementLayout
-	27, // 16: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
+	28, // 16: perkv.cluster.MetaState.administration:type_name -> perkv.cluster.Administration
 	4,  // 17: perkv.cluster.MetaState.hold_changes:type_name -> perkv.cluster.HoldChange
-	28, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
+	29, // 18: perkv.cluster.MetaState.fence_records:type_name -> perkv.cluster.FenceRecord
 	11, // 19: perkv.cluster.MetaState.witnesses:type_name -> perkv.cluster.WitnessSets
 	5,  // 20: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
-	29, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	5,  // 22: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	25, // 23: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 24: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 25: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	30, // 26: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 27: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	31, // 28: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	29, // 29: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	21, // 30: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	24, // 31: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 32: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 33: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 34: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 35: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 36: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	26, // 37: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 38: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	32, // 39: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 40: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 41: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 42: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	33, // 43: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	34, // 44: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 45: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	29, // 46: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	30, // 47: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 48: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 49: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	35, // 50: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 51: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	25, // 52: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	36, // 53: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 54: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	37, // 55: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	37, // 56: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	30, // 57: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 58: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	30, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	31, // 22: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	5,  // 23: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	26, // 24: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 25: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 26: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	32, // 27: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 28: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	33, // 29: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	30, // 30: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	22, // 31: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	25, // 32: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 33: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 34: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 35: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 36: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 37: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	27, // 38: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 39: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	34, // 40: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 41: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 42: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 43: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	35, // 44: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	36, // 45: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 46: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	30, // 47: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	21, // 48: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	32, // 49: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 50: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 51: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	37, // 52: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 53: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	26, // 54: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	38, // 55: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 56: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	39, // 57: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	39, // 58: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	32, // 59: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 60: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	25, // 61: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2517,6 +2663,7 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_Barrier)(nil),
 		(*MetaCommand_SetWitnesses)(nil),
 		(*MetaCommand_RaiseClusterVersion)(nil),
+		(*MetaCommand_RecordRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2524,7 +2671,7 @@ func file_perkvpb_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_state_proto_rawDesc), len(file_perkvpb_meta_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ type NodeStatus struct {
 	Health           *NodeHealth            `protobuf:"bytes,280,opt,name=health,proto3" json:"health,omitempty"`                                                // Absent unless the node is running.
 	IsWitness        bool                   `protobuf:"varint,120,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`                        // The store is in the committee that saves meta's log positions.
 	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                              // Meta members only. The statistics have that of a store.
+	IsFenced         bool                   `protobuf:"varint,245,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`                           // A recovery has given up the store.
+	IsDeclaredLost   bool                   `protobuf:"varint,246,opt,name=is_declared_lost,json=isDeclaredLost,proto3" json:"is_declared_lost,omitempty"`       // Stores only.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -147,6 +149,20 @@ func (x *NodeStatus) GetVersion() *NodeVersion {
 	return nil
 }
 
+func (x *NodeStatus) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsDeclaredLost() bool {
+	if x != nil {
+		return x.IsDeclaredLost
+	}
+	return false
+}
+
 type RangeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Route         *RangeRoute            `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -248,6 +264,8 @@ type GetStatusResponse struct {
 	Settings                  *ClusterSettings       `protobuf:"bytes,16,opt,name=settings,proto3" json:"settings,omitempty"`
 	CreationTs                uint64                 `protobuf:"varint,17,opt,name=creation_ts,json=creationTs,proto3" json:"creation_ts,omitempty"`             // 0 if unknown.
 	ClusterVersion            *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent if the leader runs a release without negotiation.
+	Epochs                    *RecoveryEpochs        `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	RangeRecovery             *RangeRecovery         `protobuf:"bytes,246,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -443,6 +461,20 @@ func (x *GetStatusResponse) GetClusterVersion() *ClusterVersion {
 	return nil
 }
 
+func (x *GetStatusResponse) GetEpochs() *RecoveryEpochs {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRangeRecovery() *RangeRecovery {
+	if x != nil {
+		return x.RangeRecovery
+	}
+	return nil
+}
+
 type ListRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -543,7 +575,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x9c\x03\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xe5\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -559,14 +591,16 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\x06health\x18\x98\x02 \x01(\v2\x19.perkv.cluster.NodeHealthR\x06health\x12\x1d\n" +
 	"\n" +
 	"is_witness\x18x \x01(\bR\tisWitness\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\"\xbc\x01\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12\x1c\n" +
+	"\tis_fenced\x18\xf5\x01 \x01(\bR\bisFenced\x12)\n" +
+	"\x10is_declared_lost\x18\xf6\x01 \x01(\bR\x0eisDeclaredLost\"\xbc\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xff\b\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xfd\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -595,7 +629,9 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\bsettings\x18\x10 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12\x1f\n" +
 	"\vcreation_ts\x18\x11 \x01(\x04R\n" +
 	"creationTs\x12F\n" +
-	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\"F\n" +
+	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x126\n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12D\n" +
+	"\x0erange_recovery\x18\xf6\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"H\n" +
@@ -630,6 +666,8 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*HotKey)(nil),             // 11: perkv.cluster.HotKey
 	(*ClusterSettings)(nil),    // 12: perkv.cluster.ClusterSettings
 	(*ClusterVersion)(nil),     // 13: perkv.cluster.ClusterVersion
+	(*RecoveryEpochs)(nil),     // 14: perkv.cluster.RecoveryEpochs
+	(*RangeRecovery)(nil),      // 15: perkv.cluster.RangeRecovery
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
@@ -644,12 +682,14 @@ var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	11, // 9: perkv.cluster.GetStatusResponse.hottest_keys:type_name -> perkv.cluster.HotKey
 	12, // 10: perkv.cluster.GetStatusResponse.settings:type_name -> perkv.cluster.ClusterSettings
 	13, // 11: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	1,  // 12: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 12: perkv.cluster.GetStatusResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	15, // 13: perkv.cluster.GetStatusResponse.range_recovery:type_name -> perkv.cluster.RangeRecovery
+	1,  // 14: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }

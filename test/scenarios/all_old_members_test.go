@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
@@ -210,4 +212,33 @@ func TestMetaImagesFromAStartWithoutStoresResume(t *testing.T) {
 		})
 		return violation
 	})
+}
+
+// No newest directory is left. The members keep their oldest state, and the stores supply the bounds.
+func TestRecoveryEndsTheWaitOfMembersThatAreAllOnOldDisks(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	for name, hasSecondHistory := range map[string]bool{"beside the stores": false, "after a run without stores": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+				rollBackAllMembers(s)
+				issuedBound := kv.NewTimestamp(time.Now())
+				for _, member := range s.ListMetaMembers() {
+					member.SetClockOffset(-time.Hour)
+				}
+				if hasSecondHistory {
+					runMembersWithoutStores(s)
+					s.Network.HealPartitions()
+				} else {
+					s.RestartNodes(s.ListMetaMembers()...)
+				}
+				time.Sleep(5 * time.Second)
+				requireNoMetaLeader(s)
+				report := s.RecoverMeta()
+				if ts := s.GetTimestamp(); ts < issuedBound || !strings.Contains(strings.Join(report.Losses, ""), "it has 0 holds, and the stores last saw 1") {
+					s.T.Fatalf("ts=%d losses=%q: expected at least %d, and the loss of the hold", ts, report.Losses, issuedBound)
+				}
+			})
+		})
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -211,21 +210,28 @@ func TestLostUncommittedEntryBlocksNoElection(t *testing.T) {
 	})
 }
 
-// The running stores cannot tell this state from one in which the lost store had committed the entry.
-func TestLostUncommittedEntryBlocksNoElectionBesideALostStore(t *testing.T) {
+// The running stores cannot tell this state from one in which the lost store had committed the entry. The range therefore waits for
+// that store, or for the operator.
+func TestLostEntryBesideALostStoreBlocksItsRangeUntilARecovery(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a lost entry that only a lost store can have blocks its range", func() (violation error) {
-		scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-			damaged, intact, lost := loseUncommittedEntry(s)
-			lostID := s.FindNodeID(lost)
-			s.RestartNodes(damaged, intact)
-			s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, lostID) }))
-			violation = checkKeyIsReadable(s, "a", "old")
-			s.Require(errors.Join(lost.Start(), checkKeyIsReadable(s, "a", "old")))
+	for name, doesStoreReturn := range map[string]bool{"the store returns": true, "recovery": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				damaged, intact, lost := loseUncommittedEntry(s)
+				lostID := s.FindNodeID(lost)
+				s.RestartNodes(damaged, intact)
+				s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, lostID) }))
+				requireUnavailableKey(s, "a")
+				if !doesStoreReturn {
+					s.WaitForProblem("`perkv recover plan")
+					s.RecoverRanges(lostID)
+					lost.WipeDisk()
+				}
+				s.Require(errors.Join(lost.Start(), checkKeyIsReadable(s, "a", "old")))
+			})
 		})
-		return violation
-	})
+	}
 }
 
 // loseCommitRecord sends the commit record of "a" to two stores, and damages it on one before that store has saved a commit index

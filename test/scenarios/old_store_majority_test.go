@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
@@ -93,29 +93,36 @@ func TestResumedStoreDoesNotVoteForAShorterLog(t *testing.T) {
 	})
 }
 
-// No node can tell this state from one in which the two stores committed without the third just before they crashed.
-func TestRangeSurvivesOldDisksOnTwoCrashedStores(t *testing.T) {
+// No node can tell this state from one in which the two stores committed without the third just before they crashed. The range
+// therefore waits for the newest disks, or for the operator.
+func TestRangeWaitsBesideOldDisksOnTwoCrashedStores(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, "two crashed stores on old disks retire although the third has every commit", func() (violation error) {
-		scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
-			s.SetValues("old", "a")
-			rolledBack := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
-			restoreOldDisks := copyDisks(rolledBack...)
-			s.SetValues("new", "a")
-			time.Sleep(time.Second)
-			for _, store := range rolledBack {
-				store.Kill()
-			}
-			restoreNewestDisks := copyDisks(rolledBack...)
-			restoreOldDisks()
-			s.RestartNodes(rolledBack...)
-			violation = checkKeyIsReadable(s, "a", "new")
-			restoreNewestDisks()
-			s.RestartNodes(rolledBack...)
+	for name, hasNewestDisks := range map[string]bool{"newest disks": true, "recovery": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario.Run(t, testcluster.Config{StoreCount: 3}, func(s *scenario.Scenario) {
+				s.SetValues("old", "a")
+				rolledBack := scenario.ExcludeNodes(s.ListStores(), s.FindLeader("a"))
+				formerIDs, restoreOldDisks := []kv.NodeID{s.FindNodeID(rolledBack[0]), s.FindNodeID(rolledBack[1])}, copyDisks(rolledBack...)
+				s.SetValues("new", "a")
+				time.Sleep(time.Second)
+				for _, store := range rolledBack {
+					store.Kill()
+				}
+				restoreNewestDisks := copyDisks(rolledBack...)
+				restoreOldDisks()
+				s.RestartNodes(rolledBack...)
+				requireUnavailableKey(s, "a")
+				if hasNewestDisks {
+					restoreNewestDisks()
+					s.RestartNodes(rolledBack...)
+				} else {
+					s.WaitForProblem("`perkv recover plan")
+					s.RecoverRanges(formerIDs...)
+				}
+			})
 		})
-		return violation
-	})
+	}
 }
 
 // Meta has recorded the damaged frames, so logs that end before them would count as old.

@@ -124,10 +124,24 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the final snapshot: %w", err)
 	}
+	return d.scanAllKeys(ctx, snapshot, true)
+}
+
+// ReadStateAt scans every key at ts.
+func (d *Driver) ReadStateAt(ctx context.Context, ts client.Timestamp) error {
+	snapshot, err := d.client.OpenSnapshotAt(ctx, ts)
+	if err != nil {
+		return fmt.Errorf("open the snapshot at %d: %w", ts, err)
+	}
+	return d.scanAllKeys(ctx, snapshot, false)
+}
+
+// scanAllKeys closes snapshot.
+func (d *Driver) scanAllKeys(ctx context.Context, snapshot *client.Snapshot, isFinal bool) error {
 	defer snapshot.Close()
 	scan := history.Scan{StartKey: history.Key(d.GetKey(0)), EndKey: history.Key(d.GetKey(d.config.KeyCount))}
-	if err := d.readKeys(ctx, snapshot, history.Record{Scan: &scan, IsFinal: true}); err != nil {
-		return fmt.Errorf("scan the final snapshot: %w", err)
+	if err := d.readKeys(ctx, snapshot, history.Record{Scan: &scan, IsFinal: isFinal}); err != nil {
+		return fmt.Errorf("scan the snapshot at %d: %w", snapshot.GetTimestamp(), err)
 	}
 	return d.recorder.GetError()
 }

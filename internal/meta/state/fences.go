@@ -87,6 +87,9 @@ func (d Draft) updateFences(request *pb.UpdateFencesRequest) error {
 	if request.Record.GetVersion() != d.GetFenceRecord(request.NodeId).GetVersion() {
 		return ErrFenceVersion
 	}
+	if d.GetNode(request.NodeId).GetIsFenced() {
+		return d.CheckNode(request.NodeId, false)
+	}
 	record := request.Record.CloneVT()
 	record.NodeId, record.Version = request.NodeId, record.Version+1
 	d.FenceRecords = slices.DeleteFunc(slices.Clone(d.FenceRecords), func(other *pb.FenceRecord) bool {

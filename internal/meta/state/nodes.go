@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -68,7 +69,8 @@ func (d Draft) registerNode(registration *pb.NodeRegistration) error {
 			return err
 		}
 		previous := d.GetNode(node.NodeId)
-		node.RegistrationToken, node.Phase, node.WasDrained = previous.RegistrationToken, previous.Phase, previous.WasDrained
+		node.Phase, node.WasDrained = previous.Phase, previous.WasDrained
+		node.RegistrationToken = cmp.Or(previous.RegistrationToken, node.RegistrationToken) // A recovered meta may lack the token.
 		d.replaceNode(node)
 		return nil
 	}
@@ -99,7 +101,7 @@ func (s State) IsReplacedStore(nodeID kv.NodeID) bool {
 
 // reinstateStore is registerNode for a store with an id, which becomes active again if it was replaced.
 func (d Draft) reinstateStore(record *pb.NodeRecord) error {
-	if d.IsReplacedStore(record.NodeId) {
+	if d.IsReplacedStore(record.NodeId) && !d.GetNode(record.NodeId).IsFenced {
 		d.reinstateNode(record)
 	}
 	return d.registerNode(&pb.NodeRegistration{Node: record})

@@ -67,6 +67,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		FenceRecords:     s.FenceRecords, LostNodeIds: s.LostNodeIds,
 		Witnesses:      s.Witnesses,
 		ClusterVersion: s.ClusterVersion,
+		RangeRecovery:  s.RangeRecovery,
 	}}}
 }
 
@@ -121,6 +122,8 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		return d.declareNodeLost(command.DeclareNodeLost)
 	case *pb.MetaCommand_RaiseClusterVersion:
 		d.raiseClusterVersion(command.RaiseClusterVersion)
+	case *pb.MetaCommand_RecordRecovery:
+		return d.recordRecovery(command.RecordRecovery)
 	case *pb.MetaCommand_Barrier:
 	case *pb.MetaCommand_SetWitnesses:
 		d.Witnesses = command.SetWitnesses

@@ -52,7 +52,7 @@ func (s State) getQuorums(committee Committee) (q witnessQuorums) {
 	q.readCount = max(len(committee.NodeIDs)-q.quorum, 0) + 1
 	for _, nodeID := range committee.NodeIDs {
 		switch {
-		case s.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED:
+		case s.GetNode(nodeID).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED, s.GetNode(nodeID).GetIsFenced():
 		case s.IsNodeLost(nodeID):
 			q.lostIDs = append(q.lostIDs, nodeID)
 		default:

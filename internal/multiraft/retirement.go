@@ -1,0 +1,147 @@
+package multiraft
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/wal"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A group that has lost its majority for good is never repaired. The application inspects the surviving logs, retires every replica,
+// and creates a new group from the data of the best one. No term, vote or fence of the old group then matters.
+
+// StoredLog is the log of one group. It is valid only during the call that receives it.
+type StoredLog struct {
+	Summary      *pb.LogSummary
+	Commit       uint64
+	LastEntry    *pb.EntryId
+	StateMachine StateMachine // Nil unless the replica is running and initialized.
+
+	log *wal.GroupLog
+}
+
+func newStoredLog(log *wal.GroupLog, stateMachine StateMachine) StoredLog {
+	stored := StoredLog{
+		Summary:   &pb.LogSummary{RangeId: log.GetID(), ReplicaId: log.GetReplicaID(), Tombstone: log.GetTombstone()},
+		LastEntry: &pb.EntryId{}, StateMachine: stateMachine, log: log,
+	}
+	_, _, stored.Commit = log.GetHardState()
+	stored.LastEntry.Term, stored.LastEntry.Index = log.GetEnd()
+	if detached := log.GetDetachedLog(); detached != nil && detached.IsMoreRecent(log.GetEnd()) {
+		stored.Summary.LostEntry = &pb.EntryId{}
+		stored.Summary.LostEntry.Term, stored.Summary.LostEntry.Index = detached.GetEnd()
+	}
+	return stored
+}
+
+// ReplayAfter passes every entry after applied, committed or not, to applier. It passes none if the log does not contain applied.
+func (l StoredLog) ReplayAfter(applied *pb.EntryId, applier EntryApplier) error {
+	if l.log == nil {
+		return nil
+	}
+	if term, err := l.log.Term(applied.Index); err != nil || term != applied.Term {
+		return nil //nolint:nilerr // The state machine is ahead of the log, or its data is gone.
+	}
+	return replayEntries(l.log, applied.Index, l.LastEntry.Index, applier)
+}
+
+// VisitLogs calls visit for each replica, on its event loop, and for each tombstone without a replica. The host has started.
+func (h *Host) VisitLogs(visit func(StoredLog) error) error {
+	var visitError error
+	isVisited := map[uint64]bool{}
+	if err := h.visitGroups(func(g *Group) {
+		g.handleReady()
+		isVisited[g.id], visitError = true, cmp.Or(visitError, visit(newStoredLog(g.log, g.stateMachine)))
+	}); err != nil {
+		return err
+	}
+	var summaries []*pb.LogSummary
+	h.groupMutex.RLock()
+	for groupID, tombstone := range h.tombstones {
+		if !isVisited[groupID] {
+			summaries = append(summaries, &pb.LogSummary{RangeId: groupID, Tombstone: tombstone})
+		}
+	}
+	h.groupMutex.RUnlock()
+	for _, summary := range summaries {
+		visitError = cmp.Or(visitError, visit(StoredLog{Summary: summary}))
+	}
+	return visitError
+}
+
+// VisitClosedLogs is VisitLogs for a log that no host has open.
+func VisitClosedLogs(config wal.Config, visit func(StoredLog) error) error {
+	log, err := wal.Open(config)
+	if err != nil {
+		return err
+	}
+	for _, groupID := range log.ListGroups() {
+		err = cmp.Or(err, visit(newStoredLog(log.GetGroup(groupID), nil)))
+	}
+	return errors.Join(err, log.Close())
+}
+
+// RetireGroup ends the replica of groupID, if there is one. It stops the replica, applies its whole log, and calls moveData, all on
+// the event loop. It then flushes the application and writes the tombstone, without StateMachine.Destroy. A replica without a state
+// machine only gets the tombstone.
+//
+// It fails with CODE_CONDITION_FAILED, and changes nothing, unless lastEntry is nil or the end of the log. Any other error
+// stops the host.
+func (h *Host) RetireGroup(groupID uint64, lastEntry *pb.EntryId, moveData func(StateMachine) error) error {
+	h.groupMutex.RLock()
+	g := h.groups[groupID]
+	h.groupMutex.RUnlock()
+	if g == nil {
+		return nil
+	}
+	isStopped, err := callOnLoop(h.ctx, g.loop, func() (bool, error) {
+		if g.openReplica(); g.isRemoved { // An ordinary removal is in progress.
+			return false, nil
+		}
+		for g.appendDetachedEntries() {
+		}
+		stored := newStoredLog(g.log, g.stateMachine)
+		if lastEntry != nil && !stored.LastEntry.EqualVT(lastEntry) {
+			return false, kv.NewError(pb.Code_CODE_CONDITION_FAILED, "the log of range_id=%d ends at {%v}: expected {%v}",
+				groupID, stored.LastEntry, lastEntry)
+		}
+		g.stopReplica()
+		if g.stateMachine == nil {
+			return true, nil
+		}
+		err := stored.ReplayAfter(&pb.EntryId{Term: g.appliedTerm, Index: g.appliedIndex}, retiredApplier{g.stateMachine, g.replicaID})
+		if err == nil {
+			err = moveData(g.stateMachine)
+		}
+		return g.checkError(err), err
+	})
+	if !isStopped {
+		return err
+	}
+	if err := h.flushApplication(); err != nil {
+		return err
+	}
+	_, err = callOnLoop(h.ctx, g.loop, func() (struct{}, error) {
+		g.stateMachine = nil
+		g.setMembership(nil)
+		g.writeTombstone()
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// retiredApplier omits the memberships that lack replicaID, under which a later split would delete the data of its new groups.
+type retiredApplier struct {
+	StateMachine
+	replicaID kv.ReplicaID
+}
+
+func (a retiredApplier) ApplyMembership(index, term uint64, membership *pb.Membership) error {
+	if !slices.Contains(kv.ListReplicas(membership), a.replicaID) {
+		return nil
+	}
+	return a.StateMachine.ApplyMembership(index, term, membership)
+}

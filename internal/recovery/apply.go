@@ -1,0 +1,204 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/incident"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// epochVersionShift gives a rebuilt range a version above that of every range from an earlier epoch, so that it replaces them in
+// every directory and cache.
+const epochVersionShift = 32
+
+// Report describes a completed recovery of ranges.
+type Report struct {
+	Epoch        uint32         `json:"epoch"`
+	LostStoreIDs []kv.NodeID    `json:"lost_store_ids"`
+	Ranges       []PlannedRange `json:"ranges"` // The spans in doubt.
+	// A snapshot at CompleteTS has every commit. It is 0 if a span is lost entirely.
+	CompleteTS kv.Timestamp `json:"complete_ts,string"`
+	// A transaction that wrote to a span in doubt may be lost, or incomplete, if it committed after that span's CompleteTS and started
+	// before RecoveryTS.
+	RecoveryTS kv.Timestamp `json:"recovery_ts,string"`
+	Audit
+}
+
+// ApplyPlan fences the lost stores, rebuilds the ranges, and returns once every key is served. It continues an interrupted call with
+// the same plan. onStep receives a description of each step before it starts.
+func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(description string)) (*Report, error) {
+	onStep("Comparing the plan with the stores")
+	if err := r.checkPlan(ctx, plan); err != nil {
+		return nil, err
+	}
+	onStep(fmt.Sprintf("Fencing the stores %v", plan.LostStoreIDs))
+	record, err := r.recordRecovery(ctx, plan, nil)
+	if err != nil {
+		return nil, err
+	}
+	onStep(fmt.Sprintf("Rebuilding %d ranges", len(plan.Ranges)))
+	if err := r.rebuildRanges(ctx, plan, record.FirstRangeId); err != nil {
+		return nil, err
+	}
+	onStep("Waiting until every key is served")
+	if err := r.waitUntilServed(ctx); err != nil {
+		return nil, err
+	}
+	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs, Ranges: plan.Ranges}
+	if report.RecoveryTS, err = r.cluster.Meta.GetTimestamp(ctx); err != nil {
+		return nil, err
+	}
+	completeTS, isAffected := plan.GetCompleteTS()
+	if report.CompleteTS = completeTS; !isAffected {
+		report.CompleteTS = report.RecoveryTS
+	}
+	onStep("Searching every range for incomplete transactions")
+	if report.Audit, err = r.auditTransactions(ctx, report.CompleteTS, report.RecoveryTS); err != nil {
+		return nil, fmt.Errorf("every key is served, but the search for incomplete transactions has not finished: %w", err)
+	}
+	_, err = r.recordRecovery(ctx, plan, report)
+	return report, err
+}
+
+// checkPlan returns nil if meta has recorded plan, or if the stores yield the same plan again.
+func (r *Ranges) checkPlan(ctx context.Context, plan *Plan) error {
+	if clusterID := admin.FormatClusterID(r.cluster.Meta.GetCluster().ClusterId); plan.ClusterID != clusterID {
+		return fmt.Errorf("the plan is for the cluster %s, but the endpoints belong to the cluster %s: correct --endpoints or --input",
+			plan.ClusterID, clusterID)
+	}
+	status, err := r.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	switch last := status.RangeRecovery; {
+	case last.GetStoreEpoch() == plan.Epoch && last.GetPlanDigest() == plan.Digest:
+		return nil
+	case last.GetStoreEpoch()+1 != plan.Epoch:
+		return newStaleError("it is for epoch %d, and another recovery has reached epoch %d", plan.Epoch, last.GetStoreEpoch())
+	}
+	current, err := r.CreatePlan(ctx, plan.LostStoreIDs)
+	if err != nil {
+		return fmt.Errorf("the plan is not applied: %w", err)
+	}
+	return plan.checkCurrent(current)
+}
+
+// recordRecovery fences the lost stores and records the incident. With a report, it completes the incident's summary.
+func (r *Ranges) recordRecovery(ctx context.Context, plan *Plan, report *Report) (*pb.RangeRecovery, error) {
+	record := incident.NewIncident(pb.IncidentKind_INCIDENT_KIND_RANGES_RECOVERED, 0, time.Now(), uint64(plan.Epoch), plan.Digest)
+	record.Summary = summarizeRecovery(plan, report)
+	for _, planned := range plan.Ranges {
+		affected := &pb.AffectedRange{
+			RangeId: planned.SourceRangeID, Span: &pb.KeySpan{StartKey: planned.StartKey, EndKey: planned.EndKey}, StoreIds: []kv.NodeID{planned.StoreID},
+		}
+		if !planned.IsEmpty {
+			affected.FirstIndex = planned.LastIndex + 1
+		}
+		incident.AddRange(record, affected)
+	}
+	request, response := &pb.RecordRecoveryRequest{
+		StoreEpoch: plan.Epoch, PlanDigest: plan.Digest, LostNodeIds: plan.LostStoreIDs, RangeCount: uint32(len(plan.Ranges)), Incident: record,
+	}, &pb.RangeRecovery{}
+	return response, explainConflict(r.cluster.Meta.Call(ctx, transport.MethodRecordRecovery, request, response))
+}
+
+// explainConflict turns a failed condition of a node into a stale plan.
+func explainConflict(err error) error {
+	if kv.HasCode(err, pb.Code_CODE_CONDITION_FAILED) {
+		return newStaleError("%s", kv.ConvertError(err).Message)
+	}
+	return err
+}
+
+// summarizeRecovery takes a nil report while the recovery is in progress.
+func summarizeRecovery(plan *Plan, report *Report) string {
+	parts := []string{fmt.Sprintf("`perkv recover apply` gave up the stores %v and rebuilt %d ranges in epoch %d", plan.LostStoreIDs,
+		len(plan.Ranges), plan.Epoch)}
+	if emptyCount := len(slices.DeleteFunc(slices.Clone(plan.Ranges), func(planned PlannedRange) bool { return !planned.IsEmpty })); emptyCount > 0 {
+		parts = append(parts, fmt.Sprintf("%d of them empty", emptyCount))
+	} else if completeTS, isAffected := plan.GetCompleteTS(); isAffected {
+		parts = append(parts, fmt.Sprintf("which are complete up to the timestamp %d", completeTS))
+	}
+	if report == nil {
+		return strings.Join(append(parts, "but has not finished, so repeat it"), ", ")
+	}
+	return strings.Join(append(parts, fmt.Sprintf("with transactions in doubt up to the start timestamp %d, of which it found %d incomplete",
+		report.RecoveryTS, len(report.IncompleteTransactions))), ", ")
+}
+
+// rebuildRanges waits until every survivor serves in the new epoch. The stores that supply data go first, so that an outdated copy
+// outlasts the rebuild of the best one.
+func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.RangeID) error {
+	var stores []*pb.NodeStatus
+	if err := retryTransient(ctx, func() error {
+		status, err := r.fetchStatus(ctx)
+		if err != nil {
+			return err
+		}
+		stores = listSurvivors(status, nil)
+		return r.checkSurvivors(ctx, plan, stores)
+	}); err != nil {
+		return err
+	}
+	requests := map[kv.NodeID]*pb.RebuildRangesRequest{}
+	for _, store := range stores {
+		requests[store.NodeId] = &pb.RebuildRangesRequest{NodeId: store.NodeId, Epoch: plan.Epoch, RetiredRangeIds: plan.RetiredRangeIDs}
+	}
+	for index, planned := range plan.Ranges {
+		rebuilt := &pb.RebuiltRange{Range: planned.getDescriptor()}
+		rebuilt.Range.RangeId, rebuilt.Range.Version = firstRangeID+kv.RangeID(index), uint64(plan.Epoch)<<epochVersionShift
+		if rebuilt.Range.Membership = kv.NewMembership(planned.StoreID); !planned.IsEmpty {
+			rebuilt.SourceRangeId, rebuilt.SourceEntry = planned.SourceRangeID, &pb.EntryId{Term: planned.LastTerm, Index: planned.LastIndex}
+		}
+		if request := requests[planned.StoreID]; request != nil { // Otherwise the store was drained after an earlier call.
+			request.Ranges = append(request.Ranges, rebuilt)
+		}
+	}
+	for _, hasRanges := range []bool{true, false} {
+		if err := callEach(stores, func(_ int, store *pb.NodeStatus) error {
+			if request := requests[store.NodeId]; len(request.Ranges) > 0 == hasRanges {
+				return retryTransient(ctx, func() error {
+					return r.pool.GetPeer(store.Address, transport.LaneBulk).Call(ctx, transport.MethodRebuildRanges, request, &pb.Empty{}, 0)
+				})
+			}
+			return nil
+		}); err != nil {
+			return explainConflict(err)
+		}
+	}
+	return nil
+}
+
+// checkSurvivors returns a transient error until each of stores serves in the epoch of plan.
+func (r *Ranges) checkSurvivors(ctx context.Context, plan *Plan, stores []*pb.NodeStatus) error {
+	responses, err := r.inspectSurvivors(ctx, stores, false)
+	if err != nil {
+		return err
+	}
+	for _, response := range responses {
+		if !response.IsServing || response.Epochs.GetStoreEpoch() < plan.Epoch {
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "store %d at %s does not serve in epoch %d yet: see its /health and its log",
+				response.Store.NodeId, response.Store.Address, plan.Epoch)
+		}
+	}
+	return nil
+}
+
+// waitUntilServed returns once leaders that can commit have reported ranges that tile the key space.
+func (r *Ranges) waitUntilServed(ctx context.Context) error {
+	return retryTransient(ctx, func() error {
+		status, err := r.fetchStatus(ctx)
+		if err == nil && (!status.IsDirectoryComplete || status.UnavailableRangeCount > 0) {
+			return kv.NewError(pb.Code_CODE_UNAVAILABLE, "%d ranges are still unavailable: repeat the command, and if that lasts, see "+
+				"`perkv status` and run `perkv recover plan` again", max(status.UnavailableRangeCount, 1))
+		}
+		return err
+	})
+}

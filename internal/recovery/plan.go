@@ -1,0 +1,154 @@
+// Package recovery implements `perkv recover`, which brings back ranges and the meta group after a majority of their disks is lost
+// for good. It acts only on an operator's word, because the lost disks may have had the only copies of acknowledged commits.
+//
+// Invariants:
+//  1. A lost node is fenced, durably, before any survivor changes.
+//  2. A group that has lost its majority is replaced by one with new ids, and never continued.
+//  3. Each step is idempotent, and leaves a state from which the same command, or a new plan, continues.
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// maxPlanSize bounds what ReadPlan reads.
+const maxPlanSize = 256 << 20
+
+// Plan lists the ranges that replace those without a majority. Its JSON form is the file of `perkv recover plan`.
+type Plan struct {
+	ClusterID       string         `json:"cluster_id"`
+	Epoch           uint32         `json:"epoch"` // The store epoch after the recovery.
+	LostStoreIDs    []kv.NodeID    `json:"lost_store_ids"`
+	RetiredRangeIDs []kv.RangeID   `json:"retired_range_ids"` // Ascending. Every replica of these ranges is deleted.
+	Ranges          []PlannedRange `json:"ranges"`            // In key order.
+	Warnings        []string       `json:"warnings"`
+	Digest          uint64         `json:"digest,string"` // Of the other fields.
+}
+
+// PlannedRange is a new range, and the span of data in doubt.
+type PlannedRange struct {
+	StartKey Key       `json:"start_key"`
+	EndKey   Key       `json:"end_key"` // Exclusive. Empty means unbounded.
+	StoreID  kv.NodeID `json:"store_id"`
+	// IsEmpty means that no replica has survived, so every key of the span is lost.
+	IsEmpty bool `json:"is_empty"`
+	// SourceRangeID is the range whose replica on StoreID supplies the data. For an empty range, it is the one that meta last had
+	// at StartKey, or 0.
+	SourceRangeID kv.RangeID `json:"source_range_id"`
+	LastTerm      uint64     `json:"last_term"` // Of the source's log.
+	LastIndex     uint64     `json:"last_index"`
+	// CompleteTS is the timestamp up to which the source has every commit of the span. It is 0 for an empty range.
+	CompleteTS kv.Timestamp `json:"complete_ts,string"`
+}
+
+// Key is a key that JSON shows with the escape sequences of listings.
+type Key []byte
+
+// String implements fmt.Stringer.
+func (k Key) String() string { return admin.EscapeBytes(k) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) (err error) {
+	*k, err = admin.UnescapeBytes(string(text))
+	return err
+}
+
+func (r PlannedRange) getDescriptor() *pb.RangeDescriptor {
+	return &pb.RangeDescriptor{StartKey: r.StartKey, EndKey: r.EndKey}
+}
+
+// FormatSpan returns the span of r as text.
+func (r PlannedRange) FormatSpan() string {
+	if len(r.EndKey) == 0 {
+		return fmt.Sprintf("[%.64q, max)", []byte(r.StartKey))
+	}
+	return fmt.Sprintf("[%.64q, %.64q)", []byte(r.StartKey), []byte(r.EndKey))
+}
+
+// GetCompleteTS returns the timestamp up to which every span is complete. isAffected is false if the plan has no range.
+func (p *Plan) GetCompleteTS() (completeTS kv.Timestamp, isAffected bool) {
+	for index, planned := range p.Ranges {
+		if index == 0 || planned.CompleteTS < completeTS {
+			completeTS = planned.CompleteTS
+		}
+	}
+	return completeTS, len(p.Ranges) > 0
+}
+
+func (p *Plan) computeDigest() uint64 {
+	unsigned := *p
+	unsigned.Digest = 0
+	encoded, _ := json.Marshal(unsigned) // No field can fail.
+	sum := sha256.Sum256(encoded)
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// WriteTo implements io.WriterTo.
+func (p *Plan) WriteTo(output io.Writer) (int64, error) {
+	encoded, err := json.MarshalIndent(p, "", "  ")
+	if err != nil {
+		return 0, err
+	}
+	size, err := output.Write(append(encoded, '\n'))
+	return int64(size), err
+}
+
+// ReadPlan decodes what WriteTo wrote. It rejects a plan whose values were changed, but not one that was only reformatted.
+func ReadPlan(input io.Reader) (*Plan, error) {
+	content, err := io.ReadAll(io.LimitReader(input, maxPlanSize))
+	if err != nil {
+		return nil, err
+	}
+	decoder, plan := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf")))), &Plan{}
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(plan); err != nil {
+		return nil, fmt.Errorf("expected the output file of `perkv recover plan`: %w", err)
+	}
+	if decoder.More() || plan.Digest != plan.computeDigest() {
+		return nil, errors.New("the plan was edited or is corrupt, because its digest does not match: run `perkv recover plan` again")
+	}
+	return plan, nil
+}
+
+// checkCurrent returns an error that names the first difference between p and current, a plan for the same lost stores. The
+// timestamps may differ, because those of p still hold for equal logs.
+func (p *Plan) checkCurrent(current *Plan) error {
+	describe := func(ranges []PlannedRange, index int) string {
+		switch {
+		case index >= len(ranges):
+			return "no further range"
+		case ranges[index].IsEmpty:
+			return fmt.Sprintf("%s empty on store %d", ranges[index].FormatSpan(), ranges[index].StoreID)
+		}
+		r := ranges[index]
+		return fmt.Sprintf("%s from range %d on store %d at term %d, index %d", r.FormatSpan(), r.SourceRangeID, r.StoreID, r.LastTerm, r.LastIndex)
+	}
+	for index := range max(len(p.Ranges), len(current.Ranges)) {
+		planned, actual := describe(p.Ranges, index), describe(current.Ranges, index)
+		if planned != actual || !bytes.Equal(p.Ranges[index].StartKey, current.Ranges[index].StartKey) ||
+			!bytes.Equal(p.Ranges[index].EndKey, current.Ranges[index].EndKey) {
+			return newStaleError("it has %s, and the stores now yield %s", planned, actual)
+		}
+	}
+	if planned, actual := fmt.Sprint(p.RetiredRangeIDs), fmt.Sprint(current.RetiredRangeIDs); planned != actual {
+		return newStaleError("it retires the ranges %.200s, and those without a majority are now %.200s", planned, actual)
+	}
+	return nil
+}
+
+func newStaleError(format string, arguments ...any) error {
+	return fmt.Errorf("the plan is stale: %s: run `perkv recover plan` again", fmt.Sprintf(format, arguments...))
+}

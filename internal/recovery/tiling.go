@@ -1,0 +1,221 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// This file selects the source of every key from the surviving replicas. It performs no I/O.
+//
+// Ranges split and never merge, so of two overlapping ranges the one with the higher committed version is newer. For example, store A
+// has range 1 as [a, z) at version 1, and missed its split at m. If range 2, [m, z) at version 2, is live elsewhere, A supplies [a, m).
+
+// candidate is one replica of a surviving store.
+type candidate struct {
+	*pb.ReplicaSummary
+	storeID kv.NodeID
+	parent  *candidate // Not nil if a split in the log of parent has yet to create the replica.
+	group   *group
+}
+
+// group holds the replicas of one range id.
+type group struct {
+	rangeID    kv.RangeID
+	candidates []*candidate
+	best       *candidate          // It has the most recent log.
+	committed  *pb.RangeDescriptor // The newest committed descriptor, or nil if the split that creates the range may be uncommitted.
+	isLive     bool                // A majority of its voters survives.
+}
+
+// claim offers the span of descriptor. Claims are served in the order of compareClaims.
+type claim struct {
+	descriptor *pb.RangeDescriptor
+	version    uint64
+	source     *candidate // Nil for a live range.
+}
+
+type survivors struct {
+	stores []*pb.InspectStoreResponse // Ascending by node id.
+	logs   map[kv.NodeID]map[kv.RangeID]*pb.LogSummary
+	groups map[kv.RangeID]*group
+}
+
+func newSurvivors(stores []*pb.InspectStoreResponse) *survivors {
+	s := &survivors{stores: stores, logs: map[kv.NodeID]map[kv.RangeID]*pb.LogSummary{}, groups: map[kv.RangeID]*group{}}
+	for _, store := range stores {
+		storeID, candidates := store.Store.NodeId, map[kv.RangeID]*candidate{}
+		s.logs[storeID] = map[kv.RangeID]*pb.LogSummary{}
+		for _, log := range store.Logs {
+			s.logs[storeID][log.RangeId] = log
+		}
+		for _, replica := range store.Replicas {
+			rangeID := replica.FinalRange.RangeId
+			s.groups[rangeID] = cmp.Or(s.groups[rangeID], &group{rangeID: rangeID})
+			candidates[rangeID] = &candidate{replica, storeID, candidates[replica.ParentRangeId], s.groups[rangeID]}
+			s.groups[rangeID].addCandidate(candidates[rangeID])
+		}
+	}
+	for _, g := range s.groups {
+		g.isLive = g.committed != nil && s.hasMajority(g)
+	}
+	return s
+}
+
+func (g *group) addCandidate(c *candidate) {
+	if g.candidates = append(g.candidates, c); g.best == nil || compareLogs(c, g.best) > 0 {
+		g.best = c
+	}
+	if c.IsCommitted && cmp.Or(cmp.Compare(c.CommittedRange.Version, g.committed.GetVersion()),
+		cmp.Compare(c.CommittedRange.Membership.Version, g.committed.GetMembership().GetVersion())) > 0 {
+		g.committed = c.CommittedRange
+	}
+}
+
+// compareLogs orders by the last entry, as Raft does. Among equal logs it prefers a replica that exists, and then the lower store id.
+func compareLogs(a, b *candidate) int {
+	return cmp.Or(kv.CompareEntries(a.LastEntry, b.LastEntry), compareFlags(a.parent == nil, b.parent == nil), cmp.Compare(b.storeID, a.storeID))
+}
+
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// hasMajority reports whether the surviving voters of g can elect a leader. A voter that has lost an entry that no survivor has votes
+// for none of them.
+func (s *survivors) hasMajority(g *group) bool {
+	isMajority := func(voters []kv.ReplicaID) bool {
+		voteCount := 0
+		for _, voter := range voters {
+			logs, isSurvivor := s.logs[kv.GetNodeID(voter)]
+			if log := logs[g.rangeID]; isSurvivor && log.GetTombstone() < voter && log.GetReplicaId() <= voter &&
+				kv.CompareEntries(log.GetLostEntry(), g.best.LastEntry) <= 0 {
+				voteCount++
+			}
+		}
+		return voteCount > len(voters)/2
+	}
+	membership := g.committed.Membership
+	return isMajority(membership.Voters) && (len(membership.OutgoingVoters) == 0 || isMajority(membership.OutgoingVoters))
+}
+
+// isRetired reports whether the recovery deletes the replicas of g. A range whose split may be uncommitted shares its parent's fate.
+func (g *group) isRetired() bool {
+	if g.committed == nil {
+		return g.best.parent.group.isRetired()
+	}
+	return !g.isLive
+}
+
+// isUsable reports whether the recovery can apply every log that leads to the data of c.
+func (c *candidate) isUsable() bool {
+	return c.group.isRetired() && (c.parent == nil || c.parent.isUsable())
+}
+
+// isSelected reports whether c has the best log of its range, and no better log lacks the split that creates it.
+func (c *candidate) isSelected() bool {
+	return c == c.group.best && (c.group.committed != nil || c.parent.isSelected())
+}
+
+// listClaims returns the claims in the order in which they are served. An outdated replica has one too, since it may be all that is
+// left of a range that has split off.
+func (s *survivors) listClaims() (claims []claim) {
+	for _, g := range s.groups {
+		if g.isLive {
+			claims = append(claims, claim{descriptor: g.committed, version: g.committed.Version})
+		}
+		for _, c := range g.candidates {
+			version := c.CommittedRange.Version
+			if c.isSelected() {
+				version = max(version, g.committed.GetVersion())
+			}
+			claims = append(claims, claim{c.FinalRange, version, c})
+		}
+	}
+	slices.SortFunc(claims, func(a, b claim) int { return compareClaims(b, a) })
+	return claims
+}
+
+func compareClaims(a, b claim) int {
+	if order := cmp.Or(cmp.Compare(a.version, b.version), compareFlags(a.source == nil, b.source == nil)); order != 0 || a.source == nil {
+		return order
+	}
+	return cmp.Or(compareFlags(a.source.isSelected(), b.source.isSelected()), compareLogs(a.source, b.source),
+		cmp.Compare(b.descriptor.RangeId, a.descriptor.RangeId))
+}
+
+// selectRanges returns the ranges that tile the key space together with the live ones. It fails with CODE_UNAVAILABLE while the best
+// source of a span depends on a live range, which is about to split or to remove that replica.
+func (s *survivors) selectRanges() (ranges []PlannedRange, err error) {
+	claims := s.listClaims()
+	boundaries := [][]byte{nil}
+	for _, c := range claims {
+		boundaries = append(boundaries, c.descriptor.StartKey, c.descriptor.EndKey)
+	}
+	slices.SortFunc(boundaries, bytes.Compare)
+	boundaries = slices.CompactFunc(boundaries, bytes.Equal)
+	// owners[i] is the claim of the keys from boundaries[i] to the next boundary.
+	owners := make([]*claim, len(boundaries))
+	for claimIndex, c := range claims {
+		index, _ := slices.BinarySearchFunc(boundaries, c.descriptor.StartKey, bytes.Compare)
+		for ; index < len(boundaries) && kv.IsBeforeEnd(boundaries[index], c.descriptor.EndKey); index++ {
+			owners[index] = cmp.Or(owners[index], &claims[claimIndex])
+		}
+	}
+	boundaries = append(boundaries, nil)
+	for index, owner := range owners {
+		planned := PlannedRange{StartKey: boundaries[index], EndKey: boundaries[index+1]}
+		switch {
+		case owner != nil && owner.source == nil:
+			continue
+		case index > 0 && owner == owners[index-1]:
+			ranges[len(ranges)-1].EndKey = planned.EndKey
+			continue
+		case owner == nil:
+			planned.IsEmpty, planned.StoreID = true, s.selectEmptyRangeStore()
+		case !owner.source.isUsable():
+			return nil, kv.NewError(pb.Code_CODE_UNAVAILABLE, "the best copy of %s is on store %d, in a replica that a live range has yet to "+
+				"split or to remove: if this lasts, restart that store", planned.FormatSpan(), owner.source.storeID)
+		default:
+			source := owner.source
+			planned.StoreID, planned.SourceRangeID, planned.CompleteTS = source.storeID, source.group.rangeID, source.CompleteTs
+			planned.LastTerm, planned.LastIndex = source.LastEntry.GetTerm(), source.LastEntry.GetIndex()
+		}
+		ranges = append(ranges, planned)
+	}
+	return ranges, nil
+}
+
+// selectEmptyRangeStore prefers a store without corrupt replicas, whose records would remain in the span.
+func (s *survivors) selectEmptyRangeStore() kv.NodeID {
+	index := slices.IndexFunc(s.stores, func(store *pb.InspectStoreResponse) bool { return !store.HasQuarantine })
+	return s.stores[max(index, 0)].Store.NodeId
+}
+
+// listRetiredRanges returns the ranges without a majority, and those of which only logs without data are left.
+func (s *survivors) listRetiredRanges() []kv.RangeID {
+	isRetired := map[kv.RangeID]bool{}
+	for rangeID, g := range s.groups {
+		if g.isRetired() {
+			isRetired[rangeID] = true
+		}
+	}
+	for _, logs := range s.logs {
+		for rangeID, log := range logs {
+			if s.groups[rangeID] == nil && log.ReplicaId != 0 {
+				isRetired[rangeID] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isRetired))
+}

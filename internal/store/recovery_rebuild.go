@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/multiraft"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// rangeRebuilder executes the store's part of a recovery plan. One engine batch moves the data of a retired range to its successors,
+// so a crash leaves either, and a repeated request continues.
+type rangeRebuilder struct {
+	store *store
+	mutex syncutil.IOMutex // Serializes the requests.
+}
+
+func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRangesRequest, _ *pb.Empty) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	s := b.store
+	if epoch := s.epochs.getEpochs().StoreEpoch; request.NodeId != s.nodeID || request.Epoch != epoch || epoch == 0 {
+		return kv.NewError(pb.Code_CODE_CONDITION_FAILED, "the store has node_id=%d and epoch=%d: expected node_id=%d and epoch=%d",
+			s.nodeID, epoch, request.NodeId, request.Epoch)
+	}
+	// A split in a retired log adds replicas, which are retired too.
+	for isRetiring := true; isRetiring; {
+		isRetiring = false
+		for _, r := range s.replicas.listReplicas() {
+			if _, isRetired := slices.BinarySearch(request.RetiredRangeIds, r.view.Load().descriptor.RangeId); isRetired {
+				if err := b.retireReplica(r.view.Load().descriptor.RangeId, request.Ranges); err != nil {
+					return err
+				}
+				isRetiring = true
+			}
+		}
+	}
+	for _, rangeID := range request.RetiredRangeIds {
+		if err := b.retireUninitializedReplica(rangeID); err != nil {
+			return err
+		}
+	}
+	for _, rebuilt := range request.Ranges {
+		if err := b.ensureRange(rebuilt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retireReplica replaces the replica of rangeID with those of ranges whose source it is.
+func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltRange) error {
+	s := b.store
+	var parts []*pb.RangeState
+	var lastEntry *pb.EntryId
+	for _, rebuilt := range ranges {
+		if rebuilt.SourceRangeId == rangeID {
+			parts, lastEntry = append(parts, newInitialState(rebuilt.Range)), rebuilt.SourceEntry
+		}
+	}
+	var retired *replica
+	var successors []*mvcc.Range
+	if err := s.host.RetireGroup(rangeID, lastEntry, func(stateMachine multiraft.StateMachine) (err error) {
+		retired = stateMachine.(*replica)
+		retired.stopServing()
+		successors, err = retired.columns.Reassign(parts)
+		return err
+	}); err != nil {
+		return err
+	}
+	if retired == nil {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the replica of range_id=%d on node_id=%d is being removed", rangeID, s.nodeID)
+	}
+	s.logger.Warn("retired a range that had lost its majority", "range_id", rangeID, "successor_count", len(successors))
+	return s.checkEngineError(s.replicas.update(func() error {
+		s.replicas.deleteReplica(retired)
+		return s.addReplicas(successors, true)
+	}))
+}
+
+// retireUninitializedReplica deletes the log of rangeID. If a snapshot has just initialized the replica, its data goes too.
+func (b *rangeRebuilder) retireUninitializedReplica(rangeID kv.RangeID) error {
+	return b.store.host.RetireGroup(rangeID, nil, multiraft.StateMachine.Destroy)
+}
+
+// ensureRange creates rebuilt if it has no source. It fails if the range neither exists nor can be created.
+func (b *rangeRebuilder) ensureRange(rebuilt *pb.RebuiltRange) error {
+	s, descriptor := b.store, rebuilt.Range
+	if s.host.HasSeenGroup(descriptor.RangeId) { // It may have been split or moved since.
+		return nil
+	}
+	if rebuilt.SourceRangeId != 0 {
+		return kv.NewError(pb.Code_CODE_CONDITION_FAILED, "node_id=%d no longer has a replica of range_id=%d", s.nodeID, rebuilt.SourceRangeId)
+	}
+	if conflicting := s.replicas.claimSpan(descriptor); conflicting != nil {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "range_id=%d on node_id=%d overlaps the new, empty range", conflicting.RangeId, s.nodeID)
+	}
+	defer s.replicas.releaseSpan(descriptor)
+	if s.engine.HasQuarantine() {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d cannot create an empty range until it has released its corrupt replicas", s.nodeID)
+	}
+	return s.checkEngineError(s.createEmptyRange(descriptor))
+}

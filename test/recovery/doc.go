@@ -1,0 +1,2 @@
+// Package recovery checks `perkv recover` on clusters in virtual time. test/cli runs the commands on real processes.
+package recovery

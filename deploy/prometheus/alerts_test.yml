@@ -37,7 +37,7 @@ tests:
       - {series: 'perkv_meta_lagging_members{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-faulty"}', values: 1+0x1700}
-      - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-healthy",address="s1:7400"}', values: 0.06+0x2 stale}
+      - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-healthy",address="s1:7400"}', values: 0+0x1700}
       - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-faulty",address="s1:7400"}', values: 0.06+0x1700}
       - {series: 'perkv_meta_zone_problems{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_zone_problems{job="perkv-faulty"}', values: 1+0x1700}

@@ -46,7 +46,7 @@ func describeCause(cause health.Cause) (symptom, remedy string) {
 }
 
 var slowNodeDescription = prometheus.NewDesc("perkv_meta_slow_node_excess_seconds",
-	"The delay that a slow store or meta member adds, compared with a typical one. Other nodes have no series.",
+	"The delay that a slow store or meta member adds, compared with a typical one. It is 0 for the other running nodes.",
 	[]string{"node_id", "address", "cause"}, nil)
 
 // slowNodeCollector exports the leader's verdicts.
@@ -64,9 +64,10 @@ func (c slowNodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	for nodeID, verdict := range l.listVerdicts() {
-		if verdict.State == health.StateSlow {
-			metrics <- prometheus.MustNewConstMetric(slowNodeDescription, prometheus.GaugeValue, verdict.Excess.Seconds(),
-				strconv.Itoa(int(nodeID)), l.getState().GetNode(nodeID).GetAddress(), string(verdict.Cause))
+		if verdict.State != health.StateSlow {
+			verdict = health.Verdict{}
 		}
+		metrics <- prometheus.MustNewConstMetric(slowNodeDescription, prometheus.GaugeValue, verdict.Excess.Seconds(),
+			strconv.Itoa(int(nodeID)), l.getState().GetNode(nodeID).GetAddress(), string(verdict.Cause))
 	}
 }

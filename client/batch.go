@@ -125,15 +125,23 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 		return decodeBatchResponse(request.Operations, response)
 	}
 	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
-		c.holder.holdToken(unknown.BatchID)
-		unknown.ReleaseHold()
-		token := c.newCommitToken(tokenKindBatch, unknown.AnchorKey, unknown.BatchID)
-		return BatchResult{}, &CommitUnknownError{Token: token, cause: unknown.Cause}
+		return BatchResult{}, c.convertUnknownBatch(unknown)
 	}
 	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch reads large values, or many contended keys.
 		return c.executeBatchLocally(ctx, request.Operations)
 	}
 	return BatchResult{}, convertError(err)
+}
+
+// convertUnknownBatch moves the hold of unknown to the token of the result.
+func (c *Client) convertUnknownBatch(unknown *batch.UnknownError) error {
+	c.holder.holdToken(unknown.BatchID)
+	unknown.ReleaseHold()
+	kind := tokenKindBatch
+	if unknown.IsTransaction {
+		kind = tokenKindTransaction
+	}
+	return &CommitUnknownError{Token: c.newCommitToken(kind, unknown.AnchorKey, unknown.BatchID), cause: unknown.Cause}
 }
 
 func encodeOperations(operations []Operation) []*pb.BatchOperation {

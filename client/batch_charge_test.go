@@ -28,7 +28,7 @@ func TestRetriedBatchIsChargedForOneAttempt(t *testing.T) {
 		var conflict sync.Once
 		writeErrs := make(chan error, 1)
 		cluster.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) (action simnet.Action) {
-			if from == "gateway" && frame.Method == transport.MethodPrewrite {
+			if from == "gateway" && frame.Method == transport.MethodCommitOnePhase {
 				conflict.Do(func() { // Another write overtakes the commit of the first attempt.
 					action.Delay = 200 * time.Millisecond
 					go func() {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/coordinator"
@@ -10,11 +11,17 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// executeCrashingBatch runs a batch until the injected crashPoint. This client coordinates it, as it does a large batch:
-// a store coordinates a group of several callers' batches, and no caller may stop that.
+// executeCrashingBatch runs a batch until the injected crashPoint. This client coordinates it, on the fast path if that has
+// the point, and otherwise as it does a large batch: a store coordinates a group of several callers' batches, and no caller may stop that.
 func (c *Client) executeCrashingBatch(
 	ctx context.Context, operations []*pb.BatchOperation, crashPoint coordinator.CrashPoint,
 ) (BatchResult, error) {
+	if crashPoint == coordinator.CrashAfterSecondaryPrewrite || crashPoint == coordinator.CrashAfterPrimaryCommit {
+		err := c.batchSender.SendOnFastPath(ctx, &pb.ExecuteBatchRequest{Operations: operations}, &pb.ExecuteBatchResponse{})
+		if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
+			return BatchResult{}, c.convertUnknownBatch(unknown)
+		}
+	}
 	if crashPoint != coordinator.CrashAfterReservation {
 		return c.executeBatchLocally(ctx, operations)
 	}

@@ -45,8 +45,8 @@ func (f *fixture) findLeader(key string) *testcluster.Node {
 }
 
 func TestTX5BatchWithALostReplyAppliesOnce(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
-		f.executeBatch(addToBothRanges...)
+	runOnBothPaths(t, func(f *fixture) {
+		f.warmUp(addToBothRanges...)
 		requestCount := f.filterFrames(transport.MethodExecuteBatch, dropSuccessReplies)
 		result := f.executeBatch(addToBothRanges...)
 		if result.Values != nil || result.CommitTS == 0 || requestCount.Load() != 1 {
@@ -58,8 +58,8 @@ func TestTX5BatchWithALostReplyAppliesOnce(t *testing.T) {
 }
 
 func TestTX5BatchWithADelayedRequestAppliesOnce(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
-		f.executeBatch(addToBothRanges...)
+	runOnBothPaths(t, func(f *fixture) {
+		f.warmUp(addToBothRanges...)
 		f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(transport.FrameRequest, simnet.Action{Hold: true}))
 		f.executeBatch(addToBothRanges...)
 		f.releaseHeldRequest()
@@ -69,13 +69,13 @@ func TestTX5BatchWithADelayedRequestAppliesOnce(t *testing.T) {
 }
 
 func TestDuplicatedBatchAppliesOnce(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
-		f.executeBatch(addToBothRanges...)
+	runOnBothPaths(t, func(f *fixture) {
+		f.warmUp(addToBothRanges...)
 		for i, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond, 500 * time.Millisecond} {
 			action := simnet.Action{Duplicate: true, Delay: delay}
 			f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(transport.FrameRequest, action))
 			// A second execution would also report that the key exists.
-			f.executeBatch(append(addToBothRanges, client.InsertValue(fmt.Append(nil, "i", i), nil))...)
+			f.warmUp(append(addToBothRanges, client.InsertValue(fmt.Append(nil, "i", i), nil))...)
 			f.filterFrames(transport.MethodExecuteBatch, affectFirstFrame(transport.FrameRequest, action))
 			f.executeBatch(addToBothRanges...)
 			time.Sleep(time.Second)
@@ -85,8 +85,8 @@ func TestDuplicatedBatchAppliesOnce(t *testing.T) {
 }
 
 func TestFailedBatchStaysFailedWhenItsDuplicateArrives(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
-		f.executeBatch(client.AddInt64([]byte("a"), 0))
+	runOnBothPaths(t, func(f *fixture) {
+		f.warmUp(client.AddInt64([]byte("a"), 0))
 		f.filterFrames(transport.MethodExecuteBatch,
 			affectFirstFrame(transport.FrameRequest, simnet.Action{Duplicate: true, Hold: true}))
 		_, err := f.client.ExecuteBatch(f.ctx, client.AddInt64WithMinimum([]byte("a"), -5, 0))
@@ -98,8 +98,10 @@ func TestFailedBatchStaysFailedWhenItsDuplicateArrives(t *testing.T) {
 }
 
 func TestRefusedBatchStaysRefusedWhenItsStoreBecomesLeader(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
-		f.executeBatch(addToBothRanges...)
+	runOnBothPaths(t, func(f *fixture) {
+		// "a" is both the home key and the primary key.
+		operations := []client.Operation{client.SetValue([]byte("q"), nil), client.AddInt64([]byte("a"), 1)}
+		f.warmUp(operations...)
 		formerLeader := f.findLeader("a")
 		moveLeader := func(target *testcluster.Node) {
 			nodeID, err := f.cluster.GetNodeID(f.ctx, target)
@@ -113,7 +115,7 @@ func TestRefusedBatchStaysRefusedWhenItsStoreBecomesLeader(t *testing.T) {
 		}
 		f.filterFrames(transport.MethodExecuteBatch,
 			affectFirstFrame(transport.FrameRequest, simnet.Action{Duplicate: true, Hold: true}))
-		f.executeBatch(addToBothRanges...)
+		f.executeBatch(operations...)
 		moveLeader(formerLeader)
 		f.releaseHeldRequest()
 		f.requireInt64("a", 2)
@@ -123,8 +125,8 @@ func TestRefusedBatchStaysRefusedWhenItsStoreBecomesLeader(t *testing.T) {
 func TestBatchTokenResolvesAnUnknownOutcome(t *testing.T) {
 	for name, isCommitted := range map[string]bool{"lost reply": true, "delayed request": false} {
 		t.Run(name, func(t *testing.T) {
-			runWithDefaults(t, func(f *fixture) {
-				f.executeBatch(addToBothRanges...)
+			runOnBothPaths(t, func(f *fixture) {
+				f.warmUp(addToBothRanges...)
 				heldKind, expected := transport.FrameRequest, int64(1)
 				if isCommitted {
 					heldKind, expected = transport.FrameReply, 2

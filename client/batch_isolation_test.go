@@ -18,7 +18,6 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -131,6 +130,7 @@ func TestFullRangeFailsOnlyTheBatchesThatGrowIt(t *testing.T) {
 
 func TestBatchesResumeWhenAFullRangeHasSpace(t *testing.T) {
 	runWithCluster(t, newUnreplicatedConfig(1<<30), func(f *fixture) {
+		f.disableFastPath()
 		fullKey := f.findForeignKey("hot", "full")
 		operations := []client.Operation{client.AddInt64([]byte("hot"), 1), client.AddInt64(fullKey, 1)}
 		f.fillDisk(fullKey)
@@ -368,37 +368,32 @@ func TestBatchesThatAnOverloadedRangeRefusesDoNotThrottleTheirClient(t *testing.
 // The blocked batches exceed the 32 MiB of requests that their store keeps for batches.
 func TestBlockedBatchesDoNotThrottleTheirClient(t *testing.T) {
 	testtier.RequireIntegration(t)
-	knownbug.ExpectFailure(t, "blocked batches that fill their store's budget throttle their client", func() error {
-		return checkLatencyBesideBlockedBatches(t, "kill", 48<<10)
-	})
+	if err := checkLatencyBesideBlockedBatches(t, "kill", 48<<10); err != nil {
+		t.Error(err)
+	}
 }
 
 // The blocked batches exceed the 8,192 that a store admits at a memory limit of 512 MiB.
 func TestBlockedBatchesLeaveRoomForHealthyBatches(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const batchCount = 9000
-	knownbug.ExpectFailure(t, "blocked batches fill their store's budget for batches", func() (violation error) {
-		runWithCluster(t, newUnreplicatedConfig(512<<20), func(f *fixture) {
-			blockedKey := f.findForeignKey("hot", "blocked")
-			rangeFaults["kill"](f, blockedKey)
-			var batches sync.WaitGroup
-			defer batches.Wait()
-			ctx, cancel := context.WithCancel(f.ctx)
-			defer cancel()
-			for index := range batchCount {
-				operations := []client.Operation{client.AddInt64(fmt.Append(nil, "hot/", index), 1), client.AddInt64(blockedKey, 1)}
-				batches.Go(func() { _, _ = f.observer.ExecuteBatch(ctx, operations...) })
-				if index%100 == 0 {
-					time.Sleep(time.Millisecond)
-				}
+	runWithCluster(t, newUnreplicatedConfig(512<<20), func(f *fixture) {
+		blockedKey := f.findForeignKey("hot", "blocked")
+		rangeFaults["kill"](f, blockedKey)
+		var batches sync.WaitGroup
+		defer batches.Wait()
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		for index := range batchCount {
+			operations := []client.Operation{client.AddInt64(fmt.Append(nil, "hot/", index), 1), client.AddInt64(blockedKey, 1)}
+			batches.Go(func() { _, _ = f.observer.ExecuteBatch(ctx, operations...) })
+			if index%100 == 0 {
+				time.Sleep(time.Millisecond)
 			}
-			for endTime := time.Now().Add(2 * time.Second); violation == nil && time.Now().Before(endTime); {
-				_, violation = f.client.ExecuteBatch(f.newDeadline(100*time.Millisecond), client.AddInt64([]byte("hot"), 1))
-			}
-			if violation != nil && !errors.Is(violation, client.ErrOverloaded) {
-				f.requireError(violation, context.DeadlineExceeded) // The deadline may pass during an attempt.
-			}
-		})
-		return violation
+		}
+		for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); {
+			_, err := f.client.ExecuteBatch(f.newDeadline(100*time.Millisecond), client.AddInt64([]byte("hot"), 1))
+			f.requireSuccess(err)
+		}
 	})
 }

@@ -351,7 +351,7 @@ func TestConflictReleasesTheOtherLocksAtOnce(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		transaction := f.beginWrites(f.client, "loser", "a", "j", "z")
 		f.requireReaderValues(transaction, "", "b", "k", "y") // Finds the leaders, so no prewrite is redirected.
-		f.commitWrites("winner", "z")
+		f.commitWrites("winner", "a")                         // The primary's range is prewritten last.
 		requestCount := f.filterFrames(transport.MethodResolveLocks, nil)
 		_, err := transaction.Commit(f.ctx)
 		f.requireError(err, client.ErrConflict)
@@ -359,7 +359,7 @@ func TestConflictReleasesTheOtherLocksAtOnce(t *testing.T) {
 		if count := requestCount.Load(); count != 2 {
 			f.Fatalf("%d rollback requests: expected one for each range that took a lock", count)
 		}
-		f.requireValues("", "a", "j")
+		f.requireValues("", "j", "z")
 	})
 }
 

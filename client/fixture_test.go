@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -41,6 +42,33 @@ func runWithCluster(t *testing.T, config testcluster.Config, test func(*fixture)
 
 func runWithDefaults(t *testing.T, test func(*fixture)) {
 	runWithCluster(t, testcluster.Config{}, test)
+}
+
+// runOnBothPaths runs test with a client whose small batches may take the fast path, and with one that sends them to their homes.
+func runOnBothPaths(t *testing.T, test func(*fixture)) {
+	t.Parallel()
+	t.Run("fast path", func(t *testing.T) { runWithDefaults(t, test) })
+	t.Run("home", func(t *testing.T) {
+		runWithDefaults(t, func(f *fixture) {
+			f.disableFastPath()
+			test(f)
+		})
+	})
+}
+
+// disableFastPath replaces f.client with a client that sends every batch to its home.
+func (f *fixture) disableFastPath() {
+	var err error
+	f.client, err = f.cluster.NewClient(batch.WithoutFastPath(f.ctx), "client")
+	f.requireSuccess(err)
+}
+
+// warmUp executes operations, and waits until their locks are gone and the client has only later start timestamps. The next batch on
+// their keys then meets no conflict, and so stays on the fast path.
+func (f *fixture) warmUp(operations ...client.Operation) {
+	f.Helper()
+	f.executeBatch(operations...)
+	time.Sleep(200 * time.Millisecond)
 }
 
 func (f *fixture) requireSuccess(err error) {
@@ -125,7 +153,7 @@ func (f *fixture) requireOutcome(token client.CommitToken, expected bool) client
 func (f *fixture) filterFrames(method transport.Method, filter func(simnet.FrameInfo) simnet.Action) *atomic.Int64 {
 	var requestCount atomic.Int64
 	f.cluster.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
-		if frame.Method != method || from != "client" && to != "client" {
+		if !frame.IsStep(method) || from != "client" && to != "client" {
 			return simnet.Action{}
 		}
 		if !frame.IsReply() {

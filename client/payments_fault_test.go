@@ -90,7 +90,7 @@ func TestDeclinedTransferNeverPaysThroughDelayedAttempt(t *testing.T) {
 		f.requireError(executeTransfer(f.ctx, f.client, delayed), errInsufficientFunds) // The client learns the route.
 		f.cluster.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{
-				Hold: from == "client" && frame.Method == transport.MethodExecuteBatch,
+				Hold: from == "client" && frame.IsStep(transport.MethodExecuteBatch),
 				Drop: from == "client" && frame.Method == transport.MethodResolveBatch,
 			}
 		})

@@ -7,6 +7,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 
 - [client](client.md): Timestamps, routing and two-phase commit in the client.
 - [hot-keys](hot-keys.md): Batches and reservations on contended keys.
+- [fast-path](fast-path.md): One-phase commits, and batches that their client coordinates.
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.
 - [reader-waits](reader-waits.md): How readers pass undecided locks.
 - [commit-outcomes](commit-outcomes.md): Commit tokens that outlive version GC.

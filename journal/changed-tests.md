@@ -38,6 +38,12 @@ signature, field or format version are omitted.
 | `TestOlderEngineOpensAndTakesTheCurrentVersion` | Expects `baseFormatVersion` | It is still 3. Format 4 waits for the finalization. |
 | `TestEngineMatchesModel` | Five more actions, and 185 steps instead of 150 | Stricter: its checksums cover outcomes too. |
 | `TestOnlyASlowStoreIsPenalizedAndItRecovers`, `TestSmallClustersAndSmallDifferencesCauseNoPenalty`, `TestShortSlownessCausesNoPenalty` | Replaced by `TestTrackerScripts`, `TestLeaderReductionScalesAStoresShare` and `TestLeadersReturnSlowlyDespiteAMetaFailover`, with [the penalty](node-health.md) | Only the slow node is avoided, it recovers, and small or short delays change nothing, as before. By design, a cluster of three now has verdicts, and a delay is short up to 1.5 s instead of 6 s. A store that is only 1.5 to 3 times slower is no longer relieved. |
+| `TestBlockedBatchesLeaveRoomForHealthyBatches`, `TestBlockedBatchesDoNotThrottleTheirClient` | No longer expected failures | The same load and limits. |
+| Tests that filter the frames of a commit or a batch | The filter also matches the methods of a [one-phase commit](fast-path.md) | The same faults and assertions. The tests of lost, delayed and duplicated batches run on the fast path and at the home. |
+| `TestConflictReleasesTheOtherLocksAtOnce` | The conflict is on the primary key | The primary's range is now prewritten last, so only then do two ranges take a lock. |
+| `TestBatchesResumeWhenAFullRangeHasSpace` | Its client does not use the fast path | It counts the dry runs of the home's store. |
+| `TestLightLoadRoundTrips` | Six operations warm up instead of four | The same limits for 16 operations. Its batches alternate between two paths, and the first two on each open connections. |
+| `TestErrorsOnLongKeysFitMetadataLimit` | The transaction's outcome is resolved before the batch is sent | Otherwise the batch waits for the range and fails definitely, and the test needs a token. |
 
 ## Two races in the setup of a test
 

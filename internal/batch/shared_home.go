@@ -19,9 +19,6 @@ const (
 	sharedHomeCount = 2
 	// minSharingCount is the number of batches in flight to a range from which groups save more than their wait costs.
 	minSharingCount = 16
-	// A larger batch gains little, and would delay the rest of its group.
-	maxSharedOperationCount = 16
-	maxSharedSize           = 4 << 10
 	// maxSharingRank is that of a key with one hot partner. A key with more needs its own home, where they all meet.
 	maxSharingRank = 2
 	// A hot key joins a shared home once its range has this many batches in flight for each of its own, and returns to its
@@ -73,15 +70,8 @@ func (l *hotKeyLoad) finishBatch() { l.inFlightCount.Add(-1) }
 // selectSharedHome returns the shared home of descriptor's range that hash selects, or nil if operations are too large
 // for one.
 func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation, hash uint64) []byte {
-	if len(operations) > maxSharedOperationCount {
-		return nil
-	}
-	size := 0
-	for _, operation := range operations {
-		size += len(operation.Key) + len(operation.Value)
-	}
 	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + byte(hash%sharedHomeCount)})
-	if size > maxSharedSize || len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
+	if !IsSmall(operations) || len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
 		return nil
 	}
 	return key

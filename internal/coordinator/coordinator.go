@@ -2,7 +2,8 @@
 // share it.
 //
 // Invariants:
-//  1. The primary's commit is sent only after every prewrite has succeeded. Its leader fetches the commit timestamp.
+//  1. The primary's commit is sent only after every prewrite has succeeded, except that a one-phase commit carries the prewrite
+//     of the primary's range. Its leader fetches the commit timestamp.
 //  2. A transaction whose commit was never sent never commits, because only its coordinator commits it.
 //  3. Once the commit may have been delivered, a failure is reported, and a lock is rolled back, only if the primary's
 //     leader has said that the transaction does not commit.
@@ -35,6 +36,9 @@ type Coordinator struct {
 	outcomeRanges keyedSemaphore[uint64]
 	dryRunRanges  keyedSemaphore[uint64]
 	outcomeKeys   keyedSemaphore[string]
+
+	onePhaseCount  atomic.Int32         // The attempts in progress, from their first prewrite on.
+	commitProgress [1024]commitProgress // By a hash of the range id.
 
 	lifetime context.Context
 	cancel   context.CancelFunc

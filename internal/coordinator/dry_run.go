@@ -6,6 +6,7 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -13,8 +14,8 @@ import (
 const maxDryRunsPerRange = 128
 
 // WaitForAdmission sends a dry run of mutations to each of their ranges that may refuse them, and takes no lock. It returns
-// a *retry.Error if ctx ends before every range has answered, and otherwise CODE_DISK_FULL or nil. The real prewrite
-// reports any other failure.
+// a *retry.Error or a *routing.OutageError if ctx or its outage timeout ends before every range has answered, and otherwise
+// CODE_DISK_FULL or nil. The real prewrite reports any other failure.
 func (c *Coordinator) WaitForAdmission(ctx context.Context, mutations []*pb.Mutation) (spaceError error) {
 	for remaining := sortMutations(mutations); len(remaining) > 0; {
 		route := c.router.GetCachedRoute(remaining[0].Key)
@@ -29,7 +30,8 @@ func (c *Coordinator) WaitForAdmission(ctx context.Context, mutations []*pb.Muta
 			}
 			return c.sendPrewrites(ctx, &prewriteState{Prewrite: Prewrite{isDryRun: true}}, remaining[:count])
 		})
-		if _, isExpired := errors.AsType[*retry.Error](err); isExpired {
+		_, isExpired := errors.AsType[*retry.Error](err)
+		if _, isOutage := errors.AsType[*routing.OutageError](err); isExpired || isOutage {
 			return err
 		}
 		if remaining = remaining[count:]; kv.HasCode(err, pb.Code_CODE_DISK_FULL) {

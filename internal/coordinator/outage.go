@@ -3,12 +3,17 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// unusedStartTS is above every timestamp of the oracle, so no key has a record of it.
+const unusedStartTS = math.MaxInt64
 
 // WaitForRange returns once the range of key answers a read at readTS. It fails only if ctx ends first.
 func (c *Coordinator) WaitForRange(ctx context.Context, readTS kv.Timestamp, key []byte) error {
@@ -16,6 +21,23 @@ func (c *Coordinator) WaitForRange(ctx context.Context, readTS kv.Timestamp, key
 		return err
 	}
 	return nil
+}
+
+// WaitForLeader returns once a quorum has confirmed a leader for the range of key. It locks nothing, and no store rejects it for
+// overload. A bounded number of callers retry for each range, and the others wait for them. It fails only if ctx ends first.
+func (c *Coordinator) WaitForLeader(ctx context.Context, route *routing.Route, key []byte) error {
+	hadFailed := route.HasFailed()
+	err := c.dryRunRanges.runWithSlot(ctx, route.Range.RangeId, maxDryRunsPerRange, func() error {
+		if current := c.router.GetCachedRoute(key); hadFailed && current != nil && !current.HasFailed() {
+			return nil
+		}
+		request := &pb.CheckStatusRequest{PrimaryKey: key, StartTs: unusedStartTS}
+		return c.router.CallKey(ctx, key, transport.MethodCheckStatus, request, &pb.CheckStatusResponse{})
+	})
+	if ctx.Err() == nil {
+		return nil
+	}
+	return err
 }
 
 // waitForFailingRanges waits for those ranges of mutations, which are in key order, that are known to have no leader.

@@ -85,7 +85,7 @@ func (s *prewriteState) finishCall(mutations []*pb.Mutation, call *routing.Call)
 	return nil, nil
 }
 
-// rollBackPrewrites releases, in the background, the locks of a transaction whose commit was never sent. A request
+// rollBackPrewrites releases, in the background, the locks of a transaction that never commits. A request
 // that may still be in flight gets rollback records, which refuse it if it arrives later.
 func (c *Coordinator) rollBackPrewrites(state *prewriteState) {
 	locked := state.locked
@@ -97,9 +97,14 @@ func (c *Coordinator) rollBackPrewrites(state *prewriteState) {
 	for _, mutations := range locked {
 		c.ResolveLocksInBackground(state.StartTS, 0, appendLockedKeys(nil, mutations))
 	}
-	if keys := appendLockedKeys(nil, slices.Concat(state.uncertain...)); len(keys) > 0 {
+	c.rollBackInBackground(state.StartTS, appendLockedKeys(nil, slices.Concat(state.uncertain...)))
+}
+
+// rollBackInBackground is RollbackKeys without the wait. It retains keys.
+func (c *Coordinator) rollBackInBackground(startTS kv.Timestamp, keys [][]byte) {
+	if len(keys) > 0 {
 		c.startGoroutine(func(ctx context.Context) {
-			_ = c.RollbackKeys(ctx, state.StartTS, keys) // Invariant 4.
+			_ = c.RollbackKeys(ctx, startTS, keys) // Invariant 4.
 		})
 	}
 }

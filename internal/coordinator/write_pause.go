@@ -15,9 +15,7 @@ import (
 const MaxWritePause = time.Second
 
 // CanPauseWrites reports whether every store supports PauseWrites.
-func (c *Coordinator) CanPauseWrites() bool {
-	return version.DecodePair(c.meta.GetCluster().GetClusterVersion()).Active.Includes(version.WritePause)
-}
+func (c *Coordinator) CanPauseWrites() bool { return c.isFeatureActive(version.WritePause) }
 
 // PauseWrites requests that the stores of span delay new rows in it, until resume is called or MaxWritePause has passed. It
 // does not wait for them, and safety must not depend on the pause. It requires CanPauseWrites, and a unique pauseID.

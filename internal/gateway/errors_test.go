@@ -119,15 +119,18 @@ func checkErrorsOnKey(h *harness, key string, requireFailure func(string, proto.
 	}
 
 	begun := h.beginWithMutations(newSetMutation(key, "transaction"))
-	h.cluster.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
-		return simnet.Action{Drop: to == "gateway" && slices.Contains([]transport.Method{
+	dropOutcomes := func(_, to string, frame simnet.FrameInfo) simnet.Action {
+		return simnet.Action{Drop: to == "gateway" && slices.ContainsFunc([]transport.Method{
 			transport.MethodCommit, transport.MethodCheckStatus, transport.MethodExecuteBatch, transport.MethodResolveBatch,
-		}, frame.Method)}
-	})
+		}, frame.IsStep)}
+	}
+	h.cluster.Network.SetFilter(dropOutcomes)
 	transactionToken := failCommit(begun, pb.Reason_REASON_COMMIT_UNKNOWN).CommitToken
+	h.cluster.Network.SetFilter(nil)
+	h.requireOutcome(transactionToken, true) // The gateway sends no batch to a range whose last request has failed.
+	h.cluster.Network.SetFilter(dropOutcomes)
 	batchToken := failBatch(newSetOperation(key, "batch"), pb.Reason_REASON_COMMIT_UNKNOWN).CommitToken
 	h.cluster.Network.SetFilter(nil)
-	h.requireOutcome(transactionToken, true)
 	h.requireOutcome(batchToken, true)
 }
 

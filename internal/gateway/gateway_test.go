@@ -198,6 +198,7 @@ func TestUnknownOutcomeReachesCallerBeforeItsDeadline(t *testing.T) {
 		h.cluster.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
 			return simnet.Action{Drop: to == "gateway" && slices.Contains([]transport.Method{
 				transport.MethodCommit, transport.MethodCheckStatus, transport.MethodExecuteBatch, transport.MethodResolveBatch,
+				transport.MethodCommitOnePhase, transport.MethodCommitOperations,
 			}, frame.Method)}
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

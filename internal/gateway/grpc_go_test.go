@@ -126,7 +126,7 @@ func TestGRPCGoReceivesUnknownOutcomeBeforeItsDeadline(t *testing.T) {
 		defer connection.Close()
 		begun := h.beginWithMutations(newSetMutation("a", "1"))
 		h.cluster.Network.SetFilter(func(_, to string, frame simnet.FrameInfo) simnet.Action {
-			isOutcome := frame.Method == transport.MethodCommit || frame.Method == transport.MethodCheckStatus
+			isOutcome := frame.IsStep(transport.MethodCommit) || frame.Method == transport.MethodCheckStatus
 			return simnet.Action{Drop: to == "gateway" && isOutcome}
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -9,8 +9,8 @@ import (
 
 const (
 	prefetchCount = 256
-	// maxPrefetchAge bounds the conflicts that an old start timestamp causes.
-	maxPrefetchAge = 50 * time.Millisecond
+	// MaxPrefetchAge bounds the conflicts that an old start timestamp causes.
+	MaxPrefetchAge = 50 * time.Millisecond
 	// maxIDAge bounds the age of an id. A store may take an id for a duplicate once it has seen 50,000 higher ones.
 	maxIDAge = time.Second
 	// minPrefetchInterval keeps StartPrefetch from adding requests on a busy client.
@@ -23,7 +23,7 @@ const (
 type prefetchedBlock struct {
 	nextTS, endTS      kv.Timestamp
 	fetchTime, useTime time.Time
-	// requestTime bounds the age of the timestamps, since a reply can wait for a paused process. maxPrefetchAge counts
+	// requestTime bounds the age of the timestamps, since a reply can wait for a paused process. MaxPrefetchAge counts
 	// from fetchTime instead, because a round trip may exceed it.
 	requestTime time.Time
 }
@@ -32,7 +32,7 @@ type prefetchedBlock struct {
 // needs no request, because the client's other requests fetch timestamps in advance. The result may precede commits
 // that were acknowledged before the call, so it must not be used for a snapshot.
 func (c *Client) GetPrefetchedTimestamp(ctx context.Context, afterTS kv.Timestamp) (kv.Timestamp, error) {
-	return c.getPrefetched(ctx, afterTS, maxPrefetchAge)
+	return c.getPrefetched(ctx, afterTS, MaxPrefetchAge)
 }
 
 // GetPrefetchedID returns a unique timestamp that may be up to maxIDAge old.
@@ -79,7 +79,7 @@ func (c *Client) takePrefetched(afterTS kv.Timestamp, maxAge time.Duration) (kv.
 		return 0, nil
 	}
 	block.nextTS = ts + 1
-	c.refillAndUnlock(block.endTS-ts < prefetchCount/2 || age > maxPrefetchAge/2)
+	c.refillAndUnlock(block.endTS-ts < prefetchCount/2 || age > MaxPrefetchAge/2)
 	return ts, nil
 }
 

@@ -60,5 +60,8 @@ func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
 	return true
 }
 
+// ExcludeCall stops counting the call against the client's limit, before a wait that loads no store.
+func (g *RetryGate) ExcludeCall() { g.exclusion.SetExcluded(true) }
+
 // Close subjects the call to the limit again.
 func (g *RetryGate) Close() { g.exclusion.SetExcluded(false) }

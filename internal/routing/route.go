@@ -85,8 +85,11 @@ func (r *Route) inheritLeader(previous *Route) {
 // IsFailing reports whether attempts have gone around the replicas twice since the last success.
 func (r *Route) IsFailing() bool { return int(r.failureCount.Load()) >= 2*len(r.replicas) }
 
+// HasFailed reports whether the last attempt found no leader.
+func (r *Route) HasFailed() bool { return r.failureCount.Load() > 0 }
+
 // MayRefusePrewrite reports whether the last attempt found no leader, or the last prewrite was refused.
-func (r *Route) MayRefusePrewrite() bool { return r.failureCount.Load() > 0 || r.isRefusing.Load() }
+func (r *Route) MayRefusePrewrite() bool { return r.HasFailed() || r.isRefusing.Load() }
 
 // recordPrewrite records whether the leader admits new locks, if request is a prewrite with the result err.
 func (r *Route) recordPrewrite(request transport.Message, err error) {

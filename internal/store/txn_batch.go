@@ -22,8 +22,19 @@ func (s *store) startBatches() {
 	transport.Handle(s.listener, transport.MethodCommitOnePhase, transport.Handler[pb.PrewriteRequest, pb.PrewriteResponse]{
 		Serve: s.serveOnePhaseCommit,
 		ServeInline: func(request *pb.PrewriteRequest, responder transport.Responder) bool {
-			return s.rejectRepeatedCommit(request.StartTs, responder) ||
-				request.IsFirstStep && s.rejectNewWork(responder, request.StartTs, false)
+			return s.rejectOnePhaseCommit(responder, request.StartTs, false)
+		},
+	})
+	transport.Handle(s.listener, transport.MethodPrewriteOperations, transport.Handler[pb.OperationsRequest, pb.ExecuteBatchResponse]{
+		Serve: s.servePrewriteOperations,
+		ServeInline: func(request *pb.OperationsRequest, responder transport.Responder) bool {
+			return request.IsFirstStep && s.rejectNewWork(responder, request.StartTs, false)
+		},
+	})
+	transport.Handle(s.listener, transport.MethodCommitOperations, transport.Handler[pb.OperationsRequest, pb.ExecuteBatchResponse]{
+		Serve: s.serveCommitOperations,
+		ServeInline: func(request *pb.OperationsRequest, responder transport.Responder) bool {
+			return s.rejectOnePhaseCommit(responder, request.StartTs, request.IsFirstStep)
 		},
 	})
 	s.tasks.Go(func() { s.executor.AdmitNewIDs(s.ctx) })
@@ -38,11 +49,11 @@ func (s *store) startBatches() {
 	})
 }
 
-// rejectRepeatedCommit responds with an unknown outcome if a one-phase commit of startTS may have arrived before. It precedes every
+// rejectOnePhaseCommit responds with an unknown outcome if a one-phase commit of startTS may have arrived before. That precedes every
 // other check: after a rejection the coordinator rolls back the secondaries, so no duplicate may commit.
-func (s *store) rejectRepeatedCommit(startTS kv.Timestamp, responder transport.Responder) bool {
+func (s *store) rejectOnePhaseCommit(responder transport.Responder, startTS kv.Timestamp, isFirstStep bool) bool {
 	if s.executor.AdmitID(startTS) {
-		return false
+		return isFirstStep && s.rejectNewWork(responder, startTS, false)
 	}
 	responder.Reply(nil, kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the commit of start_ts=%d may be a duplicate: resolve it", startTS))
 	return true

@@ -89,8 +89,8 @@ func (s *store) checkUncommitted(ctx context.Context, request *pb.CheckStatusReq
 // proves only that a commit follows the read, so a request that may roll the transaction back takes the latch.
 func (v *rangeView) checkAbsent(request *pb.CheckStatusRequest, response *pb.CheckStatusResponse) (isAnswered bool, err error) {
 	issuedTS := min(request.ReadTs, v.store.meta.GetHighestTimestamp())
-	if request.RollbackIfAbsent || !v.columns.IsPrimaryAbsent(request.PrimaryKey, request.StartTs) ||
-		request.StartTs < v.store.getSafePoint() {
+	if request.RollbackIfAbsent || request.ReadTs-issuedTS > kv.MaxUnvalidatedCommitLead ||
+		!v.columns.IsPrimaryAbsent(request.PrimaryKey, request.StartTs) || request.StartTs < v.store.getSafePoint() {
 		return false, nil
 	}
 	if err := v.confirmLeadership(); err != nil || !v.isCurrent() {

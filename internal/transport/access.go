@@ -34,7 +34,8 @@ func getRequiredRole(method Method) security.Role {
 		MethodForward, MethodPing, MethodReadChanges:
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
-		MethodResolveBatch, MethodExecuteBatch, MethodCommitOnePhase, MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
+		MethodResolveBatch, MethodExecuteBatch, MethodCommitOnePhase, MethodPrewriteOperations, MethodCommitOperations,
+		MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
 		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory, MethodPauseWrites:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,

@@ -41,7 +41,9 @@ const (
 	MethodYieldClaim     Method = 35 // YieldClaimRequest, Empty.
 	MethodUpdatePriority Method = 36 // UpdatePriorityRequest, UpdatePriorityResponse.
 
-	MethodCommitOnePhase Method = 37 // PrewriteRequest, PrewriteResponse. It is not idempotent: a caller sends each start_ts once.
+	MethodCommitOnePhase     Method = 37 // PrewriteRequest, PrewriteResponse. It is not idempotent: a caller sends each start_ts once.
+	MethodPrewriteOperations Method = 38 // OperationsRequest, ExecuteBatchResponse.
+	MethodCommitOperations   Method = 39 // The same. It is not idempotent either.
 )
 
 // Methods of a recovery from a lost majority. Stores serve the first four, and meta members the others.

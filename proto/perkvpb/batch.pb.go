@@ -411,6 +411,88 @@ func (x *ExecuteBatchResponse) GetRanks() []uint32 {
 	return nil
 }
 
+// OperationsRequest carries the operations of a batch that lie in one range, for a client that coordinates the batch. The leader
+// evaluates them on the newest values, and locks the results for start_ts. MethodCommitOperations also commits them, and must
+// include primary_key. The ExecuteBatchResponse has values, or a failed operation whose index refers to this request.
+//
+// The request waits for no other writer. It fails with CODE_WRITE_CONFLICT if a key is hot, locked or reserved, or has a commit
+// above start_ts. A client sends each request once.
+type OperationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"fixed64,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	PrimaryKey    []byte                 `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
+	Operations    []*BatchOperation      `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	LockTtlMs     uint32                 `protobuf:"varint,4,opt,name=lock_ttl_ms,json=lockTtlMs,proto3" json:"lock_ttl_ms,omitempty"`
+	IsFirstStep   bool                   `protobuf:"varint,5,opt,name=is_first_step,json=isFirstStep,proto3" json:"is_first_step,omitempty"` // No store has admitted the batch yet, so an overloaded one may reject it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationsRequest) Reset() {
+	*x = OperationsRequest{}
+	mi := &file_perkvpb_batch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationsRequest) ProtoMessage() {}
+
+func (x *OperationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_batch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationsRequest.ProtoReflect.Descriptor instead.
+func (*OperationsRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OperationsRequest) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *OperationsRequest) GetPrimaryKey() []byte {
+	if x != nil {
+		return x.PrimaryKey
+	}
+	return nil
+}
+
+func (x *OperationsRequest) GetOperations() []*BatchOperation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *OperationsRequest) GetLockTtlMs() uint32 {
+	if x != nil {
+		return x.LockTtlMs
+	}
+	return 0
+}
+
+func (x *OperationsRequest) GetIsFirstStep() bool {
+	if x != nil {
+		return x.IsFirstStep
+	}
+	return false
+}
+
 type FailedOperation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -422,7 +504,7 @@ type FailedOperation struct {
 
 func (x *FailedOperation) Reset() {
 	*x = FailedOperation{}
-	mi := &file_perkvpb_batch_proto_msgTypes[3]
+	mi := &file_perkvpb_batch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +516,7 @@ func (x *FailedOperation) String() string {
 func (*FailedOperation) ProtoMessage() {}
 
 func (x *FailedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[3]
+	mi := &file_perkvpb_batch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +529,7 @@ func (x *FailedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedOperation.ProtoReflect.Descriptor instead.
 func (*FailedOperation) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FailedOperation) GetIndex() uint32 {
@@ -493,7 +575,7 @@ type ReserveKeysRequest struct {
 
 func (x *ReserveKeysRequest) Reset() {
 	*x = ReserveKeysRequest{}
-	mi := &file_perkvpb_batch_proto_msgTypes[4]
+	mi := &file_perkvpb_batch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +587,7 @@ func (x *ReserveKeysRequest) String() string {
 func (*ReserveKeysRequest) ProtoMessage() {}
 
 func (x *ReserveKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[4]
+	mi := &file_perkvpb_batch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +600,7 @@ func (x *ReserveKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveKeysRequest.ProtoReflect.Descriptor instead.
 func (*ReserveKeysRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReserveKeysRequest) GetKeys() [][]byte {
@@ -608,7 +690,7 @@ type ReserveKeysResponse struct {
 
 func (x *ReserveKeysResponse) Reset() {
 	*x = ReserveKeysResponse{}
-	mi := &file_perkvpb_batch_proto_msgTypes[5]
+	mi := &file_perkvpb_batch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +702,7 @@ func (x *ReserveKeysResponse) String() string {
 func (*ReserveKeysResponse) ProtoMessage() {}
 
 func (x *ReserveKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[5]
+	mi := &file_perkvpb_batch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +715,7 @@ func (x *ReserveKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveKeysResponse.ProtoReflect.Descriptor instead.
 func (*ReserveKeysResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReserveKeysResponse) GetStatus() ReserveStatus {
@@ -667,7 +749,7 @@ type ReservedKey struct {
 
 func (x *ReservedKey) Reset() {
 	*x = ReservedKey{}
-	mi := &file_perkvpb_batch_proto_msgTypes[6]
+	mi := &file_perkvpb_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +761,7 @@ func (x *ReservedKey) String() string {
 func (*ReservedKey) ProtoMessage() {}
 
 func (x *ReservedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[6]
+	mi := &file_perkvpb_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +774,7 @@ func (x *ReservedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedKey.ProtoReflect.Descriptor instead.
 func (*ReservedKey) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReservedKey) GetValue() []byte {
@@ -755,7 +837,7 @@ type ReleaseKeysRequest struct {
 
 func (x *ReleaseKeysRequest) Reset() {
 	*x = ReleaseKeysRequest{}
-	mi := &file_perkvpb_batch_proto_msgTypes[7]
+	mi := &file_perkvpb_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +849,7 @@ func (x *ReleaseKeysRequest) String() string {
 func (*ReleaseKeysRequest) ProtoMessage() {}
 
 func (x *ReleaseKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[7]
+	mi := &file_perkvpb_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +862,7 @@ func (x *ReleaseKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseKeysRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseKeysRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleaseKeysRequest) GetKeys() [][]byte {
@@ -809,7 +891,7 @@ type YieldClaimRequest struct {
 
 func (x *YieldClaimRequest) Reset() {
 	*x = YieldClaimRequest{}
-	mi := &file_perkvpb_batch_proto_msgTypes[8]
+	mi := &file_perkvpb_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +903,7 @@ func (x *YieldClaimRequest) String() string {
 func (*YieldClaimRequest) ProtoMessage() {}
 
 func (x *YieldClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[8]
+	mi := &file_perkvpb_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +916,7 @@ func (x *YieldClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldClaimRequest.ProtoReflect.Descriptor instead.
 func (*YieldClaimRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *YieldClaimRequest) GetHomeKey() []byte {
@@ -870,7 +952,7 @@ type UpdatePriorityRequest struct {
 
 func (x *UpdatePriorityRequest) Reset() {
 	*x = UpdatePriorityRequest{}
-	mi := &file_perkvpb_batch_proto_msgTypes[9]
+	mi := &file_perkvpb_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +964,7 @@ func (x *UpdatePriorityRequest) String() string {
 func (*UpdatePriorityRequest) ProtoMessage() {}
 
 func (x *UpdatePriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[9]
+	mi := &file_perkvpb_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +977,7 @@ func (x *UpdatePriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePriorityRequest.ProtoReflect.Descriptor instead.
 func (*UpdatePriorityRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdatePriorityRequest) GetKey() []byte {
@@ -928,7 +1010,7 @@ type UpdatePriorityResponse struct {
 
 func (x *UpdatePriorityResponse) Reset() {
 	*x = UpdatePriorityResponse{}
-	mi := &file_perkvpb_batch_proto_msgTypes[10]
+	mi := &file_perkvpb_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1022,7 @@ func (x *UpdatePriorityResponse) String() string {
 func (*UpdatePriorityResponse) ProtoMessage() {}
 
 func (x *UpdatePriorityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_batch_proto_msgTypes[10]
+	mi := &file_perkvpb_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1035,7 @@ func (x *UpdatePriorityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePriorityResponse.ProtoReflect.Descriptor instead.
 func (*UpdatePriorityResponse) Descriptor() ([]byte, []int) {
-	return file_perkvpb_batch_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdatePriorityResponse) GetIsFound() bool {
@@ -993,7 +1075,16 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x14.perkv.cluster.ErrorR\afailure\x12I\n" +
 	"\x10failed_operation\x18\x05 \x01(\v2\x1e.perkv.cluster.FailedOperationR\x0ffailedOperation\x12#\n" +
 	"\ris_redirected\x18\x06 \x01(\bR\fisRedirected\x12\x14\n" +
-	"\x05ranks\x18\a \x03(\rR\x05ranks\"S\n" +
+	"\x05ranks\x18\a \x03(\rR\x05ranks\"\xd2\x01\n" +
+	"\x11OperationsRequest\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
+	"\vprimary_key\x18\x02 \x01(\fR\n" +
+	"primaryKey\x12=\n" +
+	"\n" +
+	"operations\x18\x03 \x03(\v2\x1d.perkv.cluster.BatchOperationR\n" +
+	"operations\x12\x1e\n" +
+	"\vlock_ttl_ms\x18\x04 \x01(\rR\tlockTtlMs\x12\"\n" +
+	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\"S\n" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -1064,35 +1155,37 @@ func file_perkvpb_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perkvpb_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_perkvpb_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_perkvpb_batch_proto_goTypes = []any{
 	(OperationKind)(0),             // 0: perkv.cluster.OperationKind
 	(ReserveStatus)(0),             // 1: perkv.cluster.ReserveStatus
 	(*BatchOperation)(nil),         // 2: perkv.cluster.BatchOperation
 	(*ExecuteBatchRequest)(nil),    // 3: perkv.cluster.ExecuteBatchRequest
 	(*ExecuteBatchResponse)(nil),   // 4: perkv.cluster.ExecuteBatchResponse
-	(*FailedOperation)(nil),        // 5: perkv.cluster.FailedOperation
-	(*ReserveKeysRequest)(nil),     // 6: perkv.cluster.ReserveKeysRequest
-	(*ReserveKeysResponse)(nil),    // 7: perkv.cluster.ReserveKeysResponse
-	(*ReservedKey)(nil),            // 8: perkv.cluster.ReservedKey
-	(*ReleaseKeysRequest)(nil),     // 9: perkv.cluster.ReleaseKeysRequest
-	(*YieldClaimRequest)(nil),      // 10: perkv.cluster.YieldClaimRequest
-	(*UpdatePriorityRequest)(nil),  // 11: perkv.cluster.UpdatePriorityRequest
-	(*UpdatePriorityResponse)(nil), // 12: perkv.cluster.UpdatePriorityResponse
-	(*Error)(nil),                  // 13: perkv.cluster.Error
+	(*OperationsRequest)(nil),      // 5: perkv.cluster.OperationsRequest
+	(*FailedOperation)(nil),        // 6: perkv.cluster.FailedOperation
+	(*ReserveKeysRequest)(nil),     // 7: perkv.cluster.ReserveKeysRequest
+	(*ReserveKeysResponse)(nil),    // 8: perkv.cluster.ReserveKeysResponse
+	(*ReservedKey)(nil),            // 9: perkv.cluster.ReservedKey
+	(*ReleaseKeysRequest)(nil),     // 10: perkv.cluster.ReleaseKeysRequest
+	(*YieldClaimRequest)(nil),      // 11: perkv.cluster.YieldClaimRequest
+	(*UpdatePriorityRequest)(nil),  // 12: perkv.cluster.UpdatePriorityRequest
+	(*UpdatePriorityResponse)(nil), // 13: perkv.cluster.UpdatePriorityResponse
+	(*Error)(nil),                  // 14: perkv.cluster.Error
 }
 var file_perkvpb_batch_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.BatchOperation.kind:type_name -> perkv.cluster.OperationKind
 	2,  // 1: perkv.cluster.ExecuteBatchRequest.operations:type_name -> perkv.cluster.BatchOperation
-	13, // 2: perkv.cluster.ExecuteBatchResponse.failure:type_name -> perkv.cluster.Error
-	5,  // 3: perkv.cluster.ExecuteBatchResponse.failed_operation:type_name -> perkv.cluster.FailedOperation
-	1,  // 4: perkv.cluster.ReserveKeysResponse.status:type_name -> perkv.cluster.ReserveStatus
-	8,  // 5: perkv.cluster.ReserveKeysResponse.keys:type_name -> perkv.cluster.ReservedKey
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	14, // 2: perkv.cluster.ExecuteBatchResponse.failure:type_name -> perkv.cluster.Error
+	6,  // 3: perkv.cluster.ExecuteBatchResponse.failed_operation:type_name -> perkv.cluster.FailedOperation
+	2,  // 4: perkv.cluster.OperationsRequest.operations:type_name -> perkv.cluster.BatchOperation
+	1,  // 5: perkv.cluster.ReserveKeysResponse.status:type_name -> perkv.cluster.ReserveStatus
+	9,  // 6: perkv.cluster.ReserveKeysResponse.keys:type_name -> perkv.cluster.ReservedKey
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_batch_proto_init() }
@@ -1107,7 +1200,7 @@ func file_perkvpb_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_batch_proto_rawDesc), len(file_perkvpb_batch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

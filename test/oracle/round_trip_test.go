@@ -62,15 +62,15 @@ func TestLightLoadRoundTrips(t *testing.T) {
 			}},
 		} {
 			var latencies []time.Duration
-			for _, pause := range slices.Repeat([]time.Duration{30 * time.Millisecond, 700 * time.Millisecond}, 10) {
+			for _, pause := range slices.Repeat([]time.Duration{30 * time.Millisecond, 700 * time.Millisecond}, 11) {
 				time.Sleep(pause)
 				startTime := time.Now()
 				requireSuccess(t, test.run())
 				latencies = append(latencies, time.Since(startTime))
 			}
 			t.Logf("%s: %v", test.name, latencies)
-			// The first operations fill the route caches and open connections.
-			if latency := slices.Max(latencies[4:]); latency > test.expectedCount*roundTrip+roundTrip/2 {
+			// The first operations fill the route caches and open connections. The two pauses select different paths for a batch.
+			if latency := slices.Max(latencies[6:]); latency > test.expectedCount*roundTrip+roundTrip/2 {
 				t.Errorf("%s took %.2f round trips: expected %d", test.name, float64(latency)/float64(roundTrip),
 					test.expectedCount)
 			}

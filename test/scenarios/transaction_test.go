@@ -51,7 +51,7 @@ func TestTX3LeaderThatDiesBeforeItsCommitReplyLosesNothing(t *testing.T) {
 		s.SplitRanges("m")
 		leader := s.FindLeader("a")
 		s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
-			isLost := from == leader.Name && frame.Method == transport.MethodCommit && frame.Kind == transport.FrameReply
+			isLost := from == leader.Name && frame.IsStep(transport.MethodCommit) && frame.Kind == transport.FrameReply
 			if isLost {
 				go leader.CutPower(0)
 			}

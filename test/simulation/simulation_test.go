@@ -204,8 +204,12 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 	s.cluster.Logger.Info("simulation: workload", "config", fmt.Sprintf("%+v", config))
 	for index := range clientCount {
 		ctx := s.t.Context()
-		if index > 0 { // The first client keeps each batch at a home of its own.
+		// Every seed has a client on the fast path. Its contended batches fall back to homes of their own.
+		switch {
+		case index == 1:
 			ctx = batch.WithSharedHomes(ctx)
+		case index == 2 && s.seed%2 == 0:
+			ctx = batch.WithoutFastPath(ctx)
 		}
 		database, err := s.cluster.NewClient(ctx, getClientHost(index))
 		s.requireNoError("connect a client", err)

@@ -21,7 +21,7 @@ func (w *worker) runBatch() {
 	outcome := history.Record{ID: w.recorder.AppendWrite(history.KindBatch, 0, recorded), InvokeTime: w.recorder.GetTime()}
 	var result client.BatchResult
 	err := w.callWithTimeout(func(ctx context.Context) (err error) {
-		result, err = w.client.ExecuteBatch(ctx, operations...)
+		result, err = w.client.ExecuteBatch(w.drawCrashPoint(ctx, w.config.CrashRate), operations...)
 		return err
 	})
 	if failure, isFailure := errors.AsType[*client.OperationError](err); isFailure {

@@ -18,6 +18,10 @@ import (
 // blocked renew it.
 const blindReservationDuration = 3 * time.Second
 
+// maxOutageWait is how long a batch waits in the store for a range without a leader. Its client then waits instead, so that blocked
+// batches do not fill the store's budget.
+const maxOutageWait = 100 * time.Millisecond
+
 // checkFailingRanges sends a dry run of the prewrites of m to those of its ranges that are known to fail, and returns
 // false if that ends the attempt. m holds no key meanwhile. A full disk only sets m.spaceError, because a failed
 // condition takes precedence and needs no space.
@@ -28,12 +32,12 @@ func (e *Executor) checkFailingRanges(m *member) (mayJoinHome bool) {
 	}
 	e.Host.AddQueuedBatches(1)
 	defer e.Host.AddQueuedBatches(-1)
-	err := e.coordinator.WaitForAdmission(e.Host.GetCallContext(), m.ListDryRunMutations())
+	err := e.coordinator.WaitForAdmission(routing.WithOutageTimeout(e.Host.GetCallContext(), maxOutageWait), m.ListDryRunMutations())
 	switch expired, isExpired := errors.AsType[*retry.Error](err); {
-	case !isExpired:
+	case err == nil || kv.HasCode(err, pb.Code_CODE_DISK_FULL) && !isExpired:
 		m.spaceError = err
 		return true
-	case kv.HasCode(expired.Cause, pb.Code_CODE_OVERLOADED):
+	case isExpired && kv.HasCode(expired.Cause, pb.Code_CODE_OVERLOADED):
 		m.setFailure(kv.NewQueueFullError("%v", expired.Cause))
 	default:
 		m.setFailure(err)

@@ -20,6 +20,19 @@ func (f FrameInfo) IsReply() bool {
 	return f.Kind == transport.FrameReply || f.Kind == transport.FrameError
 }
 
+// IsStep reports whether the frame has method, or a method that replaces it in a one-phase commit or on the fast path of a batch.
+func (f FrameInfo) IsStep(method transport.Method) bool {
+	switch f.Method {
+	case transport.MethodCommitOnePhase:
+		return method == f.Method || method == transport.MethodCommit
+	case transport.MethodPrewriteOperations:
+		return method == f.Method || method == transport.MethodPrewrite
+	case transport.MethodCommitOperations:
+		return method == f.Method || method == transport.MethodCommit || method == transport.MethodExecuteBatch
+	}
+	return method == f.Method
+}
+
 // Action is the fault for one frame. The zero Action delivers it normally. A delayed or held frame is lost if its
 // connection closes first.
 type Action struct {

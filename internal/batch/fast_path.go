@@ -1,0 +1,204 @@
+package batch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/routing"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// On the fast path, the client coordinates a small batch without a hot key: the leader of each range evaluates that range's
+// operations while it locks their keys. That saves a round trip, a command and all requests between stores. Any contention or
+// failure makes the batch fall back to its home. See journal/fast-path.md.
+
+// Limits of a batch that takes the fast path or shares a home. A larger one gains little.
+const (
+	MaxFastOperationCount = 16
+	MaxFastSize           = 4 << 10 // Of its keys and values, and of each value that it reads.
+)
+
+const (
+	// While over a quarter of the recent attempts are wasted, only one batch in probeInterval tries the fast path.
+	wasteScale, maxWaste = 1 << 16, wasteScale / 4
+	wasteSampleCount     = 32 // The span of the moving average.
+	probeInterval        = 32
+)
+
+// ErrFallback reports that the fast path was not tried or had no effect.
+var ErrFallback = errors.New("the batch cannot take the fast path")
+
+// IsSmall reports whether operations are within MaxFastOperationCount and MaxFastSize.
+func IsSmall(operations []*pb.BatchOperation) bool {
+	if len(operations) > MaxFastOperationCount {
+		return false
+	}
+	size := 0
+	for _, operation := range operations {
+		size += len(operation.Key) + len(operation.Value)
+	}
+	return size <= MaxFastSize
+}
+
+// wasteMeter measures the share of attempts that fall back, or that lock keys for a batch that fails. Each costs more than its
+// batch would have cost at its home. Concurrent updates may be lost, which only drops samples.
+type wasteMeter struct {
+	share        atomic.Int32 // A moving average, in units of 1/wasteScale.
+	skippedCount atomic.Uint32
+}
+
+func (m *wasteMeter) admitAttempt() bool {
+	return m.share.Load() <= maxWaste || m.skippedCount.Add(1)%probeInterval == 0
+}
+
+func (m *wasteMeter) recordAttempt(isWasted bool) {
+	share, sample := m.share.Load(), int32(0)
+	if isWasted {
+		sample = wasteScale
+	}
+	if change := (sample - share) / wasteSampleCount; change != 0 {
+		m.share.Store(share + change)
+	}
+}
+
+// fastAttempt is one attempt of a batch on the fast path.
+type fastAttempt struct {
+	coordinator.OperationsTransaction
+	operations   []*pb.BatchOperation
+	rangeIndexes [MaxFastOperationCount]uint8 // For each operation, its index in Ranges.
+}
+
+// selectPrimary returns the index of the operation whose range commits last. Conditions tend to come first, and one that fails in the
+// first request locks nothing. The last key that is incremented is the likeliest to be busy, and a primary is locked for the
+// shortest time.
+func selectPrimary(operations []*pb.BatchOperation) int {
+	for index, operation := range slices.Backward(operations) {
+		if isAddition(operation.Kind) {
+			return index
+		}
+	}
+	return len(operations) - 1
+}
+
+// newFastAttempt groups operations by range. It returns nil if a range is not cached or has just failed.
+func (s *Sender) newFastAttempt(operations []*pb.BatchOperation) *fastAttempt {
+	primaryKey := operations[selectPrimary(operations)].Key
+	routes := append(make([]*routing.Route, 0, MaxFastOperationCount), s.connection.Router.GetCachedRoute(primaryKey))
+	if !s.connection.Coordinator.CanCommitOperations(routes[0]) {
+		return nil
+	}
+	var routeIndexes [MaxFastOperationCount]int
+	for index, operation := range operations {
+		// The first route that contains a key gets all of its operations, even if the cache changes meanwhile.
+		routeIndexes[index] = slices.IndexFunc(routes, func(route *routing.Route) bool { return kv.ContainsKey(route.Range, operation.Key) })
+		if routeIndexes[index] < 0 {
+			route := s.connection.Router.GetCachedRoute(operation.Key)
+			if route == nil || route.HasFailed() {
+				return nil
+			}
+			routeIndexes[index], routes = len(routes), append(routes, route)
+		}
+	}
+	a := &fastAttempt{operations: operations}
+	a.PrimaryKey, a.HoldStartTS, a.Ranges = primaryKey, s.HoldBatchID, make([]coordinator.RangeOperations, len(routes))
+	grouped, values := make([]*pb.BatchOperation, 0, len(operations)), make([][]byte, len(operations))
+	for routeIndex, route := range routes {
+		rangeIndex, start := len(routes)-1-routeIndex, len(grouped)
+		for index, operation := range operations {
+			if routeIndexes[index] == routeIndex {
+				grouped, a.rangeIndexes[index] = append(grouped, operation), uint8(rangeIndex)
+			}
+		}
+		r := &a.Ranges[rangeIndex]
+		r.Route, r.Request.Operations, r.Response.Values = route, grouped[start:], values[start:start:len(grouped)]
+	}
+	return a
+}
+
+// SendOnFastPath makes one attempt of the non-empty request.Operations, and sets request.BatchId. Its results are those of
+// SendBatch, or ErrFallback, or the CODE_OVERLOADED of a store.
+func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (err error) {
+	if s.isFastPathDisabled || request.IsLowPriority || !IsSmall(request.Operations) ||
+		s.recentWrites.containsAnyKey(request.Operations) || !s.waste.admitAttempt() {
+		return ErrFallback
+	}
+	a := s.newFastAttempt(request.Operations)
+	if a == nil {
+		return ErrFallback
+	}
+	if a.StartTS, err = s.connection.Meta.GetPrefetchedTimestamp(ctx, 0); err != nil {
+		return err
+	}
+	request.BatchId = a.StartTS
+	commitTS, err := s.connection.Coordinator.CommitOperations(ctx, &a.OperationsTransaction)
+	switch {
+	case commitTS != 0:
+		s.waste.recordAttempt(false)
+		a.collectValues(commitTS, response)
+		return nil
+	case kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN):
+		return &UnknownError{AnchorKey: bytes.Clone(a.PrimaryKey), BatchID: a.StartTS, IsTransaction: true, Cause: err, ReleaseHold: a.ReleaseHold}
+	case a.collectFailure(response):
+		s.waste.recordAttempt(a.hasLockedKeys())
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case kv.HasCode(err, pb.Code_CODE_OVERLOADED) && !kv.ConvertError(err).IsQueueFull:
+		return err
+	}
+	s.waste.recordAttempt(true)
+	return ErrFallback
+}
+
+// collectValues sets response for a commit at commitTS. The values are unknown if the outcome had to be resolved.
+func (a *fastAttempt) collectValues(commitTS kv.Timestamp, response *pb.ExecuteBatchResponse) {
+	if response.CommitTs = commitTS; !a.Ranges[len(a.Ranges)-1].IsEvaluated {
+		response.Values = nil
+		return
+	}
+	var counts [MaxFastOperationCount]int
+	for _, rangeIndex := range a.rangeIndexes[:len(a.operations)] {
+		response.Values = append(response.Values, a.Ranges[rangeIndex].Response.Values[counts[rangeIndex]])
+		counts[rangeIndex]++
+	}
+}
+
+// collectFailure sets response and returns true if an operation has failed, and every earlier one is known to succeed.
+func (a *fastAttempt) collectFailure(response *pb.ExecuteBatchResponse) bool {
+	var counts [MaxFastOperationCount]uint32
+	for index, rangeIndex := range a.rangeIndexes[:len(a.operations)] {
+		r := &a.Ranges[rangeIndex]
+		if !r.IsEvaluated && !isBlindWrite(a.operations[index].Kind) {
+			return false
+		}
+		if r.IsEvaluated && r.Response.FailedOperation != nil && r.Response.FailedOperation.Index == counts[rangeIndex] {
+			response.Failure, response.FailedOperation = r.Response.Failure, r.Response.FailedOperation
+			response.FailedOperation.Index = uint32(index)
+			return true
+		}
+		counts[rangeIndex]++
+	}
+	return false
+}
+
+func (a *fastAttempt) hasLockedKeys() bool {
+	for index := range a.Ranges {
+		if r := &a.Ranges[index]; r.IsEvaluated && r.Response.FailedOperation == nil {
+			return true
+		}
+	}
+	return false
+}
+
+type fastPathKey struct{}
+
+// WithoutFastPath makes a Sender that is created under the returned context send every batch to its home, so that tests cover the
+// fallback without contention.
+func WithoutFastPath(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fastPathKey{}, true)
+}

@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A one-phase commit that is sent to a range without a working leader has an unknown outcome, so its secondaries stay locked until
+// that range recovers. Two mechanisms keep such commits rare. A coordinator with little traffic has a quorum confirm the leader while it
+// prewrites the secondaries. A busy one has commits in flight at any failure, with two phases too, and only stops sending further ones.
+
+const (
+	// minBusyCommitCount is the number of one-phase attempts in progress from which a coordinator sends no probe.
+	minBusyCommitCount = 8
+	// maxProbeDelay is how long locked secondaries wait for the response to a probe.
+	maxProbeDelay = 200 * time.Millisecond
+)
+
+// leaderProbe is a status request that takes no latch, writes nothing and is confirmed by a quorum.
+type leaderProbe struct {
+	request  pb.CheckStatusRequest
+	response pb.CheckStatusResponse
+	result   chan error
+}
+
+// startLeaderProbe returns nil if the coordinator is busy. The caller has counted its attempt in c.onePhaseCount.
+func (c *Coordinator) startLeaderProbe(route *routing.Route, primaryKey []byte, startTS kv.Timestamp) *leaderProbe {
+	if c.onePhaseCount.Load() >= minBusyCommitCount {
+		return nil
+	}
+	p := &leaderProbe{
+		request: pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, ReadTs: startTS}, result: make(chan error, 1),
+	}
+	c.router.StartRoute(route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) { p.result <- err })
+	return p
+}
+
+// isLeaderConfirmed waits for the response to p. It returns true if p is nil.
+func (p *leaderProbe) isLeaderConfirmed(ctx context.Context) bool {
+	if p == nil {
+		return true
+	}
+	timer := time.NewTimer(maxProbeDelay)
+	defer timer.Stop()
+	select {
+	case err := <-p.result:
+		return err == nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// commitProgress tracks the one-phase commits that are in flight to one range.
+type commitProgress struct {
+	pendingCount atomic.Int32
+	updateTime   atomic.Int64 // In Unix nanoseconds: the last response, or the first request after an idle period.
+}
+
+func (c *Coordinator) getCommitProgress(route *routing.Route) *commitProgress {
+	return &c.commitProgress[route.Range.RangeId%kv.RangeID(len(c.commitProgress))]
+}

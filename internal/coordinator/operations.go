@@ -1,0 +1,170 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/routing"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// RangeOperations are the operations of a batch whose keys lie in one range, and the result of their only attempt.
+type RangeOperations struct {
+	Route    *routing.Route
+	Request  pb.OperationsRequest // The caller sets Operations.
+	Response pb.ExecuteBatchResponse
+	// IsEvaluated is set if Response has a value for each operation, or a failed operation.
+	IsEvaluated bool
+}
+
+// OperationsTransaction is a batch that the leaders of its ranges evaluate while they prewrite it.
+type OperationsTransaction struct {
+	StartTS    kv.Timestamp
+	PrimaryKey []byte
+	Ranges     []RangeOperations // The last holds PrimaryKey. A response may arrive after CommitOperations has returned.
+	// HoldStartTS holds back GC at StartTS while an unknown outcome is resolved.
+	HoldStartTS func(startTS kv.Timestamp) (releaseHold func())
+	// ReleaseHold is the result of HoldStartTS if CommitOperations returns CODE_OUTCOME_UNKNOWN. The caller calls it.
+	ReleaseHold func()
+}
+
+// CanCommitOperations reports whether CommitOperations may be used for a primary key in route.
+func (c *Coordinator) CanCommitOperations(route *routing.Route) bool {
+	return c.canCommitInOnePhase(route, c.computeLockTTL(0, false, 0))
+}
+
+// CommitOperations prewrites the secondary ranges, then commits the primary's range in one phase. It sends each request once. It
+// returns 0 and no error if an operation has failed. CODE_OUTCOME_UNKNOWN means that ctx ended before the outcome was known. In
+// every other case without a commit timestamp, the transaction never commits.
+func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransaction) (kv.Timestamp, error) {
+	startTime, lockTTLMS := time.Now(), kv.ConvertToMilliseconds(c.computeLockTTL(0, false, 0))
+	secondaries, primary := t.Ranges[:len(t.Ranges)-1], &t.Ranges[len(t.Ranges)-1]
+	for index := range t.Ranges {
+		request := &t.Ranges[index].Request
+		request.StartTs, request.PrimaryKey, request.LockTtlMs = t.StartTS, t.PrimaryKey, lockTTLMS
+		request.IsFirstStep = index < max(len(secondaries), 1)
+	}
+	c.onePhaseCount.Add(1)
+	defer c.onePhaseCount.Add(-1)
+	var probe *leaderProbe
+	if len(secondaries) > 0 {
+		probe = c.startLeaderProbe(primary.Route, t.PrimaryKey, t.StartTS)
+	}
+	lockedKeys, isLocked, err := c.prewriteOperations(ctx, t.StartTS, secondaries)
+	if isLocked && !probe.isLeaderConfirmed(ctx) {
+		err = kv.NewError(pb.Code_CODE_UNAVAILABLE, "no quorum has confirmed a leader for primary_key=%.64q", t.PrimaryKey)
+	}
+	if !isLocked || err != nil {
+		c.ResolveLocksInBackground(t.StartTS, 0, lockedKeys)
+		return 0, removeUnknownCode(err)
+	}
+	if GetCrashPoint(ctx) == CrashAfterSecondaryPrewrite {
+		t.ReleaseHold = t.HoldStartTS(t.StartTS)
+		return 0, newCrashError(CrashAfterSecondaryPrewrite)
+	}
+	err = primary.recordResult(c.sendOnePhaseCommit(ctx, primary.Route, transport.MethodCommitOperations, &primary.Request, &primary.Response))
+	var commitTS kv.Timestamp
+	switch {
+	case err == nil && primary.Response.FailedOperation != nil:
+	case err == nil && primary.Response.CommitTs > t.StartTS:
+		commitTS = primary.Response.CommitTs
+		c.recordCommitLatency(time.Since(startTime))
+	case err == nil || routing.MayHaveApplied(err):
+		primary.IsEvaluated = false
+		releaseHold, primaryKey := t.HoldStartTS(t.StartTS), bytes.Clone(t.PrimaryKey)
+		if commitTS, err = c.waitForOutcome(ctx, t.StartTS, primaryKey, err); kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) {
+			c.resolveAbandonedCommit(t.StartTS, primaryKey, lockedKeys, err)
+			t.ReleaseHold = releaseHold
+			return 0, err
+		}
+		releaseHold()
+	}
+	if commitTS != 0 && GetCrashPoint(ctx) == CrashAfterPrimaryCommit {
+		t.ReleaseHold = t.HoldStartTS(t.StartTS)
+		return 0, newCrashError(CrashAfterPrimaryCommit)
+	}
+	c.ResolveLocksInBackground(t.StartTS, commitTS, lockedKeys)
+	return commitTS, err
+}
+
+// prewriteOperations sends the requests of ranges in parallel. It returns copies of the keys that they have locked, in ascending
+// order, and the first error. It rolls back the requests that may still lock their keys.
+func (c *Coordinator) prewriteOperations(ctx context.Context, startTS kv.Timestamp, ranges []RangeOperations) (
+	lockedKeys [][]byte, isLocked bool, firstError error,
+) {
+	var uncertainKeys [][]byte
+	isLocked = true
+	for index, err := range c.sendOperations(ctx, ranges, make([]error, 0, 4)) {
+		r := &ranges[index]
+		switch err = r.recordResult(err); {
+		case err == nil && r.Response.FailedOperation == nil:
+			lockedKeys = r.appendKeyCopies(lockedKeys)
+			continue
+		case err != nil && routing.MayHaveApplied(err):
+			uncertainKeys = r.appendKeyCopies(uncertainKeys)
+		}
+		if isLocked = false; firstError == nil {
+			firstError = err
+		}
+	}
+	c.rollBackInBackground(startTS, uncertainKeys)
+	slices.SortFunc(lockedKeys, bytes.Compare)
+	return slices.CompactFunc(lockedKeys, bytes.Equal), isLocked, firstError
+}
+
+// sendOperations appends the result of one attempt for each of ranges to the empty results.
+func (c *Coordinator) sendOperations(ctx context.Context, ranges []RangeOperations, results []error) []error {
+	const method = transport.MethodPrewriteOperations
+	if len(ranges) == 0 {
+		return results
+	}
+	pending := make([]chan error, len(ranges)-1)
+	for index := range pending {
+		r, result := &ranges[index+1], make(chan error, 1)
+		pending[index] = result
+		c.router.StartRoute(r.Route, method, &r.Request, &r.Response, func(err error) { result <- err })
+	}
+	results = append(results, c.router.CallRoute(ctx, ranges[0].Route, method, &ranges[0].Request, &ranges[0].Response))
+	for _, result := range pending {
+		select {
+		case err := <-result:
+			results = append(results, err)
+		case <-ctx.Done():
+			results = append(results, ctx.Err())
+		}
+	}
+	return results
+}
+
+// recordResult sets IsEvaluated from the result err of the attempt, and returns err or the reason why the response is malformed.
+func (r *RangeOperations) recordResult(err error) error {
+	if err != nil {
+		return err
+	}
+	operationCount, failed := len(r.Request.Operations), r.Response.FailedOperation
+	r.IsEvaluated = failed == nil && len(r.Response.Values) == operationCount ||
+		failed != nil && r.Response.Failure != nil && int(failed.Index) < operationCount
+	if !r.IsEvaluated {
+		return kv.NewError(pb.Code_CODE_INTERNAL, "a store responded to %d operations with %d values and no valid failure",
+			operationCount, len(r.Response.Values))
+	}
+	return nil
+}
+
+// appendKeyCopies appends the key of each operation. Background work outlives the call, so it cannot use the caller's memory.
+func (r *RangeOperations) appendKeyCopies(keys [][]byte) [][]byte {
+	size := 0
+	for _, operation := range r.Request.Operations {
+		size += len(operation.Key)
+	}
+	buffer, keys := make([]byte, 0, size), slices.Grow(keys, len(r.Request.Operations))
+	for _, operation := range r.Request.Operations {
+		buffer = append(buffer, operation.Key...)
+		keys = append(keys, buffer[len(buffer)-len(operation.Key):])
+	}
+	return keys
+}

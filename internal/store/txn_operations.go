@@ -1,0 +1,186 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// This file serves the fast path of batches, which their clients coordinate. A request carries the operations of one range. The
+// leader evaluates them on the newest values and locks the results, or commits them if the range is the primary's. It waits only
+// for latches: it rejects a key that another writer uses, and the client then sends the batch to a commit queue.
+
+// errKeyContended rejects a request without a confirmation, which is safe because the client only abandons the attempt.
+var errKeyContended = kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "another writer uses a key of the batch: send it to its home")
+
+// operationsCall is the state of one pb.OperationsRequest. Its arrays back the slices, so that a call allocates none of them.
+type operationsCall struct {
+	*store
+	request   *pb.OperationsRequest
+	response  *pb.ExecuteBatchResponse
+	isPrimary bool
+	plan      batch.Plan
+	keys      [][]byte
+	prewrite  pb.PrewriteRequest
+
+	planKeyArray  [batch.MaxFastOperationCount]batch.PlanKey
+	keyIndexArray [batch.MaxFastOperationCount]int
+	keyArray      [batch.MaxFastOperationCount][]byte
+	valueArray    [batch.MaxFastOperationCount]batch.Value
+	mutationArray [batch.MaxFastOperationCount]pb.Mutation
+	pointerArray  [batch.MaxFastOperationCount]*pb.Mutation
+}
+
+var operationsCallPool syncutil.Pool[operationsCall]
+
+func (s *store) servePrewriteOperations(ctx context.Context, request *pb.OperationsRequest, response *pb.ExecuteBatchResponse) error {
+	return s.executeOperations(ctx, request, response, false)
+}
+
+func (s *store) serveCommitOperations(ctx context.Context, request *pb.OperationsRequest, response *pb.ExecuteBatchResponse) error {
+	sample := s.statistics.commits.startSample()
+	defer sample.finishSample()
+	if err := s.waitForOracle(); err != nil {
+		return err
+	}
+	return s.executeOperations(ctx, request, response, true)
+}
+
+func (s *store) executeOperations(
+	ctx context.Context, request *pb.OperationsRequest, response *pb.ExecuteBatchResponse, isPrimary bool,
+) (err error) {
+	c := operationsCallPool.Get()
+	defer func() {
+		*c = operationsCall{}
+		operationsCallPool.Put(c)
+	}()
+	c.store, c.request, c.response, c.isPrimary = s, request, response, isPrimary
+	if !batch.IsSmall(request.Operations) {
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "request has %d operations: the limits are %d operations and %d bytes",
+			len(request.Operations), batch.MaxFastOperationCount, batch.MaxFastSize)
+	}
+	if c.plan, err = batch.BuildPlan(request.Operations, c.planKeyArray[:0], c.keyIndexArray[:0]); err != nil {
+		return err
+	}
+	c.keys = c.keyArray[:len(c.plan.Keys)]
+	for index, key := range c.plan.Keys {
+		c.keys[index] = key.Key
+	}
+	if len(s.writePauses.listPauses()) > 0 || slices.ContainsFunc(c.keys, c.isKeyHot) {
+		return errKeyContended
+	}
+	if err = s.executeWrite(ctx, c.keys, c.evaluateOperations); err != nil && kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+		return kv.NewQueueFullError("%v", err) // Only this range is affected, so the client must not throttle its other calls.
+	}
+	return err
+}
+
+// isKeyHot reports whether key belongs in a commit queue. A secondary's lock would stall that queue for several round trips. The
+// primary's range takes no lasting lock, and the secondaries are already locked, so it rejects only a key that is also in use.
+func (c *operationsCall) isKeyHot(key []byte) bool {
+	hash := reservation.HashKey(key)
+	if !c.isPrimary {
+		return c.ranks.GetRank(hash) > 0
+	}
+	if view := c.replicas.findByKey(key); view == nil || !view.latches.isLatched(key) {
+		return false
+	}
+	c.ranks.RecordContention(hash)
+	return c.ranks.GetRank(hash) > 0
+}
+
+// rejectKey counts the rejection toward the rank of key, so that clients learn to send its batches to its commit queue.
+func (c *operationsCall) rejectKey(key []byte) error {
+	c.ranks.RecordContention(reservation.HashKey(key))
+	return errKeyContended
+}
+
+// evaluateOperations is the evaluator of the request. A failed operation has no effects, so executeWrite confirms it as a read.
+func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effects) error {
+	c.response.Reset()
+	values := c.valueArray[:len(c.keys)]
+	if err := c.readValues(view, values); err != nil {
+		return err
+	}
+	if !c.plan.Evaluate(values, c.response) {
+		return c.checkSafePoint(c.request.StartTs)
+	}
+	size := c.buildPrewrite(values)
+	if err := c.admitPrewrite(view, &c.prewrite, size); err != nil {
+		return err
+	}
+	view.recordWrite(c.keys)
+	view.recordWrittenSize(c.keys[0], size)
+	minCommitTS := c.meta.GetHighestTimestamp() + 1
+	commitTS, lock, err := view.columns.EvaluatePrewrite(effects, &c.prewrite, minCommitTS)
+	if conflict, isCoded := errors.AsType[*pb.Error](err); isCoded && conflict.Code == pb.Code_CODE_WRITE_CONFLICT {
+		return c.rejectKey(conflict.Key)
+	}
+	switch {
+	case err != nil:
+		return err
+	case commitTS != 0:
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "start_ts=%d has already committed: resolve it", c.request.StartTs)
+	case lock != nil:
+		return c.rejectKey(lock.Key)
+	}
+	// Garbage collection may have removed the records that would have rejected this request.
+	if err := c.checkSafePoint(c.request.StartTs); err != nil {
+		return err
+	}
+	if reserved := c.findForeignReservation(c.keys, 0); reserved.key != nil {
+		return c.rejectKey(reserved.key)
+	}
+	if c.isPrimary {
+		c.response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, &c.prewrite, minCommitTS, c.fetchCommitTS)
+	}
+	return err
+}
+
+// readValues fills values, for the keys that the batch reads. Each value has held since the start timestamp, so the values of all
+// ranges held together when the first of them was read. The client relies on that to report a failed operation. A duplicate finds
+// the lock of its original and is rejected, so no operation is applied twice.
+func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error {
+	clear(values)
+	for index, key := range c.plan.Keys {
+		if !key.IsRead {
+			continue
+		}
+		switch latest, lock, err := view.columns.GetLatestValue(key.Key); {
+		case err != nil:
+			return err
+		case lock != nil || latest.CommitTS > c.request.StartTs:
+			return c.rejectKey(key.Key)
+		case len(latest.Value) > batch.MaxFastSize:
+			return kv.NewError(pb.Code_CODE_TOO_LARGE, "key=%.64q has a value of %d bytes: the limit of this method is %d bytes",
+				key.Key, len(latest.Value), batch.MaxFastSize)
+		default:
+			values[index] = batch.Value{Bytes: latest.Value, Found: latest.Found}
+		}
+	}
+	return nil
+}
+
+// buildPrewrite sets c.prewrite to the mutations that leave the keys with values, and returns their size.
+func (c *operationsCall) buildPrewrite(values []batch.Value) (size int) {
+	prewrite := &c.prewrite
+	prewrite.StartTs, prewrite.PrimaryKey, prewrite.LockTtlMs = c.request.StartTs, c.request.PrimaryKey, c.request.LockTtlMs
+	prewrite.IsLeaderTimed, prewrite.Mutations = true, c.pointerArray[:len(values)]
+	for index, key := range c.plan.Keys {
+		mutation := &c.mutationArray[index]
+		mutation.Key, mutation.Kind, mutation.Value = key.Key, batch.GetMutationKind(key.IsWritten, values[index]), nil
+		if key.IsWritten {
+			mutation.Value = values[index].Bytes
+		}
+		prewrite.Mutations[index] = mutation
+		size += len(mutation.Key) + len(mutation.Value)
+	}
+	return size
+}

@@ -25,7 +25,7 @@ const (
 
 	// Paced writes get a writeShareDivisor-th of the processors. Those beyond maxWriteProcessorCount do not count, because
 	// a store has one log, and a range one event loop.
-	writeShareDivisor      = 16
+	writeShareDivisor      = 32
 	maxWriteProcessorCount = 4
 	// Paced reads get at least a readShareDivisor-th of the processors.
 	readShareDivisor = 8

@@ -76,8 +76,8 @@ func TestPacedWritesKeepTheirShareWhateverTheirConcurrency(t *testing.T) {
 			}
 			writers.Wait()
 			usedTime := time.Duration(unitCount.Load()) * (writeRequestCost + PacedWriteKeyCount*writeKeyCost)
-			if (usedTime-time.Second/4).Abs() > 5*time.Millisecond || load.GetPendingCount() != 0 {
-				t.Errorf("writer_count=%d: used_time=%v pending_count=%d: expected a quarter of a processor and 0",
+			if (usedTime-time.Second/8).Abs() > 5*time.Millisecond || load.GetPendingCount() != 0 {
+				t.Errorf("writer_count=%d: used_time=%v pending_count=%d: expected an eighth of a processor and 0",
 					writerCount, usedTime, load.GetPendingCount())
 			}
 		})

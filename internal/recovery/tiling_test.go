@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// In these tests the stores 1 and 2 survive, and 7, 8 and 9 are lost.
+var deadVoters, liveVoters = kv.NewMembership(1, 2, 7, 8, 9), kv.NewMembership(1, 2, 7)
+
+// newReplica takes a span such as "a-m".
+func newReplica(rangeID kv.RangeID, span string, version uint64, membership *pb.Membership, term, index uint64) *pb.ReplicaSummary {
+	startKey, endKey, _ := strings.Cut(span, "-")
+	descriptor := &pb.RangeDescriptor{RangeId: rangeID, StartKey: []byte(startKey), EndKey: []byte(endKey), Version: version, Membership: membership}
+	return &pb.ReplicaSummary{FinalRange: descriptor, CommittedRange: descriptor, IsCommitted: true, LastEntry: &pb.EntryId{Term: term, Index: index}}
+}
+
+// addUncommittedSplit returns parent and the range childID, into which the end of the log splits it at key.
+func addUncommittedSplit(parent *pb.ReplicaSummary, key string, childID kv.RangeID) []*pb.ReplicaSummary {
+	committed := parent.CommittedRange
+	child := newReplica(childID, key+"-"+string(committed.EndKey), committed.Version+1, committed.Membership, 5, 10)
+	child.CommittedRange, child.IsCommitted, child.ParentRangeId = committed, false, committed.RangeId
+	parent.FinalRange = committed.CloneVT()
+	parent.FinalRange.EndKey, parent.FinalRange.Version = []byte(key), committed.Version+1
+	return []*pb.ReplicaSummary{parent, child}
+}
+
+func TestSelectedRangesTileTheKeysOfNoLiveRange(t *testing.T) {
+	type replicas = []*pb.ReplicaSummary
+	for name, test := range map[string]struct {
+		first, second replicas
+		secondLogs    []*pb.LogSummary
+		expected      string // Each range as span:source@store, and then the retired ids.
+	}{
+		"the later term wins over the longer log": {
+			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 90)}, second: replicas{newReplica(1, "-", 1, deadVoters, 7, 20)},
+			expected: "-:1@2 [1]",
+		},
+		"a split that a better log lacks is void": {
+			first: addUncommittedSplit(newReplica(1, "-", 1, deadVoters, 6, 90), "m", 2), second: replicas{newReplica(1, "-", 1, deadVoters, 7, 20)},
+			expected: "-:1@2 [1 2]",
+		},
+		"a split in the best log wins over a shorter log": {
+			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 20)}, second: addUncommittedSplit(newReplica(1, "-", 1, deadVoters, 6, 90), "m", 2),
+			expected: "-m:1@2 m-:2@2 [1 2]",
+		},
+		"an uncommitted split of a live range is left alone": {
+			first: addUncommittedSplit(newReplica(1, "-", 1, liveVoters, 6, 90), "m", 2), expected: "[]",
+		},
+		"a live range wins over an uncommitted split of the same version": {
+			first: addUncommittedSplit(newReplica(1, "-", 1, deadVoters, 6, 90), "f", 2), second: replicas{newReplica(3, "m-", 2, liveVoters, 6, 11)},
+			expected: "-f:1@1 f-m:2@1 [1 2]",
+		},
+		"a live range divides an outdated replica": {
+			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 20)}, second: replicas{newReplica(2, "f-m", 3, liveVoters, 6, 11)},
+			expected: "-f:1@1 m-:1@1 [1]",
+		},
+		"an outdated replica is the last copy of a range that has split off": {
+			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 20)}, second: replicas{newReplica(1, "-m", 2, deadVoters, 6, 30)},
+			expected: "-m:1@2 m-:1@1 [1]",
+		},
+		"keys without a replica get empty ranges": {
+			first: replicas{newReplica(2, "f-m", 3, liveVoters, 6, 11)}, secondLogs: []*pb.LogSummary{{RangeId: 3, ReplicaId: kv.NewReplicaID(1, 2)}},
+			expected: "-f:0@1 m-:0@1 [3]",
+		},
+		"a removed voter is no part of a majority": {
+			first: replicas{newReplica(1, "-", 1, liveVoters, 6, 20)}, secondLogs: []*pb.LogSummary{{RangeId: 1, Tombstone: liveVoters.Voters[1]}},
+			expected: "-:1@1 [1]",
+		},
+		"the last copy is in a live range that has yet to split": {
+			first: replicas{newReplica(1, "-", 1, liveVoters, 6, 20)}, second: replicas{newReplica(1, "-m", 2, liveVoters, 6, 30)},
+			expected: "CODE_UNAVAILABLE",
+		},
+	} {
+		surviving := newSurvivors([]*pb.InspectStoreResponse{
+			{Store: &pb.NodeRecord{NodeId: 1}, Replicas: test.first}, {Store: &pb.NodeRecord{NodeId: 2}, Replicas: test.second, Logs: test.secondLogs},
+		})
+		ranges, err := surviving.selectRanges()
+		var parts []string
+		for _, planned := range ranges {
+			parts = append(parts, fmt.Sprintf("%s-%s:%d@%d", planned.StartKey, planned.EndKey, planned.SourceRangeID, planned.StoreID))
+		}
+		actual := strings.Join(append(parts, fmt.Sprint(surviving.listRetiredRanges())), " ")
+		if err != nil {
+			actual = kv.ConvertError(err).Code.String()
+		}
+		if actual != test.expected {
+			t.Errorf("%s: result is %q: expected %q", name, actual, test.expected)
+		}
+	}
+}

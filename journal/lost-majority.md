@@ -40,7 +40,8 @@ log. A one-phase commit has no replicated lock, so two can reach the log out of 
 An idle range has an old bound: a newer one would need a periodic entry in every idle group.
 
 The search finds a secondary's commit record without a primary's, from the flag that the outcome column had already added. The opposite case leaves no
-contradiction, because a primary does not list its secondaries.
+contradiction, because a primary does not list its secondaries. A key count in the primary's record would find it exactly, but changes the format and every
+commit path. The report instead lists each transaction that committed after the last commit of a span, which is a superset by the argument above.
 
 ## What failed
 
@@ -49,5 +50,24 @@ contradiction, because a primary does not list its secondaries.
   of another cluster (`TestNewMetaMemberJoinsTheClusterOfMostPeers`). The change now waits until they are closed.
 - A recovery that was interrupted after the seal left a group that could elect a leader but reach no witness, and the command refused to touch a group with
   a leader (`TestFencedGroupThatHasALeaderAgainIsRecovered`).
+- A plan that replaced an interrupted one reported only its own spans, and so a timestamp that was too late. Meta now keeps the bounds of a plan until it has
+  finished (`TestPlanThatReplacesAnUnfinishedOneReportsItsWindow`).
 - A cluster in mid-upgrade could neither recover without the finalization nor finalize without the lost stores. A store that is declared lost no longer
   blocks it while a range is unavailable.
+
+## Planted bugs
+
+Each was run once against `test/recovery`, with 9 seeds of each random test. One test that fails is named.
+
+| Bug | Scripted test | Random seeds that fail |
+| --- | --- | --- |
+| The summary's oracle bound is ignored | `TestMetaIsRecoveredFromTheStoresAtNewAddresses` | 4 |
+| One witness counts as a proof | `TestMetaWithoutAReadQuorumNeedsTheOperatorsBound` | 0 |
+| The seal is not enforced | `TestFormerMetaGroupIssuesNoTimestampOfTheRecoveredOne` | 0 |
+| The worst log is kept | `TestBestOfTwoSurvivingLogsIsKept` | 0, since it only lowers the reported timestamp |
+| An outdated replica wins over a live range | `TestOutdatedReplicaIsTrimmedToTheKeysOfNoLiveRange` | 3 |
+| A rebuilt range has a low version | `TestSplitThatTheSurvivorMissedIsReplaced` | 9 |
+| The complete timestamp is 2 s late | `TestTransactionWhosePrimaryCommitIsLostIsReported` | 1 |
+| The search ignores the secondary flag | The same | 0 |
+| Connections check no epoch | `TestLostStoresThatKeepRunningServeNoClientThatKnowsTheEpoch` | 0 |
+| Meta records no fence | `TestLostStoresThatRestartTogetherExit` | 8 |

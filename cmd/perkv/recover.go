@@ -75,10 +75,7 @@ func (c *recoverPlanCommand) Run(ctx context.Context) error {
 		return c.printReport(plan, func(writer io.Writer) {
 			fmt.Fprintf(writer, "The plan gives up the stores %v of the cluster %s for good, and rebuilds %d ranges.\n", plan.LostStoreIDs,
 				plan.ClusterID, len(plan.Ranges))
-			printPlannedRanges(writer, plan.Ranges)
-			for _, warning := range plan.Warnings {
-				fmt.Fprintf(writer, "Warning: %s.\n", warning)
-			}
+			printPlannedRanges(writer, plan.Ranges, plan.Warnings)
 			fmt.Fprintf(writer, "Nothing has changed yet. Later commits in these spans may be lost. Make sure that the lost stores stay "+
 				"stopped or isolated, then run:\n  perkv recover apply --input %s --accept-data-loss\n", c.Output)
 		})
@@ -113,7 +110,7 @@ func readPlanFile(path string) (*recovery.Plan, error) {
 	return recovery.ReadPlan(file)
 }
 
-func printPlannedRanges(writer io.Writer, ranges []recovery.PlannedRange) {
+func printPlannedRanges(writer io.Writer, ranges []recovery.PlannedRange, warnings []string) {
 	fmt.Fprintln(writer, "\nSTART\tEND\tFORMER RANGE\tSTORE\tCOMPLETE UP TO")
 	for _, planned := range ranges {
 		completeness := formatTimestamp(planned.CompleteTS)
@@ -124,6 +121,9 @@ func printPlannedRanges(writer io.Writer, ranges []recovery.PlannedRange) {
 			formatIndex(planned.SourceRangeID), planned.StoreID, completeness)
 	}
 	fmt.Fprintln(writer)
+	for _, warning := range warnings {
+		fmt.Fprintf(writer, "Warning: %s.\n", warning)
+	}
 }
 
 type recoverApplyCommand struct {
@@ -153,7 +153,7 @@ func (c *recoverApplyCommand) Run(ctx context.Context) error {
 
 func printRecoveryReport(writer io.Writer, report *recovery.Report) {
 	fmt.Fprintf(writer, "Every key is served in epoch %d, and the stores %v are fenced. These spans are in doubt:\n", report.Epoch, report.LostStoreIDs)
-	printPlannedRanges(writer, report.Ranges)
+	printPlannedRanges(writer, report.Ranges, report.Warnings)
 	if report.CompleteTS == 0 {
 		fmt.Fprintln(writer, "Complete up to:\tno timestamp")
 	} else {
@@ -161,23 +161,29 @@ func printRecoveryReport(writer io.Writer, report *recovery.Report) {
 	}
 	fmt.Fprintf(writer, "In doubt:\tlater commits in those spans, of transactions that started before %s\n", formatTimestamp(report.RecoveryTS))
 	fmt.Fprintf(writer, "Searched:\t%d transactions that committed after %s\n", report.AuditedTransactionCount, formatTimestamp(report.AuditedAfterTS))
-	fmt.Fprintf(writer, "Found incomplete:\t%d; one that has lost only keys other than its primary cannot be found\n", len(report.IncompleteTransactions))
+	fmt.Fprintf(writer, "Incomplete:\t%d, whose records contradict each other\n", len(report.IncompleteTransactions))
+	fmt.Fprintf(writer, "Unverified:\t%d, which committed late enough to have lost keys without a trace\n", report.UnverifiedTransactionCount)
 	if report.IsAuditTruncated {
 		fmt.Fprintln(writer, "The search has reached its limit, so further transactions may be incomplete.")
 	}
-	for index, transaction := range report.IncompleteTransactions {
-		if index == 0 {
-			fmt.Fprintln(writer, "\nSTART TS\tCOMMIT TS\tCOMMITTED KEYS\tUNCOMMITTED KEYS")
-		} else if index == maxPrintedTransactionCount {
-			fmt.Fprintln(writer, "Repeat the command with --json for the others.")
-			break
-		}
-		fmt.Fprintf(writer, "%d\t%d\t%d: %v\t%v\n", transaction.StartTS, transaction.CommitTS, transaction.CommittedKeyCount,
-			transaction.CommittedKeys, transaction.UncommittedKeys)
-	}
+	printTransactions(writer, "INCOMPLETE", report.IncompleteTransactions)
+	printTransactions(writer, "UNVERIFIED", report.UnverifiedTransactions)
 	fmt.Fprintln(writer, "\nEach rebuilt range has one replica until other stores take copies: add stores on empty directories now.")
 	if report.CompleteTS > 0 && report.CompleteTS == report.AuditedAfterTS {
 		fmt.Fprintf(writer, "To keep the last complete snapshot readable, run:\n  perkv snapshot hold recovery-%d --at %d --ttl %s\n", report.Epoch,
 			report.CompleteTS, 24*time.Hour)
+	}
+}
+
+func printTransactions(writer io.Writer, title string, transactions []recovery.Transaction) {
+	if len(transactions) > 0 {
+		fmt.Fprintf(writer, "\n%s: START TS\tCOMMIT TS\tCOMMITTED KEYS\tUNCOMMITTED KEYS\n", title)
+	}
+	for _, transaction := range transactions[:min(len(transactions), maxPrintedTransactionCount)] {
+		fmt.Fprintf(writer, "%d\t%d\t%d: %v\t%v\n", transaction.StartTS, transaction.CommitTS, transaction.CommittedKeyCount,
+			transaction.CommittedKeys, transaction.UncommittedKeys)
+	}
+	if len(transactions) > maxPrintedTransactionCount {
+		fmt.Fprintln(writer, "Repeat the command with --json for the others.")
 	}
 }

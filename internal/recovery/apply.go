@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,7 @@ type Report struct {
 	// A transaction that wrote to a span in doubt may be lost, or incomplete, if it committed after that span's CompleteTS and started
 	// before RecoveryTS.
 	RecoveryTS kv.Timestamp `json:"recovery_ts,string"`
+	Warnings   []string     `json:"warnings"` // Those of the plan.
 	Audit
 }
 
@@ -51,16 +53,13 @@ func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(descript
 	if err := r.waitUntilServed(ctx); err != nil {
 		return nil, err
 	}
-	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs, Ranges: plan.Ranges}
+	report := &Report{Epoch: plan.Epoch, LostStoreIDs: plan.LostStoreIDs, Ranges: plan.Ranges, Warnings: plan.Warnings}
 	if report.RecoveryTS, err = r.cluster.Meta.GetTimestamp(ctx); err != nil {
 		return nil, err
 	}
-	completeTS, isAffected := plan.GetCompleteTS()
-	if report.CompleteTS = completeTS; !isAffected {
-		report.CompleteTS = report.RecoveryTS
-	}
+	report.CompleteTS = plan.getBounds(report.RecoveryTS).CompleteTS
 	onStep("Searching every range for incomplete transactions")
-	if report.Audit, err = r.auditTransactions(ctx, report.CompleteTS, report.RecoveryTS); err != nil {
+	if report.Audit, err = r.auditTransactions(ctx, plan, report.RecoveryTS); err != nil {
 		return nil, fmt.Errorf("every key is served, but the search for incomplete transactions has not finished: %w", err)
 	}
 	_, err = r.recordRecovery(ctx, plan, report)
@@ -106,6 +105,9 @@ func (r *Ranges) recordRecovery(ctx context.Context, plan *Plan, report *Report)
 	request, response := &pb.RecordRecoveryRequest{
 		StoreEpoch: plan.Epoch, PlanDigest: plan.Digest, LostNodeIds: plan.LostStoreIDs, RangeCount: uint32(len(plan.Ranges)), Incident: record,
 	}, &pb.RangeRecovery{}
+	if bounds := plan.getBounds(math.MaxUint64); report == nil {
+		request.UnreportedBounds = &pb.RecoveryBounds{CompleteTs: bounds.CompleteTS, LastCommitTs: bounds.LastCommitTS}
+	}
 	return response, explainConflict(r.cluster.Meta.Call(ctx, transport.MethodRecordRecovery, request, response))
 }
 
@@ -123,14 +125,14 @@ func summarizeRecovery(plan *Plan, report *Report) string {
 		len(plan.Ranges), plan.Epoch)}
 	if emptyCount := len(slices.DeleteFunc(slices.Clone(plan.Ranges), func(planned PlannedRange) bool { return !planned.IsEmpty })); emptyCount > 0 {
 		parts = append(parts, fmt.Sprintf("%d of them empty", emptyCount))
-	} else if completeTS, isAffected := plan.GetCompleteTS(); isAffected {
+	} else if completeTS := plan.getBounds(math.MaxUint64).CompleteTS; len(plan.Ranges) > 0 {
 		parts = append(parts, fmt.Sprintf("which are complete up to the timestamp %d", completeTS))
 	}
 	if report == nil {
 		return strings.Join(append(parts, "but has not finished, so repeat it"), ", ")
 	}
-	return strings.Join(append(parts, fmt.Sprintf("with transactions in doubt up to the start timestamp %d, of which it found %d incomplete",
-		report.RecoveryTS, len(report.IncompleteTransactions))), ", ")
+	return strings.Join(append(parts, fmt.Sprintf("with transactions in doubt up to the start timestamp %d, of which it found %d incomplete "+
+		"and could not verify %d", report.RecoveryTS, len(report.IncompleteTransactions), report.UnverifiedTransactionCount)), ", ")
 }
 
 // rebuildRanges waits until every survivor serves in the new epoch. The stores that supply data go first, so that an outdated copy

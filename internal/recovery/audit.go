@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -13,87 +12,111 @@ import (
 )
 
 const (
-	// maxAuditedCount bounds the memory of an audit to about 200 MiB, and maxIncompleteCount its second pass and its report.
-	maxAuditedCount    = 8 << 20
-	maxIncompleteCount = 100_000
-	maxReportedKeys    = 16 // Of one transaction.
+	// maxAuditedCount bounds the memory of an audit to about 200 MiB, and maxListedCount its second pass and its report.
+	maxAuditedCount = 8 << 20
+	maxListedCount  = 100_000
+	maxReportedKeys = 16 // Of one transaction.
 )
 
-// Audit is the result of a search for transactions whose records contradict each other. It cannot find one whose primary has
-// committed and whose other keys are lost without a trace, because no record lists the keys of a transaction.
+// Audit lists the transactions that have committed on some keys, and have or may have lost others. A transaction that is lost on every
+// key has left nothing to list.
 type Audit struct {
 	// AuditedAfterTS is the exclusive lower bound on the commit timestamps of the search. It is at least the GC safe point.
-	AuditedAfterTS kv.Timestamp `json:"audited_after_ts,string"`
-	// AuditedTransactionCount is the number of committed transactions that the search has found. Each may lack keys in a span in doubt.
-	AuditedTransactionCount int                     `json:"audited_transaction_count"`
-	IsAuditTruncated        bool                    `json:"is_audit_truncated"` // There were too many transactions to check or to list.
-	IncompleteTransactions  []IncompleteTransaction `json:"incomplete_transactions"`
+	AuditedAfterTS          kv.Timestamp `json:"audited_after_ts,string"`
+	AuditedTransactionCount int          `json:"audited_transaction_count"` // The committed transactions that the search has checked.
+	IsAuditTruncated        bool         `json:"is_audit_truncated"`        // There were too many to check, or too many incomplete ones to list.
+	// IncompleteTransactions have records that contradict each other.
+	IncompleteTransactions []Transaction `json:"incomplete_transactions"`
+	// UnverifiedTransactions committed after the last commit that a span in doubt has kept, so they may have lost keys there. No record
+	// lists the keys of a transaction. They are the earliest of UnverifiedTransactionCount.
+	UnverifiedTransactions     []Transaction `json:"unverified_transactions"`
+	UnverifiedTransactionCount int           `json:"unverified_transaction_count"`
 }
 
-// IncompleteTransaction has committed on some keys, and not on others.
-type IncompleteTransaction struct {
+// Transaction describes the surviving records of a transaction.
+type Transaction struct {
 	StartTS           kv.Timestamp `json:"start_ts,string"`
 	CommitTS          kv.Timestamp `json:"commit_ts,string"`
 	CommittedKeyCount int          `json:"committed_key_count"`
 	CommittedKeys     []Key        `json:"committed_keys"`   // At most maxReportedKeys of them.
-	UncommittedKeys   []Key        `json:"uncommitted_keys"` // Those that have a lock or a rollback record. Others may have left none.
+	UncommittedKeys   []Key        `json:"uncommitted_keys"` // Those that have a primary lock or a rollback record. Others may have left none.
 }
 
-// recordKinds is a set of pb.TransactionRecordKind.
+// recordKinds is a set of pb.TransactionRecordKind, and of hasLateCommit.
 type recordKinds uint8
 
 const (
 	hasCommit          recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_COMMIT
 	hasSecondaryCommit recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_SECONDARY_COMMIT
+	hasRollback        recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_ROLLBACK
+	hasPrimaryLock     recordKinds = 1 << pb.TransactionRecordKind_TRANSACTION_RECORD_KIND_PRIMARY_LOCK
+	hasLateCommit      recordKinds = 1 << 7 // The commit timestamp is above a PlannedRange.LastCommitTS.
 )
 
 func (k recordKinds) isCommitted() bool { return k&(hasCommit|hasSecondaryCommit) != 0 }
 
 // isIncomplete reports whether a key has committed although the primary has not, or although another key is rolled back.
 func (k recordKinds) isIncomplete() bool {
-	return k.isCommitted() && (k&hasCommit == 0 || k&^(hasCommit|hasSecondaryCommit) != 0)
+	return k.isCommitted() && (k&hasCommit == 0 || k&(hasRollback|hasPrimaryLock) != 0)
 }
 
-// auditTransactions checks the transactions that committed after completeTS and started up to recoveryTS. It scans twice: a
-// transaction that commits during the first pass can look incomplete there, but not in the second.
-func (r *Ranges) auditTransactions(ctx context.Context, completeTS, recoveryTS kv.Timestamp) (Audit, error) {
+// auditTransactions checks the transactions that committed after a span's CompleteTS and started up to recoveryTS. It scans twice: a
+// transaction that commits during the first pass can look incomplete there, but not in the second, which also collects the keys.
+func (r *Ranges) auditTransactions(ctx context.Context, plan *Plan, recoveryTS kv.Timestamp) (Audit, error) {
 	status, err := r.fetchStatus(ctx)
 	if err != nil {
 		return Audit{}, err
 	}
-	audit := Audit{AuditedAfterTS: max(completeTS, status.GcSafePoint), IncompleteTransactions: []IncompleteTransaction{}}
+	bounds := plan.getBounds(recoveryTS)
+	audit := Audit{AuditedAfterTS: max(bounds.CompleteTS, status.GcSafePoint), IncompleteTransactions: []Transaction{}, UnverifiedTransactions: []Transaction{}}
 	request, kindsByStartTS := &pb.ScanTransactionsRequest{MinTs: audit.AuditedAfterTS, MaxStartTs: recoveryTS}, map[kv.Timestamp]recordKinds{}
 	if err := r.scanTransactions(ctx, request, func(record *pb.TransactionRecord) {
-		if kinds := kindsByStartTS[record.StartTs]; kinds != 0 || len(kindsByStartTS) < maxAuditedCount {
-			kindsByStartTS[record.StartTs] = kinds | 1<<record.Kind
-		} else {
+		kinds := kindsByStartTS[record.StartTs]
+		if kinds == 0 && len(kindsByStartTS) == maxAuditedCount {
 			audit.IsAuditTruncated = true
+			return
 		}
+		if record.CommitTs > bounds.LastCommitTS {
+			kinds |= hasLateCommit
+		}
+		kindsByStartTS[record.StartTs] = kinds | 1<<record.Kind
 	}); err != nil {
 		return Audit{}, err
 	}
-	for startTS, kinds := range kindsByStartTS {
-		if kinds.isCommitted() {
-			audit.AuditedTransactionCount++
-		}
-		if kinds.isIncomplete() {
-			request.StartTimestamps = append(request.StartTimestamps, startTS)
-		}
-	}
-	if slices.Sort(request.StartTimestamps); len(request.StartTimestamps) > maxIncompleteCount {
-		request.StartTimestamps, audit.IsAuditTruncated = request.StartTimestamps[:maxIncompleteCount], true
-	}
-	if len(request.StartTimestamps) > 0 {
-		err = r.listIncompleteTransactions(ctx, request, &audit)
+	if request.StartTimestamps = audit.selectTransactions(kindsByStartTS); len(request.StartTimestamps) > 0 {
+		err = r.listTransactions(ctx, request, bounds.LastCommitTS, &audit)
 	}
 	return audit, err
 }
 
-// listIncompleteTransactions adds those of request.StartTimestamps to audit that still look incomplete.
-func (r *Ranges) listIncompleteTransactions(ctx context.Context, request *pb.ScanTransactionsRequest, audit *Audit) error {
-	transactions, kindsByStartTS := map[kv.Timestamp]*IncompleteTransaction{}, map[kv.Timestamp]recordKinds{}
+// selectTransactions sets the counts of a, and returns the ascending start timestamps for the second pass.
+func (a *Audit) selectTransactions(kindsByStartTS map[kv.Timestamp]recordKinds) []kv.Timestamp {
+	var incomplete, unverified []kv.Timestamp
+	for startTS, kinds := range kindsByStartTS {
+		if kinds.isCommitted() {
+			a.AuditedTransactionCount++
+		}
+		if kinds.isIncomplete() {
+			incomplete = append(incomplete, startTS)
+		} else if kinds&hasLateCommit != 0 {
+			unverified = append(unverified, startTS)
+		}
+	}
+	slices.Sort(incomplete)
+	slices.Sort(unverified)
+	selected := slices.Concat(incomplete, unverified)
+	selected = selected[:min(len(selected), maxListedCount)]
+	a.IsAuditTruncated = a.IsAuditTruncated || len(incomplete) > maxListedCount
+	a.UnverifiedTransactionCount = min(len(unverified), len(incomplete)+len(unverified)-len(selected)) // The second pass adds the listed ones.
+	slices.Sort(selected)
+	return selected
+}
+
+// listTransactions adds each of request.StartTimestamps to audit that is incomplete, or has committed after lastCommitTS.
+func (r *Ranges) listTransactions(ctx context.Context, request *pb.ScanTransactionsRequest, lastCommitTS kv.Timestamp, audit *Audit) error {
+	transactions, kindsByStartTS := map[kv.Timestamp]*Transaction{}, map[kv.Timestamp]recordKinds{}
 	for _, startTS := range request.StartTimestamps {
-		transactions[startTS] = &IncompleteTransaction{StartTS: startTS, UncommittedKeys: []Key{}}
+		transactions[startTS] = &Transaction{StartTS: startTS, UncommittedKeys: []Key{}}
 	}
 	if err := r.scanTransactions(ctx, request, func(record *pb.TransactionRecord) {
 		transaction := transactions[record.StartTs]
@@ -113,10 +136,16 @@ func (r *Ranges) listIncompleteTransactions(ctx context.Context, request *pb.Sca
 		return err
 	}
 	audit.AuditedAfterTS = max(audit.AuditedAfterTS, status.GcSafePoint) // GC may have deleted a primary's record during the scans.
-	for _, startTS := range slices.Sorted(maps.Keys(transactions)) {
-		if transaction := transactions[startTS]; kindsByStartTS[startTS].isIncomplete() && transaction.CommitTS > audit.AuditedAfterTS {
-			slices.SortFunc(transaction.CommittedKeys, func(a, b Key) int { return bytes.Compare(a, b) })
+	for _, startTS := range request.StartTimestamps {
+		transaction := transactions[startTS]
+		slices.SortFunc(transaction.CommittedKeys, func(a, b Key) int { return bytes.Compare(a, b) })
+		switch {
+		case transaction.CommitTS <= audit.AuditedAfterTS:
+		case kindsByStartTS[startTS].isIncomplete():
 			audit.IncompleteTransactions = append(audit.IncompleteTransactions, *transaction)
+		case transaction.CommitTS > lastCommitTS:
+			audit.UnverifiedTransactions = append(audit.UnverifiedTransactions, *transaction)
+			audit.UnverifiedTransactionCount++
 		}
 	}
 	return nil

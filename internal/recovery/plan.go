@@ -31,8 +31,16 @@ type Plan struct {
 	LostStoreIDs    []kv.NodeID    `json:"lost_store_ids"`
 	RetiredRangeIDs []kv.RangeID   `json:"retired_range_ids"` // Ascending. Every replica of these ranges is deleted.
 	Ranges          []PlannedRange `json:"ranges"`            // In key order.
-	Warnings        []string       `json:"warnings"`
-	Digest          uint64         `json:"digest,string"` // Of the other fields.
+	// Unfinished is not nil if the previous recovery has not finished. It may have rebuilt spans that Ranges lacks.
+	Unfinished *Bounds  `json:"unfinished_recovery"`
+	Warnings   []string `json:"warnings"`
+	Digest     uint64   `json:"digest,string"` // Of the other fields.
+}
+
+// Bounds are the lowest CompleteTS and the lowest LastCommitTS of some PlannedRanges.
+type Bounds struct {
+	CompleteTS   kv.Timestamp `json:"complete_ts,string"`
+	LastCommitTS kv.Timestamp `json:"last_commit_ts,string"`
 }
 
 // PlannedRange is a new range, and the span of data in doubt.
@@ -49,6 +57,8 @@ type PlannedRange struct {
 	LastIndex     uint64     `json:"last_index"`
 	// CompleteTS is the timestamp up to which the source has every commit of the span. It is 0 for an empty range.
 	CompleteTS kv.Timestamp `json:"complete_ts,string"`
+	// LastCommitTS is the highest commit timestamp that the source has applied. A transaction whose lock it lacks commits later.
+	LastCommitTS kv.Timestamp `json:"last_commit_ts,string"`
 }
 
 // Key is a key that JSON shows with the escape sequences of listings.
@@ -78,14 +88,16 @@ func (r PlannedRange) FormatSpan() string {
 	return fmt.Sprintf("[%.64q, %.64q)", []byte(r.StartKey), []byte(r.EndKey))
 }
 
-// GetCompleteTS returns the timestamp up to which every span is complete. isAffected is false if the plan has no range.
-func (p *Plan) GetCompleteTS() (completeTS kv.Timestamp, isAffected bool) {
-	for index, planned := range p.Ranges {
-		if index == 0 || planned.CompleteTS < completeTS {
-			completeTS = planned.CompleteTS
-		}
+// getBounds covers the spans of p and of an unfinished recovery. Neither bound exceeds maxTS.
+func (p *Plan) getBounds(maxTS kv.Timestamp) Bounds {
+	bounds := Bounds{maxTS, maxTS}
+	if p.Unfinished != nil {
+		bounds = Bounds{min(maxTS, p.Unfinished.CompleteTS), min(maxTS, p.Unfinished.LastCommitTS)}
 	}
-	return completeTS, len(p.Ranges) > 0
+	for _, planned := range p.Ranges {
+		bounds = Bounds{min(bounds.CompleteTS, planned.CompleteTS), min(bounds.LastCommitTS, planned.LastCommitTS)}
+	}
+	return bounds
 }
 
 func (p *Plan) computeDigest() uint64 {

@@ -112,12 +112,15 @@ func (r *Ranges) CreatePlan(ctx context.Context, lostIDs []kv.NodeID) (plan *Pla
 			return err
 		}
 		plan = &Plan{ClusterID: admin.FormatClusterID(status.ClusterId), Epoch: status.Epochs.GetStoreEpoch() + 1, LostStoreIDs: lostIDs}
+		if bounds := status.RangeRecovery.GetUnreportedBounds(); bounds != nil {
+			plan.Unfinished = &Bounds{bounds.CompleteTs, bounds.LastCommitTs}
+		}
 		return r.fillPlan(ctx, plan, stores)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if len(plan.Ranges) == 0 && len(plan.RetiredRangeIDs) == 0 {
+	if len(plan.Ranges) == 0 && len(plan.RetiredRangeIDs) == 0 && plan.Unfinished == nil {
 		return nil, ErrNothingToRecover
 	}
 	plan.Digest = plan.computeDigest()
@@ -199,8 +202,12 @@ func (r *Ranges) fillPlan(ctx context.Context, plan *Plan, stores []*pb.InspectS
 	})
 }
 
-// listWarnings names the copies that the plan does not use, and that the stores delete once every range is available.
+// listWarnings names an unfinished recovery, and the copies that the plan does not use and that the stores delete once every range is available.
 func listWarnings(plan *Plan, stores []*pb.InspectStoreResponse) (warnings []string) {
+	if plan.Unfinished != nil {
+		warnings = append(warnings, fmt.Sprintf("the recovery of epoch %d has not finished, so the spans of its plan and of its incident are "+
+			"in doubt too, from the timestamp %d on", plan.Epoch-1, plan.Unfinished.CompleteTS))
+	}
 	for _, store := range stores {
 		if len(store.FormerNodeIds) > 0 {
 			warnings = append(warnings, fmt.Sprintf("store %d at %s keeps the old or corrupt data of its former ids %v, which the plan does "+

@@ -189,7 +189,7 @@ func (s *survivors) selectRanges() (ranges []PlannedRange, err error) {
 		default:
 			source := owner.source
 			planned.StoreID, planned.SourceRangeID, planned.CompleteTS = source.storeID, source.group.rangeID, source.CompleteTs
-			planned.LastTerm, planned.LastIndex = source.LastEntry.GetTerm(), source.LastEntry.GetIndex()
+			planned.LastTerm, planned.LastIndex, planned.LastCommitTS = source.LastEntry.GetTerm(), source.LastEntry.GetIndex(), source.LastCommitTs
 		}
 		ranges = append(ranges, planned)
 	}

@@ -18,12 +18,12 @@ type replicaInspection struct {
 
 // inspectedLog holds the unapplied entries of one log that change descriptors. It implements multiraft.EntryApplier.
 type inspectedLog struct {
-	summary    *pb.LogSummary
-	state      *pb.RangeState // Nil if the replica is uninitialized.
-	completeTS kv.Timestamp
-	commit     uint64
-	lastEntry  *pb.EntryId // Of those that follow state, or the initial state of a new range.
-	changes    []descriptorChange
+	summary                  *pb.LogSummary
+	state                    *pb.RangeState // Nil if the replica is uninitialized.
+	completeTS, lastCommitTS kv.Timestamp
+	commit                   uint64
+	lastEntry                *pb.EntryId // Of those that follow state, or the initial state of a new range.
+	changes                  []descriptorChange
 }
 
 // descriptorChange is a membership change if membership is set, a split if split is, and otherwise a barrier.
@@ -46,6 +46,7 @@ func (i *replicaInspection) addLog(stored multiraft.StoredLog, state *pb.RangeSt
 		if log.completeTS, err = columns.GetCompleteTS(); err != nil {
 			return err
 		}
+		log.lastCommitTS = columns.GetHighestCommitTS()
 	}
 	i.logs[stored.Summary.RangeId], i.response.Logs = log, append(i.response.Logs, stored.Summary)
 	return stored.ReplayAfter(log.lastEntry, log)
@@ -78,7 +79,7 @@ func (i *replicaInspection) listReplicas() {
 	for _, rangeID := range slices.Sorted(maps.Keys(i.logs)) {
 		if log := i.logs[rangeID]; log.state != nil {
 			i.addReplica(log, &pb.ReplicaSummary{
-				FinalRange: log.state.Range, CommittedRange: log.state.Range, IsCommitted: true, CompleteTs: log.completeTS,
+				FinalRange: log.state.Range, CommittedRange: log.state.Range, IsCommitted: true, CompleteTs: log.completeTS, LastCommitTs: log.lastCommitTS,
 			})
 		}
 	}
@@ -126,7 +127,8 @@ func (i *replicaInspection) addChild(parent *pb.ReplicaSummary, descriptor *pb.R
 	}
 	child := &pb.ReplicaSummary{
 		FinalRange: descriptor, CommittedRange: parent.CommittedRange, ParentRangeId: parent.FinalRange.RangeId, CompleteTs: parent.CompleteTs,
-		IsCommitted: isCommitted || log.summary != nil, // Only a group that exists sends messages.
+		LastCommitTs: parent.LastCommitTs,
+		IsCommitted:  isCommitted || log.summary != nil, // Only a group that exists sends messages.
 	}
 	if child.IsCommitted {
 		child.CommittedRange = descriptor

@@ -1230,12 +1230,13 @@ func (x *RecoveryEpochs) GetMetaEpoch() uint32 {
 
 // RangeRecovery records that a plan of `perkv recover apply` has begun.
 type RangeRecovery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreEpoch    uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"`
-	PlanDigest    uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
-	FirstRangeId  uint64                 `protobuf:"varint,3,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"` // The rebuilt ranges have consecutive ids, in key order.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StoreEpoch       uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"`
+	PlanDigest       uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	FirstRangeId     uint64                 `protobuf:"varint,3,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"`          // The rebuilt ranges have consecutive ids, in key order.
+	UnreportedBounds *RecoveryBounds        `protobuf:"bytes,4,opt,name=unreported_bounds,json=unreportedBounds,proto3" json:"unreported_bounds,omitempty"` // Present until the recovery has finished. The next plan takes them over.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RangeRecovery) Reset() {
@@ -1285,6 +1286,66 @@ func (x *RangeRecovery) GetPlanDigest() uint64 {
 func (x *RangeRecovery) GetFirstRangeId() uint64 {
 	if x != nil {
 		return x.FirstRangeId
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetUnreportedBounds() *RecoveryBounds {
+	if x != nil {
+		return x.UnreportedBounds
+	}
+	return nil
+}
+
+// RecoveryBounds are the lowest timestamps of the spans that a recovery has rebuilt, as in ReplicaSummary.
+type RecoveryBounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CompleteTs    uint64                 `protobuf:"varint,1,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`
+	LastCommitTs  uint64                 `protobuf:"varint,2,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryBounds) Reset() {
+	*x = RecoveryBounds{}
+	mi := &file_perkvpb_common_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryBounds) ProtoMessage() {}
+
+func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryBounds.ProtoReflect.Descriptor instead.
+func (*RecoveryBounds) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecoveryBounds) GetCompleteTs() uint64 {
+	if x != nil {
+		return x.CompleteTs
+	}
+	return 0
+}
+
+func (x *RecoveryBounds) GetLastCommitTs() uint64 {
+	if x != nil {
+		return x.LastCommitTs
 	}
 	return 0
 }
@@ -1384,13 +1445,18 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1d\n" +
 	"\n" +
-	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\"w\n" +
+	"meta_epoch\x18\x02 \x01(\rR\tmetaEpoch\"\xc3\x01\n" +
 	"\rRangeRecovery\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\x06R\n" +
 	"planDigest\x12$\n" +
-	"\x0efirst_range_id\x18\x03 \x01(\x04R\ffirstRangeId*\xa1\x04\n" +
+	"\x0efirst_range_id\x18\x03 \x01(\x04R\ffirstRangeId\x12J\n" +
+	"\x11unreported_bounds\x18\x04 \x01(\v2\x1d.perkv.cluster.RecoveryBoundsR\x10unreportedBounds\"W\n" +
+	"\x0eRecoveryBounds\x12\x1f\n" +
+	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
+	"completeTs\x12$\n" +
+	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1430,7 +1496,7 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_perkvpb_common_proto_goTypes = []any{
 	(Code)(0),                    // 0: perkv.cluster.Code
 	(*Empty)(nil),                // 1: perkv.cluster.Empty
@@ -1450,6 +1516,7 @@ var file_perkvpb_common_proto_goTypes = []any{
 	(*ResumptionRecord)(nil),     // 15: perkv.cluster.ResumptionRecord
 	(*RecoveryEpochs)(nil),       // 16: perkv.cluster.RecoveryEpochs
 	(*RangeRecovery)(nil),        // 17: perkv.cluster.RangeRecovery
+	(*RecoveryBounds)(nil),       // 18: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	2,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
@@ -1464,11 +1531,12 @@ var file_perkvpb_common_proto_depIdxs = []int32{
 	13, // 9: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
 	12, // 10: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
 	14, // 11: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 12: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -1482,7 +1550,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2195,17 +2195,18 @@ func (x *JoinClusterResponse) GetWasDrained() bool {
 }
 
 // RecordRecoveryRequest fences the lost stores, raises the store epoch and records the incident. If its plan is the last one, it only
-// replaces the incident's summary. The response is the RangeRecovery.
+// records that the recovery has finished, with the incident's final summary. The response is the RangeRecovery.
 type RecordRecoveryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreEpoch    uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"` // One above the current one.
-	PlanDigest    uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
-	LostNodeIds   []uint32               `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	RangeCount    uint32                 `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	Incident      *Incident              `protobuf:"bytes,5,opt,name=incident,proto3" json:"incident,omitempty"`
-	FirstRangeId  uint64                 `protobuf:"varint,6,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"` // The leader sets it in the command.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StoreEpoch       uint32                 `protobuf:"varint,1,opt,name=store_epoch,json=storeEpoch,proto3" json:"store_epoch,omitempty"` // One above the current one.
+	PlanDigest       uint64                 `protobuf:"fixed64,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	LostNodeIds      []uint32               `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	RangeCount       uint32                 `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Incident         *Incident              `protobuf:"bytes,5,opt,name=incident,proto3" json:"incident,omitempty"`
+	FirstRangeId     uint64                 `protobuf:"varint,6,opt,name=first_range_id,json=firstRangeId,proto3" json:"first_range_id,omitempty"`          // The leader sets it in the command.
+	UnreportedBounds *RecoveryBounds        `protobuf:"bytes,7,opt,name=unreported_bounds,json=unreportedBounds,proto3" json:"unreported_bounds,omitempty"` // Absent once the recovery has finished.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordRecoveryRequest) Reset() {
@@ -2278,6 +2279,13 @@ func (x *RecordRecoveryRequest) GetFirstRangeId() uint64 {
 		return x.FirstRangeId
 	}
 	return 0
+}
+
+func (x *RecordRecoveryRequest) GetUnreportedBounds() *RecoveryBounds {
+	if x != nil {
+		return x.UnreportedBounds
+	}
+	return nil
 }
 
 var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
@@ -2481,7 +2489,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x120\n" +
 	"\agenesis\x18\x02 \x01(\v2\x16.perkv.cluster.GenesisR\agenesis\x12\x1f\n" +
 	"\vwas_drained\x18\x03 \x01(\bR\n" +
-	"wasDrained\"\xf9\x01\n" +
+	"wasDrained\"\xc5\x02\n" +
 	"\x15RecordRecoveryRequest\x12\x1f\n" +
 	"\vstore_epoch\x18\x01 \x01(\rR\n" +
 	"storeEpoch\x12\x1f\n" +
@@ -2491,7 +2499,8 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\vrange_count\x18\x04 \x01(\rR\n" +
 	"rangeCount\x123\n" +
 	"\bincident\x18\x05 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12$\n" +
-	"\x0efirst_range_id\x18\x06 \x01(\x04R\ffirstRangeId*l\n" +
+	"\x0efirst_range_id\x18\x06 \x01(\x04R\ffirstRangeId\x12J\n" +
+	"\x11unreported_bounds\x18\a \x01(\v2\x1d.perkv.cluster.RecoveryBoundsR\x10unreportedBounds*l\n" +
 	"\tNodePhase\x12\x15\n" +
 	"\x11NODE_PHASE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_PHASE_DRAINING\x10\x01\x12\x17\n" +
@@ -2553,6 +2562,7 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*GetClusterResponse)(nil),          // 37: perkv.cluster.GetClusterResponse
 	(*HealthReport)(nil),                // 38: perkv.cluster.HealthReport
 	(*EntryId)(nil),                     // 39: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 40: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -2617,11 +2627,12 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	32, // 59: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
 	2,  // 60: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
 	25, // 61: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	40, // 62: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }

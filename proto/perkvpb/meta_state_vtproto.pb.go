@@ -849,6 +849,7 @@ func (m *RecordRecoveryRequest) CloneVT() *RecordRecoveryRequest {
 	r.RangeCount = m.RangeCount
 	r.Incident = m.Incident.CloneVT()
 	r.FirstRangeId = m.FirstRangeId
+	r.UnreportedBounds = m.UnreportedBounds.CloneVT()
 	if rhs := m.LostNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2433,6 +2434,9 @@ func (this *RecordRecoveryRequest) EqualVT(that *RecordRecoveryRequest) bool {
 		return false
 	}
 	if this.FirstRangeId != that.FirstRangeId {
+		return false
+	}
+	if !this.UnreportedBounds.EqualVT(that.UnreportedBounds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4744,6 +4748,16 @@ func (m *RecordRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreportedBounds != nil {
+		size, err := m.UnreportedBounds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.FirstRangeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRangeId))
 		i--
@@ -5781,6 +5795,10 @@ func (m *RecordRecoveryRequest) SizeVT() (n int) {
 	}
 	if m.FirstRangeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstRangeId))
+	}
+	if m.UnreportedBounds != nil {
+		l = m.UnreportedBounds.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11364,6 +11382,42 @@ func (m *RecordRecoveryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedBounds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnreportedBounds == nil {
+				m.UnreportedBounds = &RecoveryBounds{}
+			}
+			if err := m.UnreportedBounds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16997,6 +17051,42 @@ func (m *RecordRecoveryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedBounds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnreportedBounds == nil {
+				m.UnreportedBounds = &RecoveryBounds{}
+			}
+			if err := m.UnreportedBounds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,7 +85,8 @@ type ReplicaSummary struct {
 	IsCommitted    bool             `protobuf:"varint,4,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`         // The split that creates the range is known to be committed.
 	ParentRangeId  uint64           `protobuf:"varint,5,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"` // Not 0 if the replica has yet to be created by a split of that range on the same store.
 	LastEntry      *EntryId         `protobuf:"bytes,6,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	CompleteTs     uint64           `protobuf:"varint,7,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"` // The replica has every commit of its range up to this timestamp.
+	CompleteTs     uint64           `protobuf:"varint,7,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`         // The replica has every commit of its range up to this timestamp.
+	LastCommitTs   uint64           `protobuf:"varint,8,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"` // A transaction whose lock the log lacks commits after this timestamp.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -165,6 +166,13 @@ func (x *ReplicaSummary) GetLastEntry() *EntryId {
 func (x *ReplicaSummary) GetCompleteTs() uint64 {
 	if x != nil {
 		return x.CompleteTs
+	}
+	return 0
+}
+
+func (x *ReplicaSummary) GetLastCommitTs() uint64 {
+	if x != nil {
+		return x.LastCommitTs
 	}
 	return 0
 }
@@ -1104,7 +1112,7 @@ var File_perkvpb_recovery_proto protoreflect.FileDescriptor
 
 const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\xdc\x02\n" +
+	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\x82\x03\n" +
 	"\x0eReplicaSummary\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12?\n" +
@@ -1116,7 +1124,8 @@ const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"last_entry\x18\x06 \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x12\x1f\n" +
 	"\vcomplete_ts\x18\a \x01(\x04R\n" +
-	"completeTs\"\x9b\x01\n" +
+	"completeTs\x12$\n" +
+	"\x0elast_commit_ts\x18\b \x01(\x04R\flastCommitTs\"\x9b\x01\n" +
 	"\n" +
 	"LogSummary\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +

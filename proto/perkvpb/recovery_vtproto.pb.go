@@ -33,6 +33,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.ParentRangeId = m.ParentRangeId
 	r.LastEntry = m.LastEntry.CloneVT()
 	r.CompleteTs = m.CompleteTs
+	r.LastCommitTs = m.LastCommitTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -386,6 +387,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 		return false
 	}
 	if this.CompleteTs != that.CompleteTs {
+		return false
+	}
+	if this.LastCommitTs != that.LastCommitTs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -900,6 +904,11 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastCommitTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommitTs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.CompleteTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteTs))
@@ -1924,6 +1933,9 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 	if m.CompleteTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteTs))
 	}
+	if m.LastCommitTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommitTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2500,6 +2512,25 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CompleteTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommitTs", wireType)
+			}
+			m.LastCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommitTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5235,6 +5266,25 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CompleteTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommitTs", wireType)
+			}
+			m.LastCommitTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommitTs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -143,6 +143,7 @@ func TestRecoverRebuildsTheRangesOfTwoDestroyedStores(t *testing.T) {
 		t.Fatalf("balance_sum=%d entry_count=%d at the timestamp of the report %+v: expected whole transfers", balanceSum, entryCount, report)
 	}
 	_, recoveredCount := c.sumWallets(c.getTimestamp())
+	c.requireUnpairedEntriesAreReported(report)
 	for _, store := range lost {
 		restartNode(t, store)
 	}
@@ -153,6 +154,37 @@ func TestRecoverRebuildsTheRangesOfTwoDestroyedStores(t *testing.T) {
 		t.Errorf("entry_count=%d: expected at least the %d after the recovery", entryCount, recoveredCount)
 	}
 	requireText(t, c.runCommand("incident", "list"), "ranges_recovered", fmt.Sprint(report.CompleteTS))
+}
+
+// requireUnpairedEntriesAreReported checks that report names each transfer that has only one of its two ledger entries.
+func (c *walletCluster) requireUnpairedEntriesAreReported(report recovery.Report) {
+	snapshot, err := c.database.OpenSnapshot(c.t.Context())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer snapshot.Close()
+	keysByTransferID := map[string][]string{}
+	for row, err := range snapshot.ScanRange(c.t.Context(), []byte("w/"), []byte("w0"), client.ScanOptions{}) {
+		if err != nil {
+			c.t.Fatal(err)
+		} else if _, transferID, isEntry := strings.Cut(string(row.Key), "/l/"); isEntry {
+			keysByTransferID[transferID] = append(keysByTransferID[transferID], string(row.Key))
+		}
+	}
+	isReported := map[string]bool{}
+	for _, transaction := range slices.Concat(report.IncompleteTransactions, report.UnverifiedTransactions) {
+		for _, key := range transaction.CommittedKeys {
+			isReported[string(key)] = true
+		}
+		if transaction.CommittedKeyCount > len(transaction.CommittedKeys) { // A large group of batches names only some of its keys.
+			return
+		}
+	}
+	for _, keys := range keysByTransferID {
+		if len(keys) == 1 && !isReported[keys[0]] {
+			c.t.Errorf("the ledger entry %q has no counterpart, and the report %+v does not name it", keys[0], report)
+		}
+	}
 }
 
 func TestRecoverRebuildsMetaFromASurvivingMember(t *testing.T) {

@@ -154,22 +154,22 @@ func TestRandomLossesOfStores(t *testing.T) {
 		before.stop()
 		r.Network.HealPartitions()
 
-		ranges, completeTS := r.OpenRangeRecovery(), kv.NewTimestamp(time.Now().Add(-time.Second))
+		ranges, completeTS := r.OpenRangeRecovery(), kv.NewTimestamp(time.Now().Add(-100*time.Millisecond))
 		var plan *recovery.Plan
 		r.repeatDespiteFaults(func(ctx context.Context) (err error) {
 			if plan == nil {
-				if plan, err = ranges.CreatePlan(ctx, r.listRegisteredStores(lostIDs)); errors.Is(err, recovery.ErrNothingToRecover) {
+				if plan, err = ranges.CreatePlan(ctx, r.listRegisteredStores(ctx, lostIDs)); errors.Is(err, recovery.ErrNothingToRecover) {
 					return r.declareLost(ctx, lostIDs)
 				} else if err != nil {
 					return err
 				}
 			}
-			if plannedTS, isAffected := plan.GetCompleteTS(); isAffected {
-				completeTS = min(completeTS, plannedTS)
-			}
-			if _, err = ranges.ApplyPlan(ctx, plan, r.LogStep); err != nil && ctx.Err() == nil {
+			report, err := ranges.ApplyPlan(ctx, plan, r.LogStep)
+			if err == nil {
+				completeTS = min(completeTS, report.CompleteTS)
+			} else if ctx.Err() == nil || r.random.IntN(2) == 0 { // An interrupted plan may be repeated or replaced.
 				r.LogStep(err.Error())
-				plan = nil // The plan is stale.
+				plan = nil
 			}
 			return err
 		})
@@ -190,8 +190,11 @@ func TestRandomLossesOfStores(t *testing.T) {
 }
 
 // listRegisteredStores omits the ids that meta has removed after an earlier attempt.
-func (r *randomRun) listRegisteredStores(nodeIDs []kv.NodeID) []kv.NodeID {
-	status := r.WaitForStatus(func(*pb.GetStatusResponse) bool { return true })
+func (r *randomRun) listRegisteredStores(ctx context.Context, nodeIDs []kv.NodeID) []kv.NodeID {
+	status, err := r.GetStatus(ctx)
+	if err != nil { // The caller's next request fails alike.
+		return nodeIDs
+	}
 	return slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID kv.NodeID) bool {
 		return !slices.ContainsFunc(status.Stores, func(store *pb.NodeStatus) bool { return store.NodeId == nodeID })
 	})
@@ -223,7 +226,7 @@ func TestRandomLossesOfMeta(t *testing.T) {
 
 // declareLost is the remedy if every range has a majority, because the lost stores may still be a write quorum of the witnesses.
 func (r *randomRun) declareLost(ctx context.Context, lostIDs []kv.NodeID) error {
-	for _, nodeID := range r.listRegisteredStores(lostIDs) {
+	for _, nodeID := range r.listRegisteredStores(ctx, lostIDs) {
 		if err := r.Admin.Meta.Call(ctx, transport.MethodDeclareNodeLost, &pb.DeclareNodeLostRequest{NodeId: nodeID}, &pb.Empty{}); err != nil {
 			return err
 		}

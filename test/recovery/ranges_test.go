@@ -293,6 +293,27 @@ func TestTransactionWhosePrimaryCommitIsLostIsReported(t *testing.T) {
 	}
 }
 
+// Nothing contradicts the primary's commit record, because the other key has left no trace.
+func TestTransactionWhoseSecondaryIsLostIsReported(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		survivor, lost := writeTwoRanges(s)
+		moveLeaders(s, survivor, "a")
+		moveLeaders(s, lost[0], "z")
+		dropRaftMessages(s, func(from, to string) bool { return from == lost[0].Name && to == survivor.Name })
+		transaction := s.BeginTransaction("a", "partial", time.Minute).LockKeys("a", "z")
+		transaction.RequireCommit("a")
+		lostIDs := destroyDisks(s, lost...)
+		s.Network.SetFilter(nil)
+		report := s.RecoverRanges(lostIDs...)
+		if found := report.UnverifiedTransactions; len(found) != 1 || found[0].StartTS != transaction.StartTS ||
+			fmt.Sprint(found[0].CommittedKeys) != "[a]" || report.UnverifiedTransactionCount != 1 || len(report.IncompleteTransactions) != 0 {
+			s.T.Fatalf("audit is %+v: expected only start_ts=%d as unverified, committed on a", report.Audit, transaction.StartTS)
+		}
+		startNodes(s, lost...)
+	})
+}
+
 func TestInvalidPlansAreRejected(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -489,5 +510,31 @@ func TestUpgradeIsFinalizedForARecoveryOfRanges(t *testing.T) {
 		s.RecoverRanges(lostIDs...)
 		startNodes(s, lost...)
 		requireWorkingCluster(s)
+	})
+}
+
+// The first plan has rebuilt every range, so the second has no span of its own.
+func TestPlanThatReplacesAnUnfinishedOneReportsItsWindow(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		_, lost := writeTwoRanges(s)
+		ranges, lostIDs := s.OpenRangeRecovery(), destroyDisks(s, lost...)
+		first, err := ranges.CreatePlan(s.Context, lostIDs)
+		s.Require(err)
+		ctx, cancel := context.WithCancel(s.Context)
+		defer cancel()
+		_, err = ranges.ApplyPlan(ctx, first, func(description string) {
+			if strings.HasPrefix(description, "Waiting") {
+				cancel()
+			}
+		})
+		requireErrorText(s, err, "canceled")
+		report := s.RecoverRanges(lostIDs...)
+		if expectedTS := min(first.Ranges[0].CompleteTS, first.Ranges[1].CompleteTS); report.CompleteTS != expectedTS || len(report.Warnings) != 1 {
+			s.T.Fatalf("report is %+v: expected complete_ts=%d and a warning", report, expectedTS)
+		}
+		_, err = ranges.ApplyPlan(s.Context, first, s.LogStep)
+		requireErrorText(s, err, "another recovery has reached epoch 2")
+		startNodes(s, lost...)
 	})
 }

@@ -27,7 +27,11 @@ func (s State) IsRecoveryRecorded(request *pb.RecordRecoveryRequest) bool {
 
 func (d Draft) recordRecovery(request *pb.RecordRecoveryRequest) error {
 	if d.IsRecoveryRecorded(request) {
-		d.amendIncident(request.Incident)
+		if request.UnreportedBounds == nil {
+			d.RangeRecovery = d.RangeRecovery.CloneVT()
+			d.RangeRecovery.UnreportedBounds = nil
+			d.amendIncident(request.Incident)
+		}
 		return nil
 	}
 	if epoch := d.GetEpochs().GetStoreEpoch(); request.StoreEpoch != epoch+1 {
@@ -45,7 +49,9 @@ func (d Draft) recordRecovery(request *pb.RecordRecoveryRequest) error {
 		d.fenceStore(nodeID)
 	}
 	d.NextRangeId = max(d.NextRangeId, request.FirstRangeId+uint64(request.RangeCount))
-	d.RangeRecovery = &pb.RangeRecovery{StoreEpoch: request.StoreEpoch, PlanDigest: request.PlanDigest, FirstRangeId: request.FirstRangeId}
+	d.RangeRecovery = &pb.RangeRecovery{
+		StoreEpoch: request.StoreEpoch, PlanDigest: request.PlanDigest, FirstRangeId: request.FirstRangeId, UnreportedBounds: request.UnreportedBounds,
+	}
 	d.IsFirstRangeReported = true // No store may create that range again.
 	d.recordIncident(&pb.IncidentReport{Incident: request.Incident})
 	return nil

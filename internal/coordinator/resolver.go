@@ -57,7 +57,7 @@ func (c *Coordinator) ResolveLocksInBackground(startTS, commitTS kv.Timestamp, k
 		}
 		count, size := measureRequest(keys, route.Range.EndKey, describeKey)
 		if queue := c.enqueueResolutions(route, startTS, commitTS, keys[:count], size); queue != nil {
-			c.sendQueue(queue)
+			c.sendQueue(queue, true)
 		}
 		keys = keys[count:]
 	}
@@ -104,22 +104,24 @@ func (c *Coordinator) dequeueResolutions(queue *resolutionQueue) []resolution {
 }
 
 // sendQueue sends the requests of queue one after another. Only a failure needs a goroutine, which regroups and
-// retries while the queue keeps collecting.
-func (c *Coordinator) sendQueue(queue *resolutionQueue) {
+// retries while the queue keeps collecting. The store may defer only the first request: later ones have already waited, here,
+// where no reader of their keys can hasten them.
+func (c *Coordinator) sendQueue(queue *resolutionQueue, mayDefer bool) {
 	resolutions := c.dequeueResolutions(queue)
 	if resolutions == nil {
 		return
 	}
 	call := newResolveCall(resolutions)
+	call.Request.(*pb.ResolveLocksRequest).MayDefer = mayDefer
 	c.router.StartRoute(queue.route, call.Method, call.Request, call.Response, func(err error) {
 		isRetrying := err != nil && routing.IsTransient(err) && c.startGoroutine(func(ctx context.Context) {
 			slices.SortStableFunc(resolutions, func(a, b resolution) int { return bytes.Compare(a.key, b.key) })
 			operation := rangeOperation[resolution]{describeItem: describeResolution, newCall: newResolveCall}
 			_ = sendByRange(ctx, c.router, resolutions, operation) // Invariant 4.
-			c.sendQueue(queue)
+			c.sendQueue(queue, false)
 		})
 		if !isRetrying {
-			c.sendQueue(queue)
+			c.sendQueue(queue, false)
 		}
 	})
 }

@@ -20,6 +20,7 @@ type replica struct {
 	columns  *mvcc.Range
 	group    *multiraft.Group // Set before the replica enters the index.
 	latches  latchTable
+	deferral resolutionDeferral
 	load     loadMeter
 
 	viewMutex sync.Mutex // Serializes changes of view.

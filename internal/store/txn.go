@@ -25,7 +25,8 @@ func (s *store) startTransactions() {
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{ServeInline: s.meta.RelayTimestamps})
 	transport.HandleFunc(s.listener, transport.MethodCommit, s.serveCommit)
 	transport.HandleFunc(s.listener, transport.MethodRollback, s.serveRollback)
-	transport.HandleFunc(s.listener, transport.MethodResolveLocks, s.servePacedResolveLocks)
+	transport.Handle(s.listener, transport.MethodResolveLocks,
+		transport.Handler[pb.ResolveLocksRequest, pb.Empty]{Serve: s.servePacedResolveLocks, ServeInline: s.serveResolutionInline})
 	transport.HandleFunc(s.listener, transport.MethodCheckStatus, s.serveCheckStatus)
 	transport.HandleFunc(s.listener, transport.MethodKeepAlive, s.serveKeepAlive)
 	transport.HandleFunc(s.listener, transport.MethodLoadRows, s.servePacedLoadRows)

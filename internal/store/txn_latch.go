@@ -19,12 +19,32 @@ type latchGuard struct {
 	hashes       []uint64
 	inlineHashes [4]uint64
 	released     chan struct{} // Created by the first successor.
+	flush        func()        // If not nil, it ends a delay of the holder. It is called under the table's mutex.
+}
+
+func newLatchGuard(keys [][]byte) *latchGuard {
+	guard := new(latchGuard)
+	guard.hashes = slices.Grow(guard.inlineHashes[:0], len(keys))
+	for _, key := range keys {
+		guard.hashes = append(guard.hashes, xxhash.Sum64(key))
+	}
+	return guard
+}
+
+func (t *latchTable) lockTable() {
+	t.mutex.Lock()
+	if t.newest == nil {
+		t.newest = make(map[uint64]*latchGuard)
+	}
 }
 
 // watchRelease returns a channel that releaseLatches closes. The caller holds the table's mutex.
 func (g *latchGuard) watchRelease() chan struct{} {
 	if g.released == nil {
 		g.released = make(chan struct{})
+		if g.flush != nil {
+			g.flush()
+		}
 	}
 	return g.released
 }
@@ -32,16 +52,9 @@ func (g *latchGuard) watchRelease() chan struct{} {
 // acquireLatches returns once no earlier request holds any of keys. A holder waits only for one Raft proposal and one
 // oracle call, both bounded, so the wait needs no cancellation.
 func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
-	guard := new(latchGuard)
-	guard.hashes = slices.Grow(guard.inlineHashes[:0], len(keys))
-	for _, key := range keys {
-		guard.hashes = append(guard.hashes, xxhash.Sum64(key))
-	}
+	guard := newLatchGuard(keys)
 	var predecessors []chan struct{}
-	t.mutex.Lock()
-	if t.newest == nil {
-		t.newest = make(map[uint64]*latchGuard)
-	}
+	t.lockTable()
 	for _, hash := range guard.hashes {
 		if holder := t.newest[hash]; holder != nil && holder != guard {
 			predecessors = append(predecessors, holder.watchRelease())
@@ -53,6 +66,39 @@ func (t *latchTable) acquireLatches(keys [][]byte) *latchGuard {
 		<-released
 	}
 	return guard
+}
+
+// tryAcquireLatches is acquireLatches without the wait. It returns nil if any of keys is latched.
+func (t *latchTable) tryAcquireLatches(keys [][]byte) *latchGuard {
+	guard := newLatchGuard(keys)
+	t.lockTable()
+	defer t.mutex.Unlock()
+	if slices.ContainsFunc(guard.hashes, func(hash uint64) bool { return t.newest[hash] != nil }) {
+		return nil
+	}
+	for _, hash := range guard.hashes {
+		t.newest[hash] = guard
+	}
+	return guard
+}
+
+// setFlush makes the first request that waits for guard call flush. It calls flush itself if one already waits.
+func (t *latchTable) setFlush(guard *latchGuard, flush func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	guard.flush = flush
+	if guard.released != nil {
+		flush()
+	}
+}
+
+// flushHolder ends any delay of the request that holds the latch of key.
+func (t *latchTable) flushHolder(key []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if holder := t.newest[xxhash.Sum64(key)]; holder != nil {
+		holder.watchRelease()
+	}
 }
 
 func (t *latchTable) isLatched(key []byte) bool {

@@ -213,6 +213,12 @@ func (s *store) serveResolveLocks(ctx context.Context, request *pb.ResolveLocksR
 			return err
 		}
 	}
+	if request.MayDefer { // A request of this store's own coordinator is not served inline.
+		result := make(chan error, 1)
+		if s.startResolution(request, func(err error) { result <- err }) {
+			return <-result
+		}
+	}
 	return s.resolveLocks(ctx, request)
 }
 
@@ -226,11 +232,16 @@ func (s *store) resolveLocks(ctx context.Context, request *pb.ResolveLocksReques
 		keys = append(keys, resolution.Keys...)
 	}
 	return s.executeWrite(ctx, keys, func(view *rangeView, effects *mvcc.Effects) error {
-		for _, resolution := range request.Resolutions {
-			if err := view.columns.EvaluateResolution(effects, resolution); err != nil {
-				return err
-			}
-		}
-		return nil
+		return view.evaluateResolutions(effects, request)
 	})
+}
+
+// evaluateResolutions reads only memory.
+func (v *rangeView) evaluateResolutions(effects *mvcc.Effects, request *pb.ResolveLocksRequest) error {
+	for _, resolution := range request.Resolutions {
+		if err := v.columns.EvaluateResolution(effects, resolution); err != nil {
+			return err
+		}
+	}
+	return nil
 }

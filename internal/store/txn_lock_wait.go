@@ -15,6 +15,7 @@ func (r *replica) isLeading() bool { return r.view.Load().leadership.IsServing }
 // of a lock, so a waiter would learn of neither event.
 func (v *rangeView) watchLock(lock *mvcc.Lock) <-chan struct{} {
 	changed := v.columns.WatchLock(lock)
+	v.latches.flushHolder(lock.Key) // A resolution that is latched later finds the lock watched.
 	if !v.isLeading() {
 		v.columns.NotifyWatchers(lock)
 	}
@@ -83,7 +84,11 @@ func (v *rangeView) waitForReadLock(
 	// the read makes, under the same confirmation.
 	changed := v.watchLock(watched)
 	if !watched.CommitsAfter(options.ReadTS) {
-		timer := time.NewTimer(v.store.getExpectedWait(lock))
+		timeout := v.store.getExpectedWait(lock)
+		if v.latches.isLatched(lock.Key) { // The lock's age may include the deferral of its resolution, which has just ended.
+			timeout = v.store.statistics.getExpectedLockTime()
+		}
+		timer := time.NewTimer(timeout)
 		defer timer.Stop()
 		select {
 		case <-commitsLater:

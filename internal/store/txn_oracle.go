@@ -63,8 +63,12 @@ func (s *store) validateReadTS(readTS kv.Timestamp) error {
 
 // validateCommitTS refuses a commitTS whose version would conflict with every later transaction.
 func (s *store) validateCommitTS(commitTS kv.Timestamp) error {
-	if commitTS <= s.meta.GetHighestTimestamp()+kv.MaxUnvalidatedCommitLead {
+	if s.isCommitTSPlausible(commitTS) {
 		return nil
 	}
 	return s.validateTimestamp(commitTS)
+}
+
+func (s *store) isCommitTSPlausible(commitTS kv.Timestamp) bool {
+	return commitTS <= s.meta.GetHighestTimestamp()+kv.MaxUnvalidatedCommitLead
 }

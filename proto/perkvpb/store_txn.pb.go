@@ -1094,6 +1094,7 @@ func (x *LockResolution) GetKeys() [][]byte {
 type ResolveLocksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resolutions   []*LockResolution      `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	MayDefer      bool                   `protobuf:"varint,240,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`                  // No caller waits for the response, so the command may wait for another of its range.
 	IsLowPriority bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1134,6 +1135,13 @@ func (x *ResolveLocksRequest) GetResolutions() []*LockResolution {
 		return x.Resolutions
 	}
 	return nil
+}
+
+func (x *ResolveLocksRequest) GetMayDefer() bool {
+	if x != nil {
+		return x.MayDefer
+	}
+	return false
 }
 
 func (x *ResolveLocksRequest) GetIsLowPriority() bool {
@@ -1645,9 +1653,10 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x0eLockResolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x7f\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x9d\x01\n" +
 	"\x13ResolveLocksRequest\x12?\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\x12'\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x1d.perkv.cluster.LockResolutionR\vresolutions\x12\x1c\n" +
+	"\tmay_defer\x18\xf0\x01 \x01(\bR\bmayDefer\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\x90\x02\n" +
 	"\x12CheckStatusRequest\x12\x1f\n" +
 	"\vprimary_key\x18\x01 \x01(\fR\n" +

@@ -390,6 +390,7 @@ func (m *ResolveLocksRequest) CloneVT() *ResolveLocksRequest {
 		return (*ResolveLocksRequest)(nil)
 	}
 	r := new(ResolveLocksRequest)
+	r.MayDefer = m.MayDefer
 	r.IsLowPriority = m.IsLowPriority
 	if rhs := m.Resolutions; rhs != nil {
 		tmpContainer := make([]*LockResolution, len(rhs))
@@ -1023,6 +1024,9 @@ func (this *ResolveLocksRequest) EqualVT(that *ResolveLocksRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.MayDefer != that.MayDefer {
+		return false
 	}
 	if this.IsLowPriority != that.IsLowPriority {
 		return false
@@ -2137,6 +2141,18 @@ func (m *ResolveLocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.MayDefer {
+		i--
+		if m.MayDefer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Resolutions) > 0 {
 		for iNdEx := len(m.Resolutions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Resolutions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2864,6 +2880,9 @@ func (m *ResolveLocksRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayDefer {
+		n += 3
 	}
 	if m.IsLowPriority {
 		n += 3
@@ -5185,6 +5204,26 @@ func (m *ResolveLocksRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDefer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDefer = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
@@ -8205,6 +8244,26 @@ func (m *ResolveLocksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDefer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDefer = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)

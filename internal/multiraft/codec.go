@@ -156,18 +156,30 @@ func convertFromRaft(groupID uint64, m *raftpb.Message) message {
 	}
 }
 
-// convertToRaft copies m, because raft keeps pointers to the fields of a message that it answers.
-func (m *message) convertToRaft() *raftpb.Message {
-	both := &struct {
-		values    message
-		converted raftpb.Message
-	}{values: *m}
-	v := &both.values
-	both.converted = raftpb.Message{
+// convertedMessage is a raftpb.Message together with the values of its fields.
+type convertedMessage struct {
+	values    message
+	converted raftpb.Message
+}
+
+// setMessage returns m as a raftpb.Message that is valid until the next call.
+func (c *convertedMessage) setMessage(m *message) *raftpb.Message {
+	c.values = *m
+	v := &c.values
+	c.converted = raftpb.Message{
 		Type: &v.kind, Reject: &v.reject, From: &v.from, To: &v.to, Term: &v.term, LogTerm: &v.logTerm, Index: &v.index,
 		Commit: &v.commit, RejectHint: &v.rejectHint, Entries: v.entries,
 	}
-	return &both.converted
+	return &c.converted
+}
+
+// convertToRaft allocates only for a message that Raft answers, because the answer points to its fields. Otherwise the result
+// is valid until the next call.
+func (l *loop) convertToRaft(m *message) *raftpb.Message {
+	if m.kind == raftpb.MsgAppResp || m.kind == raftpb.MsgProp {
+		return l.unansweredMessage.setMessage(m)
+	}
+	return new(convertedMessage).setMessage(m)
 }
 
 // appendMessage encodes m. The frame header supplies the node ids, and m.index the entry indexes.
@@ -216,6 +228,7 @@ func (d *decoder) readMessage(f *frame) message {
 
 func (d *decoder) readEntries(m *message, count int) {
 	previousTerm := m.logTerm
+	m.entries = make([]*raftpb.Entry, 0, min(count, maxDeferredEntryCount))
 	for i := 0; i < count && d.err == nil; i++ {
 		e := &struct {
 			term, index uint64

@@ -132,6 +132,9 @@ func (f *follower) recordAcknowledgement(index uint64) {
 	}
 	f.match, f.round.isUnanswered = index, false
 	f.demoteOvertakenPeers()
+	if g := f.group; index > g.commit {
+		g.loop.requestSyncWakeup(g.appendSyncNumber)
+	}
 }
 
 func (f *follower) demoteOvertakenPeers() {

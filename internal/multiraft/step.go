@@ -116,7 +116,7 @@ func (g *Group) handleMessage(m *message) {
 		g.recordLeaderCommit(m)
 	}
 	g.needsReply = g.needsReply || needsReply
-	g.stepRaft(m.convertToRaft())
+	g.stepRaft(g.loop.convertToRaft(m))
 }
 
 func (g *Group) sendCommitHint(to kv.ReplicaID) {

@@ -86,14 +86,15 @@ func (r *backlogReader) sendEntries(f *follower, read *wal.EntryRead) {
 	r.entries = nil
 }
 
-// takeEntries takes the arguments of raft.Storage.Entries. It returns nil unless sendEntries offers the entry at low.
-func (r *backlogReader) takeEntries(low, high, maxSize uint64) (taken []*raftpb.Entry) {
+// takeEntries returns nil unless sendEntries offers the entry at low. Otherwise it returns one chunk of the entries below high,
+// because a follower with a full disk may have space for no larger append.
+func (r *backlogReader) takeEntries(low, high uint64) (taken []*raftpb.Entry) {
 	if len(r.entries) == 0 || r.entries[0].GetIndex() != low {
 		return nil
 	}
 	var count, size uint64
 	for _, entry := range r.entries {
-		if size += uint64(len(entry.Data)) + entryOverhead; count > 0 && size > maxSize || low+count >= high {
+		if size += uint64(len(entry.Data)) + entryOverhead; count > 0 && size > catchUpChunkSize || low+count >= high {
 			break
 		}
 		count++

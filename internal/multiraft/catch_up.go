@@ -36,7 +36,7 @@ func (s storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if firstIndex, _ := s.FirstIndex(); !g.isLeader() || low > g.appliedIndex || low < firstIndex {
 		return s.GroupLog.Entries(low, high, maxSize)
 	}
-	if entries := g.loop.backlogReader.takeEntries(low, high, maxSize); len(entries) > 0 {
+	if entries := g.loop.backlogReader.takeEntries(low, high); len(entries) > 0 {
 		return entries, nil
 	}
 	for _, f := range g.leader.followers {

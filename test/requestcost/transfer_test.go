@@ -30,7 +30,7 @@ func TestCostOfBatchTransfer(t *testing.T) {
 				client.AddInt64WithMinimum(keys.payeeBalance, 1, 1), client.SetValue(keys.payeeEntry, []byte("+1")))
 			s.Require(err)
 		})
-		requireCost(s, actual, cost{roundTripCount: 5, commandCount: 3, raftMessageCount: 12})
+		requireCost(s, actual, cost{roundTripCount: 5, commandCount: 3, raftMessageCount: 7})
 	})
 }
 
@@ -47,6 +47,6 @@ func TestCostOfInteractiveTransfer(t *testing.T) {
 			})
 			s.Require(err)
 		})
-		requireCost(s, actual, cost{roundTripCount: 8, commandCount: 3, raftMessageCount: 12})
+		requireCost(s, actual, cost{roundTripCount: 8, commandCount: 3, raftMessageCount: 9})
 	})
 }

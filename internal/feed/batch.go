@@ -11,7 +11,6 @@ import (
 const (
 	// targetBatchSize is the encoded size from which a batch ends with its current commit.
 	targetBatchSize = 1 << 20
-	minChangeSize   = 16 // An estimate, for the capacity of a batch.
 	// maxCommitSize bounds the changes of one commit. Only previous values, which no write limit counts, can exceed it.
 	maxCommitSize = 1 << 30
 )
@@ -26,10 +25,11 @@ func checkCommitSize(commitTS kv.Timestamp, size int64) error {
 
 // batchBuilder divides changes into batches of whole commits.
 type batchBuilder struct {
-	deliver  func(Batch) error
-	changes  []kv.Change
-	size     int64        // Of changes, when encoded.
-	commitTS kv.Timestamp // Of the last change.
+	deliver       func(Batch) error
+	expectedCount int // The initial capacity of a batch.
+	changes       []kv.Change
+	size          int64        // Of changes, when encoded.
+	commitTS      kv.Timestamp // Of the last change.
 }
 
 // addChange adds a change that is not older than the previous one. It retains encoded.
@@ -39,11 +39,12 @@ func (b *batchBuilder) addChange(encoded []byte) error {
 		return errMalformedPage
 	}
 	if change.CommitTS != b.commitTS && b.size >= targetBatchSize {
-		expectedCount := min(len(b.changes), targetBatchSize/minChangeSize)
 		if err := b.flushBatch(b.commitTS); err != nil {
 			return err
 		}
-		b.changes = make([]kv.Change, 0, expectedCount+expectedCount/8)
+	}
+	if b.changes == nil {
+		b.changes = make([]kv.Change, 0, b.expectedCount)
 	}
 	b.changes, b.size, b.commitTS = append(b.changes, change), b.size+int64(len(encoded)), change.CommitTS
 	return checkCommitSize(b.commitTS, b.size-targetBatchSize)

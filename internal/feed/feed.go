@@ -128,7 +128,7 @@ func (f *Feed) deliverInterval(ctx context.Context, afterTS, untilTS kv.Timestam
 	if err := f.ReadInterval(ctx, afterTS, untilTS, sorter.addBlock); err != nil {
 		return sorter.totalSize, err
 	}
-	builder := batchBuilder{deliver: func(batch Batch) error {
+	builder := batchBuilder{expectedCount: sorter.estimateChangeCount(targetBatchSize * 9 / 8), deliver: func(batch Batch) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

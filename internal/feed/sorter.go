@@ -27,6 +27,8 @@ type sortEntry struct {
 	encoded  []byte
 }
 
+const sortEntrySize = int64(unsafe.Sizeof(sortEntry{}))
+
 // sorter orders the changes of one interval by commit timestamp, with an external merge sort.
 type sorter struct {
 	memoryLimit int64
@@ -37,6 +39,7 @@ type sorter struct {
 	bufferedSize int64       // Of entries and their changes.
 
 	totalSize   int64
+	changeCount int64
 	minCommitTS kv.Timestamp
 	samples     []kv.Timestamp // They are evenly spaced in totalSize.
 }
@@ -46,6 +49,11 @@ func newSorter(config Config, untilTS kv.Timestamp) *sorter {
 }
 
 func (s *sorter) closeFile() { s.file.closeFile() }
+
+// estimateChangeCount returns how many of the changes have encodedSize bytes together.
+func (s *sorter) estimateChangeCount(encodedSize int64) int {
+	return int(s.changeCount * encodedSize / max(s.totalSize-s.changeCount*sortEntrySize, encodedSize))
+}
 
 // addBlock adds the changes of block, which it retains.
 func (s *sorter) addBlock(block []byte) error {
@@ -58,7 +66,8 @@ func (s *sorter) addBlock(block []byte) error {
 		}
 		encoded := block[:len(block)-len(remainder)]
 		s.entries, block = append(s.entries, sortEntry{change.CommitTS, encoded}), remainder
-		size := int64(len(encoded)) + int64(unsafe.Sizeof(sortEntry{}))
+		size := int64(len(encoded)) + sortEntrySize
+		s.changeCount++
 		s.bufferedSize, s.totalSize, s.minCommitTS = s.bufferedSize+size, s.totalSize+size, min(s.minCommitTS, change.CommitTS)
 		for int64(len(s.samples))*sampleSpacing < s.totalSize {
 			s.samples = append(s.samples, change.CommitTS)

@@ -167,7 +167,11 @@ func (p *ChangePage) scanVersions(e *Engine, span *pb.ChangeSpan) (err error) {
 			stepCount = 0
 			iterator.NextPrefix()
 		case commitTS <= untilTS:
-			if err := p.addVersion(iterator.Key(), iterator.Value()); err != nil {
+			encoded, err := readValue(iterator)
+			if err != nil {
+				return err
+			}
+			if err := p.addVersion(iterator.Key(), encoded); err != nil {
 				return err
 			}
 			stepCount = 0

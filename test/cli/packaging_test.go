@@ -57,7 +57,9 @@ func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	cluster := s.startCluster("--store-count", "3", "--meta-count", "1")
-	// One metric has series only during a maintenance.
+	// One metric has series only after a change feed has read, and another only during a maintenance.
+	commitTS := s.runCommand("put", "key", "value")
+	s.runCommand("watch", "--after", commitTS, "--until", commitTS)
 	s.runCommand("node", "maintain", cluster.Nodes[1].Address, "--timeout", "2m")
 	var exposition string
 	for _, node := range cluster.Nodes {

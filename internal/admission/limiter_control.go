@@ -19,7 +19,7 @@ const (
 	maxLatency = 150 * time.Millisecond
 	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
 	throughputMemory = 3 * time.Second
-	// A sign of overload lowers the limit by the rejected share of the work, and at most by decreaseFactor.
+	// Rejections lower the limit by the rejected share of the work, and at most by decreaseFactor.
 	decreaseFactor = 0.8
 	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
 	slowGrowthFactor    = 1.08
@@ -46,18 +46,15 @@ type loadSample struct {
 	hasStandingQueue bool  // Every probe found waiters.
 }
 
-// isOverloaded ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
+// isCPUSaturated ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
 // the CPUs is the application's own.
-func (s loadSample) isOverloaded() bool {
+func (s loadSample) isCPUSaturated() bool {
 	isStalled := s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
-	return s.rejectionCount > 0 || s.runQueueDelay > maxRunQueueDelay && !isStalled
+	return s.runQueueDelay > maxRunQueueDelay && !isStalled
 }
 
 // getDecreaseFactor spares the limit the few rejections with which a store ends an overload.
 func (s loadSample) getDecreaseFactor() float64 {
-	if s.runQueueDelay > maxRunQueueDelay {
-		return decreaseFactor
-	}
 	return max(float64(s.finishedCount)/float64(s.finishedCount+s.rejectionCount), decreaseFactor)
 }
 
@@ -83,8 +80,13 @@ func (s *controlState) updateState(sample loadSample) {
 	}
 	s.calmIntervals++
 	switch {
-	case sample.isOverloaded():
+	case sample.rejectionCount > 0:
 		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
+	case sample.isCPUSaturated():
+		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
+		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
+		s.calmIntervals = 0
+		s.setLimit(s.throughput * maxLatency.Seconds())
 	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
 		s.limit = 0
 	case s.calmIntervals >= slowGrowthIntervals:

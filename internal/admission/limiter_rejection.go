@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,9 @@ const (
 	// More than maxDelayedCount callers are not repeating their calls: the arrivals do not depend on the rejections, and
 	// delays would only hold memory. Rejections then return at once for undelayedTime.
 	maxDelayedCount = 64 << 10
-	undelayedTime   = 2 * time.Second
+	undelayedTime   = 10 * time.Second
+	// One undelayed rejection in yieldInterval yields. A caller that repeats its call would keep its processor for 10 ms.
+	yieldInterval = 16
 )
 
 // rejectionDelay keeps callers that repeat a rejected call at once from taking the processors that the admitted calls
@@ -30,7 +33,9 @@ type rejectionDelay struct {
 // wait returns once a rejection may be reported. It returns early if ctx ends.
 func (d *rejectionDelay) wait(ctx context.Context) {
 	if resumeTime := d.resumeTime.Load(); resumeTime != nil && time.Until(*resumeTime) > 0 {
-		runtime.Gosched() // A caller that repeats its call would otherwise keep its processor for 10 ms.
+		if rand.N(yieldInterval) == 0 {
+			runtime.Gosched()
+		}
 		return
 	}
 	delayedCount := d.delayedCount.Add(1)

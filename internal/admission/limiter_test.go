@@ -225,10 +225,10 @@ func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T
 }
 
 func TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish(t *testing.T) {
-	for finishedCount, expected := range map[int64]float64{5000: 8000, 10: 0} {
+	for finishedCount, expected := range map[int64]float64{10_000: 15_000, 10: 0} {
 		state := controlState{throughput: 100_000}
 		state.updateState(loadSample{
-			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: 10_000, finishedCount: finishedCount,
+			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: 40_000, finishedCount: finishedCount,
 		})
 		if state.limit != expected {
 			t.Errorf("finished_count=%d: limit=%g: expected %g", finishedCount, state.limit, expected)
@@ -331,4 +331,16 @@ func BenchmarkCallWithoutOverload(b *testing.B) {
 			}
 		}
 	})
+}
+
+func TestBusyCPUsAloneNeverLowerTheLimitBelowTheLongestLatency(t *testing.T) {
+	state := controlState{throughput: 100_000}
+	for range 50 {
+		state.updateState(loadSample{
+			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: state.limit, finishedCount: 10_000,
+		})
+	}
+	if expected := state.throughput * maxLatency.Seconds(); state.limit != expected {
+		t.Errorf("limit=%g: expected %g", state.limit, expected)
+	}
 }

@@ -100,7 +100,7 @@ func TestFastPathReportsTheFirstFailedOperation(t *testing.T) {
 	}
 }
 
-// The two conditions never fail together: "j" has 10 only while "a" has 0.
+// "j" has 10 only while "a" has 0, so operation 2 cannot be the first failure with that value.
 func TestFastPathReportsNoFailureFromValuesOfDifferentTimes(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		f.prepareCounters()

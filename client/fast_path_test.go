@@ -128,12 +128,19 @@ func TestFastPathReportsNoFailureFromValuesOfDifferentTimes(t *testing.T) {
 	})
 }
 
+// The response to the first copy is lost, so the client receives that to the second.
 func TestDuplicatedPrewriteAddsOnce(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
 		f.prepareCounters()
 		for index, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond, 100 * time.Millisecond} {
-			f.filterFrames(transport.MethodPrewriteOperations,
-				affectFirstFrame(transport.FrameRequest, simnet.Action{Duplicate: true, Delay: delay}))
+			duplicateRequest := affectFirstFrame(transport.FrameRequest, simnet.Action{Duplicate: true, Delay: delay})
+			dropResponse := affectFirstFrame(transport.FrameReply, simnet.Action{Drop: true})
+			f.filterFrames(transport.MethodPrewriteOperations, func(frame simnet.FrameInfo) simnet.Action {
+				if frame.IsReply() {
+					return dropResponse(frame)
+				}
+				return duplicateRequest(frame)
+			})
 			if value := decodeInt64(f.executeBatch(addToBothRanges...).Values[0]); value != int64(11+index) {
 				f.Fatalf("value=%d: expected %d", value, 11+index)
 			}

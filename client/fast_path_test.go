@@ -246,24 +246,30 @@ func TestBatchesThatLockKeysAndThenFailLeaveTheFastPath(t *testing.T) {
 	})
 }
 
+// The home key "a" is healthy, so its store would accept the batch and wait for the other range.
 func TestBatchToARangeWithoutAMajorityIsUnavailable(t *testing.T) {
-	for name, stopStore := range map[string]func(f *fixture, index int){
-		"killed":   func(f *fixture, index int) { f.cluster.ListStores()[index].Kill() },
-		"isolated": func(f *fixture, index int) { f.cluster.Network.IsolateHost(f.cluster.ListStores()[index].Name) },
+	for faultName, stopStore := range map[string]func(f *fixture){
+		"killed":   func(f *fixture) { f.findLeader("q").Kill() },
+		"isolated": func(f *fixture) { f.cluster.Network.IsolateHost(f.findLeader("q").Name) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			runOnBothPaths(t, func(f *fixture) {
-				f.prepareCounters()
-				stopStore(f, 0)
-				stopStore(f, 1)
-				time.Sleep(7 * time.Second)
-				for _, operations := range [][]client.Operation{addToBothRanges, {client.AddInt64([]byte("j"), 1)}} {
-					_, err := f.client.ExecuteBatch(f.newDeadline(3*time.Second), operations...)
-					if f.requireError(err, client.ErrUnavailable); errors.Is(err, client.ErrCommitUnknown) {
-						f.Fatalf("err=%v: expected a definite failure", err)
+		for _, usesFastPath := range []bool{true, false} {
+			t.Run(fmt.Sprint(faultName, ",uses_fast_path=", usesFastPath), func(t *testing.T) {
+				runWithCluster(t, newUnreplicatedConfig(1<<30), func(f *fixture) {
+					if !usesFastPath {
+						f.disableFastPath()
 					}
-				}
+					f.prepareCounters()
+					stopStore(f)
+					time.Sleep(7 * time.Second)
+					for _, timeout := range []time.Duration{5 * time.Second, 300 * time.Millisecond} {
+						_, err := f.client.ExecuteBatch(f.newDeadline(timeout), addToBothRanges...)
+						if f.requireError(err, client.ErrUnavailable); errors.Is(err, client.ErrCommitUnknown) {
+							f.Fatalf("err=%v: expected a definite failure", err)
+						}
+					}
+					f.requireInt64("a", 10)
+				})
 			})
-		})
+		}
 	}
 }

@@ -26,13 +26,13 @@ func (s *store) startBatches() {
 		},
 	})
 	transport.Handle(s.listener, transport.MethodPrewriteOperations, transport.Handler[pb.OperationsRequest, pb.ExecuteBatchResponse]{
-		Serve: s.servePrewriteOperations,
+		Serve: s.servePrewriteOperations, ResetRequest: resetOperationsRequest, ResetResponse: (*pb.ExecuteBatchResponse).Reset,
 		ServeInline: func(request *pb.OperationsRequest, responder transport.Responder) bool {
 			return request.IsFirstStep && s.rejectNewWork(responder, request.StartTs, false)
 		},
 	})
 	transport.Handle(s.listener, transport.MethodCommitOperations, transport.Handler[pb.OperationsRequest, pb.ExecuteBatchResponse]{
-		Serve: s.serveCommitOperations,
+		Serve: s.serveCommitOperations, ResetRequest: resetOperationsRequest, ResetResponse: (*pb.ExecuteBatchResponse).Reset,
 		ServeInline: func(request *pb.OperationsRequest, responder transport.Responder) bool {
 			return s.rejectOnePhaseCommit(responder, request.StartTs, request.IsFirstStep)
 		},

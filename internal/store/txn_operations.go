@@ -40,6 +40,15 @@ type operationsCall struct {
 
 var operationsCallPool syncutil.Pool[operationsCall]
 
+// resetOperationsRequest keeps the memory of a list of operations that is within the limit.
+func resetOperationsRequest(request *pb.OperationsRequest) {
+	operations := request.Operations
+	if request.Reset(); cap(operations) <= batch.MaxFastOperationCount {
+		clear(operations)
+		request.Operations = operations[:0]
+	}
+}
+
 func (s *store) servePrewriteOperations(ctx context.Context, request *pb.OperationsRequest, response *pb.ExecuteBatchResponse) error {
 	return s.executeOperations(ctx, request, response, false)
 }

@@ -6,6 +6,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 ## Transactions
 
 - [client](client.md): Timestamps, routing and two-phase commit in the client.
+- [deferred-resolutions](deferred-resolutions.md): Secondary commits that share an entry.
 - [hot-keys](hot-keys.md): Batches and reservations on contended keys.
 - [fast-path](fast-path.md): One-phase commits, and batches that their client coordinates.
 - [hot-key-leads](hot-key-leads.md): Suspected starvation on hot keys that did not repeat.

@@ -74,7 +74,8 @@ each loop reads them. The result is offered to Raft at once and then dropped, so
 rejected: 400 groups that catch up together would evict each other's rounds.
 
 The read holds no pin on its segment. A truncation can recycle the file meanwhile, so an error counts only if the entries are still in the log.
-A blocked loop used to reveal a hung read; the reader now reports its delay to the check for a slow disk.
+The first version sent an unlimited round as appends of 1 MiB, where the first had had 128 KiB. A follower with a full disk rejected those
+forever, which `TestFullFollowerAcceptsTheBacklogThatItsQuorumNeeds` showed in 18 of 18 runs. A blocked loop used to reveal a hung read; the reader now reports its delay to the check for a slow disk.
 
 ## The length of the test
 These runs lengthened the mix of `TestRollingRestartCausesNoClientError` from 20 to 32 s. The test fails if the mix ends before the last

@@ -1,0 +1,29 @@
+# Secondary commits that share an entry
+
+## Problem
+One of a transfer's three commands only commits its secondary locks. No caller waits for it, yet it took a goroutine, an entry, an append, an
+acknowledgement and two syncs of its own. A transfer between two ranges took 8.05 Raft messages in virtual time with it alone in its entry, and the target was 7.
+
+## Design
+The coordinator marks a background resolution with `may_defer`. The store evaluates it on the connection's reader, which needs only the locks in
+memory, and keeps its latches. The command joins the next entry of its range. One timer for each event loop flushes what remains, so those entries
+share a sync. The transfer now takes 6.25 messages.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| The delay | 5 ms | 20 ms gave the same 1.66 entries for a transfer on 12 saturated stores, against 1.82 without a delay, and keeps locks four times as long. |
+| A request that meets the lock or latch | Flushes at once | It then waits for one replication, as it would have just after the resolution arrived. |
+| A caller that uses its keys after each commit | The next 8 resolutions of the range are not deferred | It would otherwise wait for that replication every time. |
+| A reply | Kept | Without it a leader transfer strands the deferred locks until a reader or the sweep finds them. It mostly shares a write with the reply of the command whose entry it joins. |
+| A delay in the client, for another frame | Not built | A reader can flush only what the store has. For the same reason, requests that have queued in the client behind another are not deferred. |
+| Rollbacks, contended keys, callers that wait | Not deferred | Someone is about to need those keys. |
+
+The delay is no sample of the replication time, from which readers estimate how long a lock lasts.
+
+## Tests
+Each planted bug failed a test of `deferred_resolution_test.go` in 5 of 5 runs: no flush for a latch's waiter, none for a lock's, no check for
+an earlier reader, no suspension after a flush, a deferred rollback, and a lost error after a leader transfer.
+
+## Not done
+A leader could serve a committed lock's value before the resolution is replicated. No reader would then wait, and the delay could be much longer,
+which matters with thousands of ranges that each see a command every 50 ms. It needs scans to merge locks into their rows.

@@ -240,3 +240,14 @@ func TestCloseFailsPendingCallbacks(t *testing.T) {
 		checkErrorIs(t, leader.proposeValue("late"), ErrNotLeader)
 	})
 }
+
+func TestCommitFollowsTheLeadersSyncIfThatCompletesLast(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		const syncDelay = minFallbackDelay / 3
+		leader := c.bootstrapMeasuredGroup(1)
+		c.nodes[1].syncDelay.Store(int64(syncDelay))
+		if latency := measureProposal(t, leader); latency != syncDelay {
+			t.Errorf("latency=%v: expected %v", latency, syncDelay)
+		}
+	})
+}

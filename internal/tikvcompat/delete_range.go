@@ -230,6 +230,7 @@ func (d *spanDeletion) deleteKeys(ctx context.Context, startTS kv.Timestamp, key
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.RequestTimeout)
 	defer cancel()
-	_, err := d.Cluster.Coordinator.Commit(ctx, transaction)
+	// A paced deletion could outlast both its write pause and the fixed timeout of a TiKV client.
+	_, err := d.Cluster.Coordinator.Commit(admission.WithPriority(ctx, admission.PriorityNormal), transaction)
 	return err
 }

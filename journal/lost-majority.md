@@ -10,7 +10,7 @@ advice was to restore a backup. One message told a store with the only copy of t
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | What becomes of the group | A new range id, with the survivor as its only voter. One engine batch moves the data. | A forced membership under the old id, with a skipped term. Every restart rule keeps state for a group id: vote floors, fences, promises, detached logs, final logs. Each would need an exception, and a returning replica with a conflicting commit makes a store exit. |
-| The log's tail | Applied, splits included, without memberships that exclude the replica | Dropped: a follower learns of a commit one message late, so its tail usually holds acknowledged commits. |
+| The log's tail | Its writes are applied. A split is, only if it is known to be committed; otherwise the parent keeps its keys. | Dropped: a follower learns of a commit one message late, so its tail usually holds acknowledged commits. |
 | Who plans | The command, from every survivor's report. Meta only records the epoch, the fences and the ids. | Meta's directory: it is a cache that a new leader lacks for dead ranges. It serves as a cross-check, because the stores are not inspected at one instant. |
 | A survivor that cannot register | It reads its files for the plan | `declare-lost` first: the plan would no longer be free of effects. |
 | A stale plan | Planned again and compared, and each store compares its log's end | A digest alone, which shows only edits |
@@ -50,6 +50,9 @@ commit path. The report instead lists each transaction that committed after the 
   of another cluster (`TestNewMetaMemberJoinsTheClusterOfMostPeers`). The change now waits until they are closed.
 - A recovery that was interrupted after the seal left a group that could elect a leader but reach no witness, and the command refused to touch a group with
   a leader (`TestFencedGroupThatHasALeaderAgainIsRecovered`).
+- The first version applied uncommitted splits too. For the milliseconds until the data had moved, the store reported their descriptors. One had the version
+  of a real, live range, which the directory then ignored for good. One of 300 random seeds found it. `TestVoidSplitInTheSurvivingLogReachesNoDirectory` fails in 10 of 10 runs with that version.
+  Omitting such splits also removed the uncommitted ranges from the planner.
 - A plan that replaced an interrupted one reported only its own spans, and so a timestamp that was too late. Meta now keeps the bounds of a plan until it has
   finished (`TestPlanThatReplacesAnUnfinishedOneReportsItsWindow`).
 - A cluster in mid-upgrade could neither recover without the finalization nor finalize without the lost stores. A store that is declared lost no longer

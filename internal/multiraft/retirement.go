@@ -3,9 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"errors"
-	"slices"
 
-	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/wal"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -84,13 +82,12 @@ func VisitClosedLogs(config wal.Config, visit func(StoredLog) error) error {
 	return errors.Join(err, log.Close())
 }
 
-// RetireGroup ends the replica of groupID, if there is one. It stops the replica, applies its whole log, and calls moveData, all on
-// the event loop. It then flushes the application and writes the tombstone, without StateMachine.Destroy. A replica without a state
-// machine only gets the tombstone.
+// RetireGroup ends the replica of groupID, if there is one. On the event loop, it calls check, stops the replica, and calls moveData. It
+// then flushes the application and writes the tombstone, without StateMachine.Destroy. It calls neither function for a replica without
+// a state machine.
 //
-// It fails with CODE_CONDITION_FAILED, and changes nothing, unless lastEntry is nil or the end of the log. Any other error
-// stops the host.
-func (h *Host) RetireGroup(groupID uint64, lastEntry *pb.EntryId, moveData func(StateMachine) error) error {
+// After an error of check, nothing has changed. An error of moveData stops the host.
+func (h *Host) RetireGroup(groupID uint64, check, moveData func(StoredLog) error) error {
 	h.groupMutex.RLock()
 	g := h.groups[groupID]
 	h.groupMutex.RUnlock()
@@ -101,21 +98,18 @@ func (h *Host) RetireGroup(groupID uint64, lastEntry *pb.EntryId, moveData func(
 		if g.openReplica(); g.isRemoved { // An ordinary removal is in progress.
 			return false, nil
 		}
+		if g.stateMachine == nil {
+			g.stopReplica()
+			return true, nil
+		}
 		for g.appendDetachedEntries() {
 		}
 		stored := newStoredLog(g.log, g.stateMachine)
-		if lastEntry != nil && !stored.LastEntry.EqualVT(lastEntry) {
-			return false, kv.NewError(pb.Code_CODE_CONDITION_FAILED, "the log of range_id=%d ends at {%v}: expected {%v}",
-				groupID, stored.LastEntry, lastEntry)
+		if err := check(stored); err != nil {
+			return false, err
 		}
 		g.stopReplica()
-		if g.stateMachine == nil {
-			return true, nil
-		}
-		err := stored.ReplayAfter(&pb.EntryId{Term: g.appliedTerm, Index: g.appliedIndex}, retiredApplier{g.stateMachine, g.replicaID})
-		if err == nil {
-			err = moveData(g.stateMachine)
-		}
+		err := moveData(stored)
 		return g.checkError(err), err
 	})
 	if !isStopped {
@@ -131,17 +125,4 @@ func (h *Host) RetireGroup(groupID uint64, lastEntry *pb.EntryId, moveData func(
 		return struct{}{}, nil
 	})
 	return err
-}
-
-// retiredApplier omits the memberships that lack replicaID, under which a later split would delete the data of its new groups.
-type retiredApplier struct {
-	StateMachine
-	replicaID kv.ReplicaID
-}
-
-func (a retiredApplier) ApplyMembership(index, term uint64, membership *pb.Membership) error {
-	if !slices.Contains(kv.ListReplicas(membership), a.replicaID) {
-		return nil
-	}
-	return a.StateMachine.ApplyMembership(index, term, membership)
 }

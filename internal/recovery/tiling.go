@@ -27,15 +27,14 @@ type candidate struct {
 type group struct {
 	rangeID    kv.RangeID
 	candidates []*candidate
-	best       *candidate          // It has the most recent log.
-	committed  *pb.RangeDescriptor // The newest committed descriptor, or nil if the split that creates the range may be uncommitted.
+	lastEntry  *pb.EntryId         // Of the most recent log.
+	committed  *pb.RangeDescriptor // The newest descriptor of the candidates.
 	isLive     bool                // A majority of its voters survives.
 }
 
 // claim offers the span of descriptor. Claims are served in the order of compareClaims.
 type claim struct {
 	descriptor *pb.RangeDescriptor
-	version    uint64
 	source     *candidate // Nil for a live range.
 }
 
@@ -54,25 +53,23 @@ func newSurvivors(stores []*pb.InspectStoreResponse) *survivors {
 			s.logs[storeID][log.RangeId] = log
 		}
 		for _, replica := range store.Replicas {
-			rangeID := replica.FinalRange.RangeId
+			rangeID := replica.Range.RangeId
 			s.groups[rangeID] = cmp.Or(s.groups[rangeID], &group{rangeID: rangeID})
 			candidates[rangeID] = &candidate{replica, storeID, candidates[replica.ParentRangeId], s.groups[rangeID]}
 			s.groups[rangeID].addCandidate(candidates[rangeID])
 		}
 	}
 	for _, g := range s.groups {
-		g.isLive = g.committed != nil && s.hasMajority(g)
+		g.isLive = s.hasMajority(g)
 	}
 	return s
 }
 
 func (g *group) addCandidate(c *candidate) {
-	if g.candidates = append(g.candidates, c); g.best == nil || compareLogs(c, g.best) > 0 {
-		g.best = c
-	}
-	if c.IsCommitted && cmp.Or(cmp.Compare(c.CommittedRange.Version, g.committed.GetVersion()),
-		cmp.Compare(c.CommittedRange.Membership.Version, g.committed.GetMembership().GetVersion())) > 0 {
-		g.committed = c.CommittedRange
+	g.candidates, g.lastEntry = append(g.candidates, c), slices.MaxFunc([]*pb.EntryId{g.lastEntry, c.LastEntry}, kv.CompareEntries)
+	if cmp.Or(cmp.Compare(c.Range.Version, g.committed.GetVersion()),
+		cmp.Compare(c.Range.Membership.Version, g.committed.GetMembership().GetVersion())) > 0 {
+		g.committed = c.Range
 	}
 }
 
@@ -99,7 +96,7 @@ func (s *survivors) hasMajority(g *group) bool {
 		for _, voter := range voters {
 			logs, isSurvivor := s.logs[kv.GetNodeID(voter)]
 			if log := logs[g.rangeID]; isSurvivor && log.GetTombstone() < voter && log.GetReplicaId() <= voter &&
-				kv.CompareEntries(log.GetLostEntry(), g.best.LastEntry) <= 0 {
+				kv.CompareEntries(log.GetLostEntry(), g.lastEntry) <= 0 {
 				voteCount++
 			}
 		}
@@ -109,37 +106,20 @@ func (s *survivors) hasMajority(g *group) bool {
 	return isMajority(membership.Voters) && (len(membership.OutgoingVoters) == 0 || isMajority(membership.OutgoingVoters))
 }
 
-// isRetired reports whether the recovery deletes the replicas of g. A range whose split may be uncommitted shares its parent's fate.
-func (g *group) isRetired() bool {
-	if g.committed == nil {
-		return g.best.parent.group.isRetired()
-	}
-	return !g.isLive
-}
-
 // isUsable reports whether the recovery can apply every log that leads to the data of c.
 func (c *candidate) isUsable() bool {
-	return c.group.isRetired() && (c.parent == nil || c.parent.isUsable())
+	return !c.group.isLive && (c.parent == nil || c.parent.isUsable())
 }
 
-// isSelected reports whether c has the best log of its range, and no better log lacks the split that creates it.
-func (c *candidate) isSelected() bool {
-	return c == c.group.best && (c.group.committed != nil || c.parent.isSelected())
-}
-
-// listClaims returns the claims in the order in which they are served. An outdated replica has one too, since it may be all that is
-// left of a range that has split off.
+// listClaims returns the claims in the order in which they are served. Each replica claims the newest span of its range, for which the
+// most recent log wins. It also claims its own span, since it may be all that is left of a range that has split off.
 func (s *survivors) listClaims() (claims []claim) {
 	for _, g := range s.groups {
 		if g.isLive {
-			claims = append(claims, claim{descriptor: g.committed, version: g.committed.Version})
+			claims = append(claims, claim{descriptor: g.committed})
 		}
 		for _, c := range g.candidates {
-			version := c.CommittedRange.Version
-			if c.isSelected() {
-				version = max(version, g.committed.GetVersion())
-			}
-			claims = append(claims, claim{c.FinalRange, version, c})
+			claims = append(claims, claim{g.committed, c}, claim{c.Range, c})
 		}
 	}
 	slices.SortFunc(claims, func(a, b claim) int { return compareClaims(b, a) })
@@ -147,11 +127,11 @@ func (s *survivors) listClaims() (claims []claim) {
 }
 
 func compareClaims(a, b claim) int {
-	if order := cmp.Or(cmp.Compare(a.version, b.version), compareFlags(a.source == nil, b.source == nil)); order != 0 || a.source == nil {
+	order := cmp.Or(cmp.Compare(a.descriptor.Version, b.descriptor.Version), compareFlags(a.source == nil, b.source == nil))
+	if order != 0 || a.source == nil {
 		return order
 	}
-	return cmp.Or(compareFlags(a.source.isSelected(), b.source.isSelected()), compareLogs(a.source, b.source),
-		cmp.Compare(b.descriptor.RangeId, a.descriptor.RangeId))
+	return compareLogs(a.source, b.source)
 }
 
 // selectRanges returns the ranges that tile the key space together with the live ones. It fails with CODE_UNAVAILABLE while the best
@@ -206,7 +186,7 @@ func (s *survivors) selectEmptyRangeStore() kv.NodeID {
 func (s *survivors) listRetiredRanges() []kv.RangeID {
 	isRetired := map[kv.RangeID]bool{}
 	for rangeID, g := range s.groups {
-		if g.isRetired() {
+		if !g.isLive {
 			isRetired[rangeID] = true
 		}
 	}

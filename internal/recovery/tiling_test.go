@@ -16,17 +16,14 @@ var deadVoters, liveVoters = kv.NewMembership(1, 2, 7, 8, 9), kv.NewMembership(1
 func newReplica(rangeID kv.RangeID, span string, version uint64, membership *pb.Membership, term, index uint64) *pb.ReplicaSummary {
 	startKey, endKey, _ := strings.Cut(span, "-")
 	descriptor := &pb.RangeDescriptor{RangeId: rangeID, StartKey: []byte(startKey), EndKey: []byte(endKey), Version: version, Membership: membership}
-	return &pb.ReplicaSummary{FinalRange: descriptor, CommittedRange: descriptor, IsCommitted: true, LastEntry: &pb.EntryId{Term: term, Index: index}}
+	return &pb.ReplicaSummary{Range: descriptor, LastEntry: &pb.EntryId{Term: term, Index: index}}
 }
 
-// addUncommittedSplit returns parent and the range childID, into which the end of the log splits it at key.
-func addUncommittedSplit(parent *pb.ReplicaSummary, key string, childID kv.RangeID) []*pb.ReplicaSummary {
-	committed := parent.CommittedRange
-	child := newReplica(childID, key+"-"+string(committed.EndKey), committed.Version+1, committed.Membership, 5, 10)
-	child.CommittedRange, child.IsCommitted, child.ParentRangeId = committed, false, committed.RangeId
-	parent.FinalRange = committed.CloneVT()
-	parent.FinalRange.EndKey, parent.FinalRange.Version = []byte(key), committed.Version+1
-	return []*pb.ReplicaSummary{parent, child}
+// newUnappliedSplit returns the halves into which the log of range 1 splits it at "m".
+func newUnappliedSplit(membership *pb.Membership, term, index uint64) []*pb.ReplicaSummary {
+	child := newReplica(2, "m-", 2, deadVoters, 6, 15)
+	child.ParentRangeId = 1
+	return []*pb.ReplicaSummary{newReplica(1, "-m", 2, membership, term, index), child}
 }
 
 func TestSelectedRangesTileTheKeysOfNoLiveRange(t *testing.T) {
@@ -40,21 +37,17 @@ func TestSelectedRangesTileTheKeysOfNoLiveRange(t *testing.T) {
 			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 90)}, second: replicas{newReplica(1, "-", 1, deadVoters, 7, 20)},
 			expected: "-:1@2 [1]",
 		},
-		"a split that a better log lacks is void": {
-			first: addUncommittedSplit(newReplica(1, "-", 1, deadVoters, 6, 90), "m", 2), second: replicas{newReplica(1, "-", 1, deadVoters, 7, 20)},
-			expected: "-:1@2 [1 2]",
+		"the best log has yet to learn that its split is committed": {
+			first:    replicas{newReplica(1, "-", 1, deadVoters, 6, 90)},
+			second:   replicas{newReplica(1, "-m", 2, deadVoters, 6, 20), newReplica(2, "m-", 2, deadVoters, 6, 11)},
+			expected: "-m:1@1 m-:2@2 [1 2]",
 		},
-		"a split in the best log wins over a shorter log": {
-			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 20)}, second: addUncommittedSplit(newReplica(1, "-", 1, deadVoters, 6, 90), "m", 2),
-			expected: "-m:1@2 m-:2@2 [1 2]",
+		"the best log of a range precedes the split that creates its replica": {
+			first:    newUnappliedSplit(deadVoters, 6, 20),
+			second:   replicas{newReplica(1, "-m", 2, deadVoters, 6, 30), newReplica(2, "m-", 2, deadVoters, 6, 11)},
+			expected: "-m:1@2 m-:2@1 [1 2]",
 		},
-		"an uncommitted split of a live range is left alone": {
-			first: addUncommittedSplit(newReplica(1, "-", 1, liveVoters, 6, 90), "m", 2), expected: "[]",
-		},
-		"a live range wins over an uncommitted split of the same version": {
-			first: addUncommittedSplit(newReplica(1, "-", 1, deadVoters, 6, 90), "f", 2), second: replicas{newReplica(3, "m-", 2, liveVoters, 6, 11)},
-			expected: "-f:1@1 f-m:2@1 [1 2]",
-		},
+		"that split is in a live range": {first: newUnappliedSplit(liveVoters, 6, 20), expected: "CODE_UNAVAILABLE"},
 		"a live range divides an outdated replica": {
 			first: replicas{newReplica(1, "-", 1, deadVoters, 6, 20)}, second: replicas{newReplica(2, "f-m", 3, liveVoters, 6, 11)},
 			expected: "-f:1@1 m-:1@1 [1]",

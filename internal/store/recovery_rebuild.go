@@ -55,17 +55,22 @@ func (b *rangeRebuilder) rebuildRanges(_ context.Context, request *pb.RebuildRan
 func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltRange) error {
 	s := b.store
 	var parts []*pb.RangeState
-	var lastEntry *pb.EntryId
-	for _, rebuilt := range ranges {
-		if rebuilt.SourceRangeId == rangeID {
-			parts, lastEntry = append(parts, newInitialState(rebuilt.Range)), rebuilt.SourceEntry
+	var log *inspectedLog
+	check := func(stored multiraft.StoredLog) (err error) {
+		if log, err = readInspectedLog(stored, stored.StateMachine.(*replica).getState()); err == nil {
+			log.raiseCommitIndex(s.host.HasSeenGroup)
+			parts, err = selectParts(log, ranges)
 		}
+		return err
 	}
 	var retired *replica
 	var successors []*mvcc.Range
-	if err := s.host.RetireGroup(rangeID, lastEntry, func(stateMachine multiraft.StateMachine) (err error) {
-		retired = stateMachine.(*replica)
+	if err := s.host.RetireGroup(rangeID, check, func(stored multiraft.StoredLog) (err error) {
+		retired = stored.StateMachine.(*replica)
 		retired.stopServing()
+		if err := stored.ReplayAfter(log.getAppliedEntry(), newRetiredApplier(retired, log, s.nodeID)); err != nil {
+			return err
+		}
 		successors, err = retired.columns.Reassign(parts)
 		return err
 	}); err != nil {
@@ -81,9 +86,29 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltR
 	}))
 }
 
-// retireUninitializedReplica deletes the log of rangeID. If a snapshot has just initialized the replica, its data goes too.
+// selectParts returns those of ranges that overlap the replica of log. It fails if the plan has expected another replica there.
+func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange) (parts []*pb.RangeState, err error) {
+	source, _ := log.applyCommittedChanges(log.state.Range)
+	for _, rebuilt := range ranges {
+		part, isSource := rebuilt.Range, rebuilt.SourceRangeId == source.RangeId
+		if !isSource && !kv.HasOverlap(part, source) {
+			continue
+		}
+		if !isSource || !rebuilt.SourceEntry.EqualVT(log.lastEntry) || !kv.ContainsKey(source, part.StartKey) || !kv.ContainsEndKey(source, part.EndKey) {
+			return nil, kv.NewError(pb.Code_CODE_CONDITION_FAILED, "range_id=%d has the keys [%.64q, %.64q) and ends at {%v}: expected "+
+				"range_id=%d with the keys [%.64q, %.64q), which ends at {%v}", source.RangeId, source.StartKey, source.EndKey, log.lastEntry,
+				rebuilt.SourceRangeId, part.StartKey, part.EndKey, rebuilt.SourceEntry)
+		}
+		parts = append(parts, newInitialState(part))
+	}
+	return parts, nil
+}
+
+// retireUninitializedReplica deletes the log of rangeID.
 func (b *rangeRebuilder) retireUninitializedReplica(rangeID kv.RangeID) error {
-	return b.store.host.RetireGroup(rangeID, nil, multiraft.StateMachine.Destroy)
+	return b.store.host.RetireGroup(rangeID, func(multiraft.StoredLog) error {
+		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "a snapshot has just initialized the replica of range_id=%d", rangeID)
+	}, nil)
 }
 
 // ensureRange creates rebuilt if it has no source. It fails if the range neither exists nor can be created.

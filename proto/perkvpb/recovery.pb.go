@@ -75,20 +75,16 @@ func (TransactionRecordKind) EnumDescriptor() ([]byte, []int) {
 	return file_perkvpb_recovery_proto_rawDescGZIP(), []int{0}
 }
 
-// ReplicaSummary describes a replica as it would be after applying its whole log. A split in that log yields further summaries.
+// ReplicaSummary describes a replica as it would be after applying its whole log. A committed split in that log yields further summaries.
 type ReplicaSummary struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId  uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	FinalRange *RangeDescriptor       `protobuf:"bytes,2,opt,name=final_range,json=finalRange,proto3" json:"final_range,omitempty"` // After the last entry of the log.
-	// After the last entry that is known to be committed. If is_committed is false, it is that of the ancestor.
-	CommittedRange *RangeDescriptor `protobuf:"bytes,3,opt,name=committed_range,json=committedRange,proto3" json:"committed_range,omitempty"`
-	IsCommitted    bool             `protobuf:"varint,4,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`         // The split that creates the range is known to be committed.
-	ParentRangeId  uint64           `protobuf:"varint,5,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"` // Not 0 if the replica has yet to be created by a split of that range on the same store.
-	LastEntry      *EntryId         `protobuf:"bytes,6,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	CompleteTs     uint64           `protobuf:"varint,7,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`         // The replica has every commit of its range up to this timestamp.
-	LastCommitTs   uint64           `protobuf:"varint,8,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"` // A transaction whose lock the log lacks commits after this timestamp.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`                                         // After the last entry that is known to be committed.
+	ParentRangeId uint64                 `protobuf:"varint,2,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"` // Not 0 if the replica has yet to be created by a split of that range on the same store.
+	LastEntry     *EntryId               `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	CompleteTs    uint64                 `protobuf:"varint,4,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`         // The replica has every commit of its range up to this timestamp.
+	LastCommitTs  uint64                 `protobuf:"varint,5,opt,name=last_commit_ts,json=lastCommitTs,proto3" json:"last_commit_ts,omitempty"` // A transaction whose lock the log lacks commits after this timestamp.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaSummary) Reset() {
@@ -121,32 +117,11 @@ func (*ReplicaSummary) Descriptor() ([]byte, []int) {
 	return file_perkvpb_recovery_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ReplicaSummary) GetReplicaId() uint64 {
+func (x *ReplicaSummary) GetRange() *RangeDescriptor {
 	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *ReplicaSummary) GetFinalRange() *RangeDescriptor {
-	if x != nil {
-		return x.FinalRange
+		return x.Range
 	}
 	return nil
-}
-
-func (x *ReplicaSummary) GetCommittedRange() *RangeDescriptor {
-	if x != nil {
-		return x.CommittedRange
-	}
-	return nil
-}
-
-func (x *ReplicaSummary) GetIsCommitted() bool {
-	if x != nil {
-		return x.IsCommitted
-	}
-	return false
 }
 
 func (x *ReplicaSummary) GetParentRangeId() uint64 {
@@ -1112,20 +1087,15 @@ var File_perkvpb_recovery_proto protoreflect.FileDescriptor
 
 const file_perkvpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\x82\x03\n" +
-	"\x0eReplicaSummary\x12\x1d\n" +
+	"\x16perkvpb/recovery.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x18perkvpb/meta_state.proto\x1a\x15perkvpb/version.proto\"\xec\x01\n" +
+	"\x0eReplicaSummary\x124\n" +
+	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12&\n" +
+	"\x0fparent_range_id\x18\x02 \x01(\x04R\rparentRangeId\x125\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12?\n" +
-	"\vfinal_range\x18\x02 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\n" +
-	"finalRange\x12G\n" +
-	"\x0fcommitted_range\x18\x03 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x0ecommittedRange\x12!\n" +
-	"\fis_committed\x18\x04 \x01(\bR\visCommitted\x12&\n" +
-	"\x0fparent_range_id\x18\x05 \x01(\x04R\rparentRangeId\x125\n" +
-	"\n" +
-	"last_entry\x18\x06 \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x12\x1f\n" +
-	"\vcomplete_ts\x18\a \x01(\x04R\n" +
+	"last_entry\x18\x03 \x01(\v2\x16.perkv.cluster.EntryIdR\tlastEntry\x12\x1f\n" +
+	"\vcomplete_ts\x18\x04 \x01(\x04R\n" +
 	"completeTs\x12$\n" +
-	"\x0elast_commit_ts\x18\b \x01(\x04R\flastCommitTs\"\x9b\x01\n" +
+	"\x0elast_commit_ts\x18\x05 \x01(\x04R\flastCommitTs\"\x9b\x01\n" +
 	"\n" +
 	"LogSummary\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1d\n" +
@@ -1259,34 +1229,33 @@ var file_perkvpb_recovery_proto_goTypes = []any{
 	(*MetaState)(nil),                // 22: perkv.cluster.MetaState
 }
 var file_perkvpb_recovery_proto_depIdxs = []int32{
-	14, // 0: perkv.cluster.ReplicaSummary.final_range:type_name -> perkv.cluster.RangeDescriptor
-	14, // 1: perkv.cluster.ReplicaSummary.committed_range:type_name -> perkv.cluster.RangeDescriptor
-	15, // 2: perkv.cluster.ReplicaSummary.last_entry:type_name -> perkv.cluster.EntryId
-	15, // 3: perkv.cluster.LogSummary.lost_entry:type_name -> perkv.cluster.EntryId
-	16, // 4: perkv.cluster.InspectStoreResponse.store:type_name -> perkv.cluster.NodeRecord
-	17, // 5: perkv.cluster.InspectStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	18, // 6: perkv.cluster.InspectStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	19, // 7: perkv.cluster.InspectStoreResponse.witness_record:type_name -> perkv.cluster.LogPositions
-	1,  // 8: perkv.cluster.InspectStoreResponse.replicas:type_name -> perkv.cluster.ReplicaSummary
-	2,  // 9: perkv.cluster.InspectStoreResponse.logs:type_name -> perkv.cluster.LogSummary
-	14, // 10: perkv.cluster.RebuiltRange.range:type_name -> perkv.cluster.RangeDescriptor
-	15, // 11: perkv.cluster.RebuiltRange.source_entry:type_name -> perkv.cluster.EntryId
-	5,  // 12: perkv.cluster.RebuildRangesRequest.ranges:type_name -> perkv.cluster.RebuiltRange
-	0,  // 13: perkv.cluster.TransactionRecord.kind:type_name -> perkv.cluster.TransactionRecordKind
-	8,  // 14: perkv.cluster.ScanTransactionsResponse.records:type_name -> perkv.cluster.TransactionRecord
-	15, // 15: perkv.cluster.MetaSummary.entry:type_name -> perkv.cluster.EntryId
-	20, // 16: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
-	21, // 17: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
-	17, // 18: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	16, // 19: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	18, // 20: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 21: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
-	22, // 22: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 0: perkv.cluster.ReplicaSummary.range:type_name -> perkv.cluster.RangeDescriptor
+	15, // 1: perkv.cluster.ReplicaSummary.last_entry:type_name -> perkv.cluster.EntryId
+	15, // 2: perkv.cluster.LogSummary.lost_entry:type_name -> perkv.cluster.EntryId
+	16, // 3: perkv.cluster.InspectStoreResponse.store:type_name -> perkv.cluster.NodeRecord
+	17, // 4: perkv.cluster.InspectStoreResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	18, // 5: perkv.cluster.InspectStoreResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	19, // 6: perkv.cluster.InspectStoreResponse.witness_record:type_name -> perkv.cluster.LogPositions
+	1,  // 7: perkv.cluster.InspectStoreResponse.replicas:type_name -> perkv.cluster.ReplicaSummary
+	2,  // 8: perkv.cluster.InspectStoreResponse.logs:type_name -> perkv.cluster.LogSummary
+	14, // 9: perkv.cluster.RebuiltRange.range:type_name -> perkv.cluster.RangeDescriptor
+	15, // 10: perkv.cluster.RebuiltRange.source_entry:type_name -> perkv.cluster.EntryId
+	5,  // 11: perkv.cluster.RebuildRangesRequest.ranges:type_name -> perkv.cluster.RebuiltRange
+	0,  // 12: perkv.cluster.TransactionRecord.kind:type_name -> perkv.cluster.TransactionRecordKind
+	8,  // 13: perkv.cluster.ScanTransactionsResponse.records:type_name -> perkv.cluster.TransactionRecord
+	15, // 14: perkv.cluster.MetaSummary.entry:type_name -> perkv.cluster.EntryId
+	20, // 15: perkv.cluster.MetaSummary.witnesses:type_name -> perkv.cluster.WitnessSets
+	21, // 16: perkv.cluster.MetaSummary.settings:type_name -> perkv.cluster.ClusterSettings
+	17, // 17: perkv.cluster.MetaSummary.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	16, // 18: perkv.cluster.InspectMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	18, // 19: perkv.cluster.InspectMemberResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	22, // 20: perkv.cluster.InspectMemberResponse.state:type_name -> perkv.cluster.MetaState
+	22, // 21: perkv.cluster.RebuildMetaRequest.state:type_name -> perkv.cluster.MetaState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_recovery_proto_init() }

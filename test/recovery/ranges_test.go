@@ -88,7 +88,7 @@ func TestBestOfTwoSurvivingLogsIsKept(t *testing.T) {
 	})
 }
 
-func TestUnappliedSplitInTheSurvivingLogTakesEffect(t *testing.T) {
+func TestUncommittedSplitInTheSurvivingLogIsOmitted(t *testing.T) {
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("before", "a", "z")
@@ -101,9 +101,39 @@ func TestUnappliedSplitInTheSurvivingLogTakesEffect(t *testing.T) {
 		}
 		lostIDs := destroyDisks(s, lost...)
 		s.Network.SetFilter(nil)
-		requireSpans(s, s.RecoverRanges(lostIDs...), "-m m-")
+		requireSpans(s, s.RecoverRanges(lostIDs...), "-")
 		s.ExpectValues(scenario.Absent, "y")
 		startNodes(s, lost...)
+		requireWorkingCluster(s)
+	})
+}
+
+// The survivor has a split that a later leader has replaced with another one, whose right half is live. Both have the same version, so
+// the directory would keep the void descriptor if the survivor ever reported it.
+func TestVoidSplitInTheSurvivingLogReachesNoDirectory(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SetValues("before", "a", "z")
+		survivor, lost := s.ListStores()[0], s.ListStores()[1:]
+		moveLeaders(s, survivor, "a")
+		s.Network.PartitionHosts([]string{survivor.Name}, listNames(lost...))
+		voidSplit := &pb.SplitRangeRequest{Keys: [][]byte{[]byte("p")}}
+		if s.CallNode(s.WithTimeout(200*time.Millisecond), survivor, transport.MethodSplitRange, voidSplit, &pb.Empty{}) == nil {
+			s.T.Fatal("the split has committed without a quorum")
+		}
+		lostIDs := moveRightHalfAway(s, survivor, lost)
+		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+			heartbeat := &pb.StoreHeartbeatRequest{}
+			if frame.Method == transport.MethodStoreHeartbeat && !frame.IsReply() && heartbeat.UnmarshalVT(frame.Payload) == nil &&
+				slices.ContainsFunc(heartbeat.LeaderlessRanges, func(reported *pb.RangeDescriptor) bool { return string(reported.EndKey) == "p" }) {
+				s.T.Errorf("leaderless_ranges=%v: expected no descriptor of the void split", heartbeat.LeaderlessRanges)
+			}
+			return simnet.Action{}
+		})
+		survivor.SetSyncDelay(300 * time.Millisecond) // Heartbeats are sent during the retirement.
+		requireSpans(s, s.RecoverRanges(lostIDs...), "-m")
+		survivor.SetSyncDelay(0)
 		requireWorkingCluster(s)
 	})
 }
@@ -152,6 +182,34 @@ func TestSplitThatTheSurvivorMissedIsReplaced(t *testing.T) {
 	})
 }
 
+// moveRightHalfAway splits the only range at "m" while survivor is cut off from lost, gives the right half a majority on two new stores,
+// and destroys lost. It returns their ids.
+func moveRightHalfAway(s *scenario.Scenario, survivor *testcluster.Node, lost []*testcluster.Node) []kv.NodeID {
+	s.Require(s.SplitRange(s.Context, []byte("m")))
+	var added []*testcluster.Node
+	for range 2 {
+		store, err := s.AddNode(testcluster.RoleStore)
+		s.Require(err)
+		added = append(added, store)
+		s.Network.PartitionHosts([]string{survivor.Name}, []string{store.Name})
+	}
+	// Only the right half accepts snapshots.
+	s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+		request := &pb.RaftSnapshotRequest{}
+		isStart := frame.Kind == transport.FrameRequest && frame.Method > transport.FirstRaftMethod && request.UnmarshalVT(frame.Payload) == nil
+		return simnet.Action{Drop: isStart && request.Start.GetGroupId() == 1 && request.Start.GetMembership() != nil}
+	})
+	for index, from := range []*testcluster.Node{survivor, lost[1]} {
+		s.Require(retry.WaitUntil(s.Context, func() error {
+			return s.MoveReplica(s.Context, []byte("z"), s.FindNodeID(from), s.FindNodeID(added[index]))
+		}))
+	}
+	s.SetValues("on the new stores", "z")
+	defer s.Network.HealPartitions()
+	defer s.Network.SetFilter(nil)
+	return destroyDisks(s, lost...)
+}
+
 // The survivor missed a split whose right half has moved to stores that are intact. Its outdated copy of that half must go.
 func TestOutdatedReplicaIsTrimmedToTheKeysOfNoLiveRange(t *testing.T) {
 	testtier.RequireIntegration(t)
@@ -162,29 +220,7 @@ func TestOutdatedReplicaIsTrimmedToTheKeysOfNoLiveRange(t *testing.T) {
 		moveLeaders(s, lost[0], "a")
 		time.Sleep(replicationDelay)
 		s.Network.PartitionHosts([]string{survivor.Name}, listNames(lost...))
-		s.Require(s.SplitRange(s.Context, []byte("m")))
-		var added []*testcluster.Node
-		for range 2 {
-			store, err := s.AddNode(testcluster.RoleStore)
-			s.Require(err)
-			added = append(added, store)
-			s.Network.PartitionHosts([]string{survivor.Name}, []string{store.Name})
-		}
-		// Only the right half accepts snapshots.
-		s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
-			request := &pb.RaftSnapshotRequest{}
-			isStart := frame.Kind == transport.FrameRequest && frame.Method > transport.FirstRaftMethod && request.UnmarshalVT(frame.Payload) == nil
-			return simnet.Action{Drop: isStart && request.Start.GetGroupId() == 1 && request.Start.GetMembership() != nil}
-		})
-		for index, from := range []*testcluster.Node{survivor, lost[1]} {
-			s.Require(retry.WaitUntil(s.Context, func() error {
-				return s.MoveReplica(s.Context, []byte("z"), s.FindNodeID(from), s.FindNodeID(added[index]))
-			}))
-		}
-		s.SetValues("on the new stores", "z")
-		lostIDs := destroyDisks(s, lost...)
-		s.Network.SetFilter(nil)
-		s.Network.HealPartitions()
+		lostIDs := moveRightHalfAway(s, survivor, lost)
 		requireSpans(s, s.RecoverRanges(lostIDs...), "-m")
 		requireWorkingCluster(s)
 	})

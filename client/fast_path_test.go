@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -271,5 +272,31 @@ func TestBatchToARangeWithoutAMajorityIsUnavailable(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The TTL is 40 ms, so a read that waited for it would exceed the limit.
+func TestReadsPassTheOrphanedLocksOfTheFastPath(t *testing.T) {
+	for point, expected := range map[coordinator.CrashPoint]int64{
+		coordinator.CrashAfterSecondaryPrewrite: 10, coordinator.CrashAfterPrimaryCommit: 11,
+	} {
+		t.Run(fmt.Sprint("crash point ", point), func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) {
+				f.prepareCounters()
+				f.requireInt64("a", 10) // The observer learns the route.
+				counts := f.countPaths(nil)
+				f.requireUnknown(getError(f.client.ExecuteBatch(coordinator.WithCrashPoint(f.ctx, point), addToBothRanges...)))
+				f.requirePaths(counts, 1, expected-10, 0)
+				for range 10 { // Before and after the TTL.
+					startTime := time.Now()
+					if f.requireInt64("a", expected); time.Since(startTime) > 20*time.Millisecond {
+						f.Fatalf("the read took %s: expected at most 20ms", time.Since(startTime))
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				f.requireInt64("q", expected)
+				f.requireSuccess(getError(f.observer.ExecuteBatch(f.newDeadline(100*time.Millisecond), addToBothRanges...)))
+			})
+		})
 	}
 }

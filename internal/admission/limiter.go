@@ -15,6 +15,9 @@ import (
 
 const (
 	noLimit = math.MaxInt64
+	// A call that has waited starts only with latencyMargin times the mean latency left. A commit takes about that long
+	// where most calls are reads.
+	latencyMargin = 3
 	// admissionUnit counts one admission of new work in Limiter.counts.
 	admissionUnit = 1 << 32
 )
@@ -45,6 +48,7 @@ type Limiter struct {
 	rejectionCount atomic.Int64  // Since the last sample.
 	firstRejection chan struct{} // Wakes the controller at a rejection without a limit.
 
+	lateCount      atomic.Int64 // See loadSample.
 	rejectionDelay rejectionDelay
 
 	_ [64]byte // counts changes with every call.
@@ -85,11 +89,13 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 	case l.hasRoom():
 		l.addCall(admissionUnit + 1)
 	case l.isQueueTooLong(ctx):
+		l.recordLateCall()
 		l.rejectionDelay.wait(ctx)
 		return ErrRejected
 	case !l.waitInQueue(ctx, &l.newQueue):
 		return retry.NewError(ctx, "wait in the client's queue", ErrRejected)
-	case !l.hasTimeFor(ctx, l.getLimitedCount()): // The queue has moved more slowly than predicted.
+	case !l.hasTimeFor(ctx, latencyMargin*l.getLimitedCount()): // The queue has moved more slowly than predicted.
+		l.recordLateCall()
 		l.counts.Add(-admissionUnit)
 		l.FinishCall()
 		return ErrRejected
@@ -160,6 +166,12 @@ func (l *Limiter) addCall(delta int64) {
 		if !l.isClosed {
 			l.controller.Go(l.runController)
 		}
+	}
+}
+
+func (l *Limiter) recordLateCall() {
+	if l.maxWaiterCount.Load() == burstWaiterCount {
+		l.lateCount.Add(1)
 	}
 }
 

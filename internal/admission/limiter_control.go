@@ -32,6 +32,9 @@ const (
 	burstTime           = 4 * time.Second
 	burstWaiterCount    = 128 << 10
 	standingWaiterCount = 4 << 10
+	// A burst ends early once the queue rejects one call for its deadline for each burstEndDivisor that finish. A long
+	// queue then prevents no errors, and starts its calls so late that many time out after using the stores.
+	burstEndDivisor = 4
 	// measuredStandingTime is how long a queue must last before a very low throughput is taken for the capacity.
 	measuredStandingTime = 3 * controlInterval
 )
@@ -43,6 +46,7 @@ type loadSample struct {
 	inFlightCount    float64       // The mean.
 	rejectionCount   int64
 	finishedCount    int64 // An estimate of the new work that has finished without a rejection.
+	lateCount        int64 // The new work that the long queue has rejected.
 	hasStandingQueue bool  // Every probe found waiters.
 }
 
@@ -73,11 +77,7 @@ func (s *controlState) updateState(sample loadSample) {
 	} else {
 		s.throughput += (throughput - s.throughput) * min(sample.duration.Seconds()/throughputMemory.Seconds(), 1)
 	}
-	if sample.hasStandingQueue {
-		s.standingTime = min(s.standingTime+sample.duration, burstTime+burstTime/2)
-	} else {
-		s.standingTime = max(s.standingTime-sample.duration, 0)
-	}
+	s.updateStandingTime(sample)
 	s.calmIntervals++
 	switch {
 	case sample.rejectionCount > 0:
@@ -93,6 +93,17 @@ func (s *controlState) updateState(sample loadSample) {
 		s.setLimit(s.limit * fastGrowthFactor)
 	default:
 		s.setLimit(s.limit * slowGrowthFactor)
+	}
+}
+
+func (s *controlState) updateStandingTime(sample loadSample) {
+	isStalled := float64(sample.finishedCount) < s.throughput*sample.duration.Seconds()/2
+	if !isStalled && sample.lateCount*burstEndDivisor > sample.finishedCount {
+		s.standingTime = burstTime + burstTime/2
+	} else if sample.hasStandingQueue {
+		s.standingTime = min(s.standingTime+sample.duration, burstTime+burstTime/2)
+	} else {
+		s.standingTime = max(s.standingTime-sample.duration, 0)
 	}
 }
 
@@ -132,6 +143,7 @@ func (l *Limiter) runController() {
 	finishedCount, duration := l.measureProgress()
 	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds()}
 	l.rejectionCount.Store(0)
+	l.lateCount.Store(0)
 	for state.limit > 0 || l.getInFlightCount() > minLimit/2 {
 		sample, isOpen := l.sampleLoad(&state)
 		if !isOpen {
@@ -184,7 +196,7 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
 	}
 	sample.finishedCount, sample.duration = l.measureProgress()
-	sample.rejectionCount = l.rejectionCount.Swap(0)
+	sample.rejectionCount, sample.lateCount = l.rejectionCount.Swap(0), l.lateCount.Swap(0)
 	sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)
 	return sample, true
 }

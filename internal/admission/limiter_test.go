@@ -344,3 +344,18 @@ func TestBusyCPUsAloneNeverLowerTheLimitBelowTheLongestLatency(t *testing.T) {
 		t.Errorf("limit=%g: expected %g", state.limit, expected)
 	}
 }
+
+func TestBurstEndsOnceTheQueueRejectsManyCallsUnlessTheyAreStalled(t *testing.T) {
+	for _, test := range []struct {
+		finishedCount, lateCount int64
+		isEnded                  bool
+	}{{10_000, 5000, true}, {10_000, 100, false}, {100, 5000, false}} {
+		state := controlState{throughput: 100_000}
+		state.updateState(loadSample{
+			duration: controlInterval, hasStandingQueue: true, finishedCount: test.finishedCount, lateCount: test.lateCount,
+		})
+		if state.standingTime >= burstTime != test.isEnded {
+			t.Errorf("%+v: standing_time=%v", test, state.standingTime)
+		}
+	}
+}

@@ -27,7 +27,7 @@ quarter instead would have lowered the largest transaction that a small store ac
 
 ## Callers that repeat a rejection at once
 A rejection never blocked, so such a caller kept its processor for Go's 10 ms, and thousands of them were ahead of every reply. With all processes on 3 vCPUs,
-8,000 callers went from 15,000 commits/s to under 10 once the queue was shortened, and 40,000 committed nothing for 7 s.
+8,000 callers went from 15,000 commits/s to under 10 in most seconds once the queue was shortened, and 40,000 committed nothing for 7 s.
 
 A rejection now waits 50 µs for each other one that is waiting. After the first two seconds, 8,000 callers kept 13,900 to 19,200 commits/s and 40,000 kept
 14,000 to 19,200, against 16,400 to 20,400 with 2,048. The first seconds are slow because all callers start before there is a limit.
@@ -52,3 +52,20 @@ the throughput and with it the floor of the limit. The limit now stays at 150 ms
 
 I had expected the queue of 131,072 calls to matter, because its stacks stall collections for 200 ms. A queue of 16,000 changed the share by -10 to +9 points in five
 pairs of runs, which is the noise, so the long queue stays for failovers.
+
+## The long queue after all
+The timelines said otherwise than those means. In `TestOP5OverloadKeepsThroughputAndRecovers`, the first six seconds of a surge committed 5,400 to 14,500 transfers/s
+and the later ones 13,600 to 19,900, of a peak of 18,000. The length of the queue was not the cause, but its wait: calls left it with little more than the mean latency,
+which the reads set, and transfers then timed out in the stores. A waiter now needs three times that latency, and the long queue ends once it rejects a fifth of the
+calls anyway. The two changes were measured only together, on one cluster with 3 vCPUs for the nodes and 5 for the client. Its closed-loop peak was 17,100, 14,300, 15,600
+and 13,700 transfers/s between the runs, so only the latencies differ beyond the noise.
+
+| Load | Share of the previous peak, before | After | Median latency in the sixth second, ms |
+| --- | --: | --: | --- |
+| 1.5 times | 84% | 90% | 1,178 to 344 |
+| 3 times | 82% | 88%, 86% | 1,674 to 426, 364 |
+| 10 times | 93% | 94% | 1,449 to 1,281, mostly in the generator |
+
+**Not kept:** holding the limit at 50 ms of the throughput while a queue stands gave 99% at 1.5 times and 103% at 3 times, so saturated stores are more efficient with fewer
+calls in flight than their target of 50 ms admits. But such a limit cannot grow where the network alone takes that long, and gave 62% above, where the client is the
+bottleneck. A limit that follows the measured gain in throughput would serve all three cases.

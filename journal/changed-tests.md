@@ -61,3 +61,9 @@ Both were expected failures that demanded service where no node can rule out a l
 | --- | --- |
 | `TestRangeSurvivesOldDisksOnTwoCrashedStores` | `TestRangeWaitsBesideOldDisksOnTwoCrashedStores`: the newest disks, or a recovery, each with the last commit |
 | `TestLostUncommittedEntryBlocksNoElectionBesideALostStore` | `TestLostEntryBesideALostStoreBlocksItsRangeUntilARecovery`: the store's return, or a recovery |
+
+## The client's limit
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish` | 40,000 calls in flight get a limit of 150 ms of the throughput, instead of 10,000 getting 80% of their number | It asserted the [decrease that cost goodput](admission.md#the-clients-limit-at-ten-times-the-capacity). It still demands one exact limit below the calls in flight, and none while they are stalled. |

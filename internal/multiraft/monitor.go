@@ -73,13 +73,17 @@ func (h *Host) runMonitor() {
 	}
 }
 
-// selectSyncInterval paces the log like the connections, if most of them are paced.
+// minPacedLatency is the latency of a peer from which transport.PacingInterval adds little to a commit. On a fast network
+// it means that the nodes wait for their CPUs, which fewer syncs relieve.
+const minPacedLatency = transport.PacingInterval * 5 / 2
+
+// selectSyncInterval paces the log if most peers have a paced connection or minPacedLatency.
 func selectSyncInterval(peers []*peer) time.Duration {
 	pacedExcess := 0
 	for _, p := range peers {
 		switch route := p.route.Load(); {
 		case route == nil || !p.isMonitored():
-		case route.connection.IsPaced():
+		case route.connection.IsPaced(), p.getLatency() >= minPacedLatency:
 			pacedExcess++
 		default:
 			pacedExcess--

@@ -31,3 +31,22 @@ Each has a test in `lazy_follower_test.go`, which failed in 5 of 5 runs with the
 | No campaign on a pre-vote with a shorter log | The lazy follower campaigns first in half of the groups and loses, which delays their failover by 0.2 s or more |
 
 The last was not foreseen: before, both followers nearly always had the same log.
+
+## Results
+One build with switches, alternating on one cluster of 8 vCPUs of a busy machine, 400,000 wallets, merchant skew, 2 s for each run. "Before" has
+neither eager followers nor [deferred resolutions](deferred-resolutions.md). These runs precede the rule for single callers below.
+
+| 12 stores, saturated | Transfers/s, in thousands | Server CPU, us | Raft messages | Socket writes | Syncs |
+| --- | --- | --- | --- | --- | --- |
+| Before | 11.7, 10.5, 11.0, 11.4, 10.9 | 576 | 7.6 | 10.3 | 0.88 |
+| Both | 11.5, 11.7, 11.6, 11.7, 11.5 | 531 | 3.9 | 8.9 | 0.90 |
+| And at most one sync each millisecond | 12.1, 11.3, 11.7, 11.7, 11.6 | 531 | 3.8 | 8.7 | 0.50 |
+
+The guess that syncs would fall with the messages was wrong: a saturated store syncs continuously. In two earlier series a fixed interval of 1 ms
+lowered the CPU from 532 to 454 us and from 485 to 449 us, so its gain is between nothing and 15%. Pacing the event loops as well raised the median
+from 26 to 29 ms for no throughput. With 200 ranges on 3 stores, the messages fell from 9.5 to 5.5 and the CPU from 310 to 289 us.
+
+## Single callers
+A single caller's median was 1.24 ms with a lazy follower, and 1.10 ms with all followers eager. Its reads slowed by the same ratio, so the cause may be
+vCPUs that sleep more deeply, and not only the wait for the slower of two syncs. A loop with at most two entries in flight therefore sends to every follower.
+Where syncs are a negligible part of a commit, as on a slow network, it still defers.

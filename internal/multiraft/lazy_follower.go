@@ -16,6 +16,10 @@ import (
 const (
 	maxDeferredEntryCount = maxInflightAppends / 4
 	maxDeferredSize       = catchUpChunkSize
+
+	// See isLatencyBound.
+	maxLatencyBoundEntryCount = 2
+	latencyBoundSyncDivisor   = 10
 )
 
 // deferredAppend is the part of a follower that merges its appends.
@@ -44,11 +48,18 @@ func (f *follower) mayBeEager() bool {
 	return f.isCaughtUp() && f.sentIndex >= f.group.appliedIndex && f.peer.getStatus() == 0 && f.peer.getDiskState() < DiskCritical
 }
 
+// isLatencyBound reports whether the loop has so few entries in flight that it serves a single caller or a hot key, and syncs
+// are a notable part of a commit. Those callers gain more from the fastest quorum of all disks than from saved messages.
+func (f *follower) isLatencyBound() bool {
+	g := f.group
+	return g.loop.inflightEntryCount <= maxLatencyBoundEntryCount && latencyBoundSyncDivisor*g.host.getSyncLatency() > f.outbox.appendLatency
+}
+
 // findFallbackDelay reports whether f is lazy, and if so how long a commit may take before f is sent the entry as well.
 func (f *follower) findFallbackDelay() (delay time.Duration, isLazy bool) {
 	g := f.group
 	if f.match == 0 || f.peer.getDiskState() >= DiskCritical || g.leader.transferTarget != nil ||
-		g.leader.changeIndex > g.appliedIndex || isJoint(g.membership) {
+		g.leader.changeIndex > g.appliedIndex || isJoint(g.membership) || f.isLatencyBound() {
 		return 0, false
 	}
 	rank, eagerMask, eagerLatency := f.peer.getRank(), g.voters.selfMask, time.Duration(0)

@@ -233,3 +233,21 @@ func TestLazyFollowerIsNeitherStuckNorLagging(t *testing.T) {
 		}
 	})
 }
+
+func TestAllFollowersAreEagerForASingleCallerIfSyncsTakeTime(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		for _, n := range c.nodes {
+			n.syncDelay.Store(int64(2 * testLatency))
+		}
+		leader := c.bootstrapGroup(1, 1, 2, 3)
+		for range 100 {
+			measureProposal(t, leader)
+			time.Sleep(flushInterval)
+		}
+		c.checkEagerNodes(leader, 2, 3)
+		c.inspectGroup(1, 1, func(g *Group) {
+			g.loop.inflightEntryCount += maxLatencyBoundEntryCount // As if other groups were busy.
+		})
+		c.checkEagerNodes(leader, 2)
+	})
+}

@@ -39,6 +39,8 @@ type Config struct {
 	ReserveSize int64
 	// MaxOpenTableCount bounds the file descriptors of the tables that no read or compaction uses. 0 selects a default.
 	MaxOpenTableCount int
+	// AdjustOptions, if not nil, changes Pebble's options before Open. Benchmarks compare and scale trees with it.
+	AdjustOptions func(*pebble.Options)
 }
 
 // SetDefaults fills the optional fields that every user of c reads.

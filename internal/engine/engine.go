@@ -42,11 +42,15 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	d := &DB{config: config, TableFS: NewBufferedFS(config.FS)}
 	d.lifetime, d.cancel = context.WithCancel(ctx)
 	d.health = newHealthMonitor(d.lifetime, config)
+	d.health.fill.resetSize()
 	d.Options = NewPebbleOptions(config.MemoryLimit, config.Comparer)
 	d.Options.BlockPropertyCollectors = config.BlockPropertyCollectors
 	d.health.attachOptions(d.Options, d.TableFS)
 	d.Options.MaxOpenFiles = cmp.Or(config.MaxOpenTableCount, d.Options.MaxOpenFiles)
 	config.limitCompactions(d.Options)
+	if config.AdjustOptions != nil {
+		config.AdjustOptions(d.Options)
+	}
 	d.Options.AddEventListener(pebble.EventListener{FlushEnd: config.OnFlushEnd})
 	blocks := newBlockCache(d.Options.CacheSize, int64(d.Options.MemTableSize))
 	defer blocks.Unref() // Pebble holds its own reference.

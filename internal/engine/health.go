@@ -58,6 +58,7 @@ type healthMonitor struct {
 	ingestionCount  atomic.Int32  // In progress.
 	applyCount      atomic.Uint64 // Batches of applied writes.
 	stall           writeStall
+	fill            memTableFill
 	metrics         atomic.Pointer[pebble.Metrics]
 	metricsChanged  chan struct{}
 }
@@ -72,6 +73,7 @@ func newHealthMonitor(lifetime context.Context, config Config) *healthMonitor {
 		wasOverloaded: config.WasOverloaded,
 		failed:        make(chan struct{}), flushDiskFull: make(chan struct{}), metricsChanged: make(chan struct{}, 1),
 		stall: writeStall{maxMemTableSize: MaxMemTableCount * config.GetMemTableSize()},
+		fill:  memTableFill{memTableSize: config.GetMemTableSize()},
 	}
 }
 
@@ -146,6 +148,7 @@ func (h *healthMonitor) handleCompactionEnd(info pebble.CompactionInfo) {
 }
 
 func (h *healthMonitor) handleFlushBegin(pebble.FlushInfo) {
+	h.fill.resetSize()
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
 	if h.flushingSize = h.stall.admittedSize.Load(); h.flushEnded == nil {

@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// maxMemTableSize bounds the time for which writes wait while Go zeroes a new memtable. See journal/version-gc.md.
 	maxMemTableSize = 256 << 20
 	// MaxMemTableCount is the number of memtables at which writes stall.
 	MaxMemTableCount = 6
@@ -22,7 +23,6 @@ const (
 	pebbleStallThreshold = 1 << 20
 )
 
-// getMemTableSize exceeds the writes between two checkpoints, so that each causes one flush and one sublevel, not two.
 func getMemTableSize(memoryLimit int64) int64 {
 	return min(max(memoryLimit/16, 512<<10), maxMemTableSize)
 }
@@ -61,6 +61,9 @@ func NewPebbleOptions(memoryLimit int64, comparer *pebble.Comparer) *pebble.Opti
 	options.Experimental.L0CompactionConcurrency = 6
 	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableSize)
 	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
+	// Garbage collection spreads tombstones over all keys, so compactions by their density would rewrite whole levels.
+	// Package mvcc compacts the spans in which it has deleted much.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), int(memoryLimit/MinMemoryLimit))
 	// Old versions are short, so moving their values to separate blocks would save nothing and cost a block read.
 	// A table ends with its column: one that spanned a bulk load in another column would make a compaction rewrite it.

@@ -107,9 +107,12 @@ func (d *DB) IsIngesting() bool { return d.health.ingestionCount.Load() > 0 }
 // CountRecord follows the visit of each record.
 func (p *GarbagePacer) CountRecord() {
 	if p.recordCount++; p.recordCount%RecordsPerCheck == 0 {
-		p.pauseIfDue(func() float64 { return 0 })
+		p.CheckPause()
 	}
 }
+
+// CheckPause pauses if a pause is due. It follows a step that costs more than a record, such as a seek.
+func (p *GarbagePacer) CheckPause() { p.pauseIfDue(func() float64 { return 0 }) }
 
 // IngestFiles adds tables to Pebble. It may wait for a flush and runs on an event loop, so it suspends the pacing.
 func (d *DB) IngestFiles(paths []string) error {

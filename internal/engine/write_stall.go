@@ -59,6 +59,7 @@ func (d *DB) AdmitBatch(batch *pebble.Batch) error {
 			return h.lifetime.Err()
 		}
 	}
+	h.fill.addBatch(batch)
 	s.admittedSize.Add(int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count()))
 	return nil
 }

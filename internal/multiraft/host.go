@@ -75,14 +75,17 @@ type Config struct {
 	// application has acknowledged with it. The log ends of the node are then not provisional. It must not block.
 	IsDiskConfirmed func() bool
 	// IsBusy, if not nil, reports whether requests wait for this node's resources. Snapshots from and to it then yield.
-	IsBusy         func() bool
-	LoopCount      int
-	LogSegmentSize int64 // 0 selects the default.
-	MaxLogSize     int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
-	LogCacheSize   int64 // 0 selects the default.
-	MaxQueueSize   int64 // Bounds the received messages and the unsynced entries together. 0 selects the default.
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+	IsBusy func() bool
+	// IsFlushPremature, if not nil, reports that Application.Flush would cost less for each byte after more writes. A
+	// checkpoint then waits for them, up to half of MaxLogSize. It must not block.
+	IsFlushPremature func() bool
+	LoopCount        int
+	LogSegmentSize   int64 // 0 selects the default.
+	MaxLogSize       int64 // Size above which the log is checkpointed and truncated. 0 selects the default.
+	LogCacheSize     int64 // 0 selects the default.
+	MaxQueueSize     int64 // Bounds the received messages and the unsynced entries together. 0 selects the default.
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 	// GetMinVoterCount, if not nil, returns the voter count below which ChangeReplicas reduces no group. It must not block.
 	GetMinVoterCount func() int
 	// OnFailure is called once when the node must stop: a disk or state machine error, or ErrStaleDisk.

@@ -18,6 +18,7 @@ const (
 	// checkpointSizeDivisor-th of MaxLogSize has been applied.
 	checkpointInterval    = 30 * time.Second
 	checkpointSizeDivisor = 5
+	delayedSizeDivisor    = 2       // It replaces checkpointSizeDivisor while Config.IsFlushPremature is true.
 	idleSizeDivisor       = 16      // An idle node keeps this fraction of MaxLogSize.
 	maxGroupEntryCount    = 200_000 // A group with more entries keeps half as many.
 	maxRewriteSize        = 64 << 20
@@ -42,15 +43,18 @@ func (h *Host) runTruncation() {
 		size, appliedSize := h.log.GetSize(), h.appliedSize.Load()
 		isDue := time.Since(lastTime) >= checkpointInterval
 		retainedSize, isRequested := int64(math.MaxInt64), h.isCheckpointRequested.Load()
+		isSizeDue := appliedSize >= dueSize &&
+			(appliedSize >= maxSize/delayedSizeDivisor || h.config.IsFlushPremature == nil || !h.config.IsFlushPremature())
 		switch {
 		case h.log.IsOutOfSpace() && size > lastSize+h.config.LogSegmentSize/4, // The log cannot grow to maxSize.
 			size > maxSize && (isDue || size > lastSize+maxSize/checkpointSizeDivisor): // The log may be pinned.
 			retainedSize = maxSize / 2
 		case isDue && appliedSize < maxSize/checkpointSizeDivisor/idleSizeDivisor && size > maxSize/idleSizeDivisor:
 			retainedSize = maxSize / idleSizeDivisor
-		case !isRequested && appliedSize < dueSize && (!isDue || appliedSize == 0):
+		case !isRequested && !isSizeDue && (!isDue || appliedSize == 0):
 			return false, nil
-		case size > maxSize: // Under load, the next checkpoint is due before the log has grown beyond lastSize.
+		case size > maxSize, // Under load, the next checkpoint is due before the log has grown beyond lastSize.
+			appliedSize > maxSize/checkpointSizeDivisor && size+appliedSize > maxSize: // The limit would hasten the next one.
 			retainedSize = maxSize / 2
 		}
 		h.appliedSize.Add(-appliedSize)

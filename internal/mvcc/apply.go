@@ -17,9 +17,9 @@ type applier struct {
 	releases   []*Lock
 	key, value []byte
 
-	versions                   versionTotals
-	recordCount                int64
-	maxCommitTS, maxRollbackTS kv.Timestamp
+	versions                                versionTotals
+	recordCount, deleteCount, longValueSize int64
+	maxCommitTS, maxRollbackTS              kv.Timestamp
 	// The lowest safe points at which the pending versions, and all pending records, can make garbage.
 	oldestVersionTS, oldestGarbageTS kv.Timestamp
 }
@@ -145,6 +145,9 @@ func (r *Range) addCommit(lock *Lock, commitTS kv.Timestamp, isSecondary bool) {
 		r.engine.recentVersions.addRecord(lock.keyHash, commitTS)
 		a.versions.addVersion(a.key, a.value, uint64(lock.longValueSize))
 		a.oldestVersionTS = min(a.oldestVersionTS, commitTS)
+		if a.longValueSize += int64(lock.longValueSize); lock.storedKind == kindDelete {
+			a.deleteCount++
+		}
 		a.updates = append(a.updates, cacheUpdate{
 			cacheKey{lock.Key, lock.keyHash, r.generation.Load()}, version{lock.shortValue, commitTS, lock.storedKind != kindDelete},
 			lock.storedKind == kindLongPut,
@@ -204,8 +207,7 @@ func resetBuffer[T any](elements []T) []T {
 
 func (r *Range) commitPendingBatch() error {
 	a, s := &r.applier, &r.statistics
-	batch := a.batch
-	a.batch = nil
+	defer func() { a.batch = nil }()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.span == nil {
@@ -214,8 +216,8 @@ func (r *Range) commitPendingBatch() error {
 	s.versions.addTotals(a.versions)
 	s.maxCommitTS, s.maxRollbackTS = max(s.maxCommitTS, a.maxCommitTS), max(s.maxRollbackTS, a.maxRollbackTS)
 	s.oldestGarbageTS = min(s.oldestGarbageTS, a.oldestGarbageTS)
-	r.garbage.recordWrites(a, s.versions.count)
-	r.recordChanges(batch)
+	r.recordChanges(a.batch)
+	r.garbage.recordWrites(a, s)
 	r.engine.db.CountAppliedBatch()
-	return r.engine.commitTrackedBatch(batch, &r.flushNumber)
+	return r.engine.commitTrackedBatch(a.batch, &r.flushNumber)
 }

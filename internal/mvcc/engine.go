@@ -76,6 +76,8 @@ type Engine struct {
 	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
 	deferredCheckpoints sync.Map     // The keys are the done channels of those that are not written yet.
 
+	queueBudget queueBudget
+
 	safePoint          atomic.Uint64
 	safePointMutex     syncutil.IOMutex
 	persistedSafePoint kv.Timestamp // Guarded by safePointMutex.
@@ -114,6 +116,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		recentRollbacks:   make(recentTable, slotCount/4),
 	}
 	e.lockFilter.counts = make([]atomic.Int32, min(slotCount, 1<<16))
+	e.queueBudget.availableSize.Store(config.MemoryLimit / queueMemoryDivisor)
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.memTableFilter.initialize(config.GetMemTableSize())
 	config.OnFlushEnd = e.memTableFilter.handleFlushEnd
@@ -235,6 +238,9 @@ func (e *Engine) Flush() error {
 
 // WaitForSpareMemTable calls engine.DB.WaitForSpareMemTable.
 func (e *Engine) WaitForSpareMemTable() { e.db.WaitForSpareMemTable() }
+
+// IsMemTableNearlyFull calls engine.DB.IsMemTableNearlyFull.
+func (e *Engine) IsMemTableNearlyFull() bool { return e.db.IsMemTableNearlyFull() }
 
 // commitTrackedBatch is commitBatch, and raises flushNumber to the first flush that is certain to cover batch.
 func (e *Engine) commitTrackedBatch(batch *pebble.Batch, flushNumber *atomic.Uint64) error {

@@ -142,12 +142,12 @@ func TestPassWaitsUntilLargeRangeHasEnoughGarbage(t *testing.T) {
 	}
 	f.write(20, mutations[0])
 	f.write(30, mutations[:3*smallVersionCount]...)
-	f.write(40, mutations[0])
-	f.write(50, mutations[0])
+	f.write(40, mutations[:smallVersionCount/2]...)
+	f.write(50, mutations[:smallVersionCount/2]...)
 	expectCollected(29, 0)
 	expectCollected(30, 1+3*smallVersionCount)
 	expectCollected(49, 1+3*smallVersionCount)
-	expectCollected(50, 3+3*smallVersionCount) // The range is idle.
+	expectCollected(50, 1+4*smallVersionCount) // The range is idle.
 }
 
 func TestRestartedOrCopiedRangeCollectsItsEarlierGarbage(t *testing.T) {

@@ -99,8 +99,8 @@ func (r *Range) applyIngestion(encoded []byte) error {
 			}
 		}
 	}
-	a.versions, a.recordCount = decoded.versions, decoded.versions.count
-	a.maxCommitTS, a.oldestVersionTS, a.oldestGarbageTS = decoded.commitTS, decoded.commitTS, decoded.commitTS
+	// A load makes no garbage. It skips the keys that have a value, and the older versions of the others go with their deletes.
+	a.versions, a.maxCommitTS, a.oldestVersionTS = decoded.versions, decoded.commitTS, decoded.commitTS
 	if err := r.commitPendingBatch(); err != nil {
 		return err
 	}

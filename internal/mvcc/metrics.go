@@ -39,6 +39,11 @@ func (e *Engine) registerMetrics() {
 		func() float64 { return float64(e.db.GetSampledMetrics().BlockCache.Hits) })
 	addCounter("block_cache_misses_total", "Block reads that went to a file.",
 		func() float64 { return float64(e.db.GetSampledMetrics().BlockCache.Misses) })
+	addCounter("flushes_total", "Flushes of memtables.", func() float64 { return float64(e.db.GetSampledMetrics().Flush.Count) })
+	addCounter("flushed_bytes_total", "Bytes of the tables that flushes wrote.",
+		func() float64 { return float64(e.db.GetSampledMetrics().Levels[0].TableBytesFlushed) })
+	addCounter("compacted_bytes_total", "Bytes of the tables that compactions wrote.",
+		func() float64 { return float64(e.db.GetSampledMetrics().Total().TableBytesCompacted) })
 	addCounter("collected_records_total", "Records that garbage collection deleted.",
 		func() float64 { return float64(e.collectedCount.Load()) })
 }

@@ -18,16 +18,30 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// The tree of BenchmarkSteadyState has the shape of a 20 GiB store with 40 million wallets after 7 minutes at 80,000
-// transfers per second. Every size is divided by treeScale.
+// BenchmarkSteadyState models a store with a memory limit of 20 GiB. Every size and rate is divided by treeScale.
 const (
-	treeScale         = 16
-	treeMemoryLimit   = 10 << 30
-	treeWalletCount   = 40_000_000 / treeScale
-	treeTransferCount = 32_000_000 / treeScale
+	treeScale       = 64
+	treeMemoryLimit = 10 << 30
+	treeRangeCount  = 25
 	// Each transfer writes to three replicas, and one of them serves its absence check and 0.375 scans.
 	treeGroupSize, treeAbsentCount, treeScanCount = 24, 8, 3
+
+	treeSecond                            = kv.Timestamp(1000) << kv.LogicalBits
+	treeRetention, treeCheckpointInterval = 600 * treeSecond, 30 * treeSecond
 )
+
+// treeShape describes the data and the load of a store, before the division by treeScale.
+type treeShape struct {
+	name                          string
+	walletCount, historyDepth     int
+	transfersPerSecond            int
+	agingSeconds, measuredSeconds int
+}
+
+var treeShapes = []treeShape{
+	{"Wide", 40_000_000, 0, 40_000, 900, 600},           // Each of 3 stores has all wallets.
+	{"Deep", 2_000_000, 350, 4_000, 4 * 3600, 4 * 3600}, // One of 60 stores has 100 GB.
+}
 
 type optionsVariant func(*pebble.Options)
 
@@ -48,39 +62,58 @@ func setBlockFormat(blockSize int, compression *sstable.CompressionProfile, isCo
 	}
 }
 
-// walletTree writes the versions of the wallet mix directly to Pebble.
-type walletTree struct {
-	*Engine
-	b                              *testing.B
-	random                         *rand.Rand
-	now                            kv.Timestamp
-	absentDurations, scanDurations []time.Duration
-}
-
-func newWalletTree(b *testing.B, adjustOptions optionsVariant) *walletTree {
-	options := engine.NewPebbleOptions(treeMemoryLimit, newComparer())
-	options.FS = engine.NewBufferedFS(vfs.Default)
-	adjustOptions(options)
+func scaleOptions(options *pebble.Options) {
 	options.CacheSize /= treeScale
 	options.MemTableSize /= treeScale
 	options.LBaseMaxBytes /= treeScale
 	options.FlushSplitBytes /= treeScale
+	options.Experimental.CompactionDebtConcurrency /= treeScale
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] /= treeScale
 	}
-	db, err := pebble.Open(b.TempDir(), options)
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, db.Close()) })
-	w := &walletTree{Engine: &Engine{db: &engine.DB{DB: db}}, b: b, random: rand.New(rand.NewPCG(1, 2)), now: 1 << 58}
-	for wallet := 0; wallet < treeWalletCount; {
-		batch := db.NewBatch()
-		for range 1000 {
-			w.addVersion(batch, appendBalanceKey(nil, wallet), 8)
-			wallet++
-		}
-		requireNoError(b, batch.Commit(pebble.NoSync))
+}
+
+// walletTree applies the commits of the wallet mix to the ranges of an engine, and collects their garbage.
+type walletTree struct {
+	*Engine
+	b                              *testing.B
+	shape                          treeShape
+	ranges                         []*Range
+	random                         *rand.Rand
+	now, flushTS                   kv.Timestamp
+	flushCount                     int64
+	garbageDuration                time.Duration
+	absentDurations, scanDurations []time.Duration
+}
+
+func newWalletTree(b *testing.B, shape treeShape, adjustOptions optionsVariant) *walletTree {
+	f := newFixtureWithConfig(b, Config{Config: engine.Config{
+		FS: vfs.Default, Directory: b.TempDir(), MemoryLimit: treeMemoryLimit,
+		AdjustOptions: func(options *pebble.Options) {
+			adjustOptions(options)
+			scaleOptions(options)
+		},
+	}})
+	requireNoError(b, f.engine.enableOutcomes())
+	shape.walletCount /= treeScale
+	w := &walletTree{Engine: f.engine, b: b, shape: shape, random: rand.New(rand.NewPCG(1, 2)), now: 1 << 58}
+	var states []*pb.RangeState
+	for index, startKey := 1, ""; index <= treeRangeCount; index++ {
+		endKey := string(appendBalanceKey(nil, index*shape.walletCount/treeRangeCount))
+		states, startKey = append(states, newState(kv.RangeID(index), startKey, endKey, 0)), endKey
 	}
-	requireNoError(b, db.Compact(b.Context(), []byte{columnWrite}, []byte{columnWrite + 1}, false))
+	states[treeRangeCount-1].Range.EndKey = nil
+	parts, err := f.Split(states[0], states[1:])
+	requireNoError(b, err)
+	w.ranges = append([]*Range{f.Range}, parts...)
+	for wallet := range shape.walletCount {
+		w.addVersion(wallet, appendBalanceKey(nil, wallet), 8, false)
+		for index := range shape.historyDepth {
+			w.addVersion(wallet, appendEntryKey(nil, wallet, w.now-kv.Timestamp(index)<<32), 100, false)
+		}
+		requireNoError(b, w.getRange(wallet).publishWrites())
+	}
+	requireNoError(b, w.db.Compact(b.Context(), []byte{columnWrite}, []byte{columnWrite + 1}, false))
 	return w
 }
 
@@ -88,35 +121,46 @@ func appendBalanceKey(buffer []byte, wallet int) []byte {
 	return fmt.Appendf(buffer, "w/%010d/b", wallet)
 }
 
-func (w *walletTree) addVersion(batch *pebble.Batch, key []byte, valueSize int) {
-	var keyBuffer [64]byte
-	value := append(make([]byte, 0, 128), kindShortPut, 1)
+func appendEntryKey(buffer []byte, wallet int, id kv.Timestamp) []byte {
+	return fmt.Appendf(buffer, "w/%010d/l/%016x", wallet, ^id)
+}
+
+func (w *walletTree) getRange(wallet int) *Range {
+	return w.ranges[wallet*treeRangeCount/w.shape.walletCount]
+}
+
+func (w *walletTree) addVersion(wallet int, key []byte, valueSize int, isPrimary bool) {
+	lock := &Lock{storedKind: kindShortPut, keyHash: hashKey(key), shortValue: make([]byte, 0, valueSize+8)}
+	if lock.Key, lock.StartTS = key, w.now-1<<20; isPrimary {
+		lock.BatchIDs = []kv.Timestamp{w.now - 1<<21}
+	}
 	if valueSize == 8 {
-		value = binary.BigEndian.AppendUint64(value, 1e9+w.random.Uint64N(1e4))
+		lock.shortValue = binary.BigEndian.AppendUint64(lock.shortValue, 1e9+w.random.Uint64N(1e4))
 	}
-	for len(value) < 2+valueSize {
-		value = binary.BigEndian.AppendUint64(value, w.random.Uint64())
+	for len(lock.shortValue) < valueSize {
+		lock.shortValue = binary.BigEndian.AppendUint64(lock.shortValue, w.random.Uint64())
 	}
-	setKey(batch, appendRecordKey(keyBuffer[:0], columnWrite, key, w.now), value[:2+valueSize])
+	lock.shortValue = lock.shortValue[:valueSize]
+	w.getRange(wallet).addCommit(lock, w.now, !isPrimary)
 }
 
 func (w *walletTree) runGroup() {
-	batch := w.db.NewBatch()
-	key := make([]byte, 0, 32)
 	for index := range 2 * treeGroupSize {
-		w.now += 1 << 12
-		wallet := w.random.IntN(treeWalletCount)
+		w.now += treeSecond * treeScale / 2 / kv.Timestamp(w.shape.transfersPerSecond)
+		wallet := w.random.IntN(w.shape.walletCount)
 		if index%10 < 3 { // The merchants.
-			wallet = 40 * (wallet / 40 >> w.random.IntN(12))
+			wallet = 40 * (wallet / 40 >> w.random.IntN(12)) * 7919 % w.shape.walletCount
 		}
-		w.addVersion(batch, appendBalanceKey(key, wallet), 8)
-		w.addVersion(batch, fmt.Appendf(key[:13], "l/%016x", ^w.now), 100)
+		w.addVersion(wallet, appendBalanceKey(nil, wallet), 8, index%2 == 0)
+		w.addVersion(wallet, appendEntryKey(nil, wallet, w.now), 100, false)
 	}
-	requireNoError(w.b, batch.Commit(pebble.NoSync))
-	requireNoError(w.b, batch.Close())
+	for _, r := range w.ranges {
+		requireNoError(w.b, r.publishWrites())
+	}
 	for range treeAbsentCount {
-		absentKey := fmt.Appendf(appendBalanceKey(key, w.random.IntN(treeWalletCount))[:13], "l/%016x", ^w.now-1)
+		absentKey := appendEntryKey(nil, w.random.IntN(w.shape.walletCount), w.now+1)
 		start, reader := time.Now(), w.acquireReader()
+		reader.restrictToVersions(absentKey)
 		if _, found, err := reader.seekRecord(columnWrite, absentKey, maxTimestamp); found || err != nil {
 			w.b.Fatalf("key=%q: found=%v err=%v: expected an absent key", absentKey, found, err)
 		}
@@ -124,7 +168,7 @@ func (w *walletTree) runGroup() {
 		w.absentDurations = append(w.absentDurations, time.Since(start))
 	}
 	for range treeScanCount {
-		key = appendBalanceKey(key[:0], w.random.IntN(treeWalletCount))
+		key := appendBalanceKey(nil, w.random.IntN(w.shape.walletCount))
 		s := scanner{engine: w.Engine, request: &pb.ScanRequest{Limit: 11}, response: new(ScanPage), readTS: w.now}
 		start := time.Now()
 		if err := s.scanSpan(key, append(key[:13:13], 'm')); err != nil || len(s.response.Keys) == 0 {
@@ -134,15 +178,51 @@ func (w *walletTree) runGroup() {
 	}
 }
 
-// runTransfers lets compactions finish as it goes, so that the tree's shape does not depend on the machine's speed.
-func (w *walletTree) runTransfers(transferCount int) {
-	w.absentDurations, w.scanDurations = nil, nil
-	for index := range transferCount / treeGroupSize {
-		w.runGroup()
-		for index%128 == 0 && w.db.Metrics().Compact.NumInProgress > 0 {
-			time.Sleep(10 * time.Millisecond)
+// runBackgroundWork collects garbage and flushes as a store does. It then lets the compactions finish, so that the
+// tree's shape does not depend on the machine's speed.
+func (w *walletTree) runBackgroundWork() {
+	start := time.Now()
+	for _, r := range w.ranges {
+		requireNoError(w.b, r.CollectGarbage(w.b.Context(), w.now-treeRetention))
+	}
+	w.garbageDuration += time.Since(start)
+	if flushCount := w.db.Metrics().Flush.Count; flushCount != w.flushCount {
+		w.flushCount, w.flushTS = flushCount, w.now
+	} else if w.now-w.flushTS >= treeCheckpointInterval {
+		requireNoError(w.b, w.Flush())
+		w.flushCount, w.flushTS = flushCount+1, w.now
+	}
+	for w.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+func (w *walletTree) runTransfers(seconds int) (transferCount float64) {
+	w.absentDurations, w.scanDurations, w.garbageDuration = nil, nil, 0
+	for endTS := w.now + kv.Timestamp(seconds)*treeSecond; w.now < endTS; w.runBackgroundWork() {
+		for stepEndTS := w.now + 2*treeSecond; w.now < stepEndTS; transferCount += treeGroupSize {
+			w.runGroup()
 		}
 	}
+	return transferCount
+}
+
+func (w *walletTree) getWrittenSize() uint64 {
+	totals := w.db.Metrics().Total()
+	return totals.TableBytesFlushed + totals.TableBytesCompacted
+}
+
+func (w *walletTree) measureTransfers() {
+	b := w.b
+	w.runTransfers(w.shape.agingSeconds)
+	startSize, startCPU := w.getWrittenSize(), process.GetCPUTime()
+	transferCount := w.runTransfers(w.shape.measuredSeconds)
+	b.ReportMetric(float64((process.GetCPUTime()-startCPU).Microseconds())/transferCount, "cpu-us/transfer")
+	b.ReportMetric(float64(w.garbageDuration.Microseconds())/transferCount, "gc-us/transfer")
+	b.ReportMetric(float64(w.getWrittenSize()-startSize)/transferCount, "written-B/transfer")
+	b.ReportMetric(getMedianMicroseconds(w.absentDurations), "absent-us")
+	b.ReportMetric(getMedianMicroseconds(w.scanDurations), "scan-us")
+	b.ReportMetric(float64(w.db.Metrics().Total().TablesSize>>20), "disk-MiB")
 }
 
 func getMedianMicroseconds(durations []time.Duration) float64 {
@@ -150,44 +230,28 @@ func getMedianMicroseconds(durations []time.Duration) float64 {
 	return float64(durations[len(durations)/2]) / 1000
 }
 
-// BenchmarkSteadyState compares Pebble options. It reports the CPU time and disk writes of one replica for each
-// transfer, flushes, compactions and its share of the reads included. A variant takes about a minute.
-// A name such as M64S2B256X10 gives the arguments of setTreeShape.
+// BenchmarkSteadyState compares Pebble options. It reports the CPU time and table writes of one replica for each
+// transfer, with flushes, compactions, garbage collection and its share of the reads. A variant takes one to five minutes.
+// A name such as M256S4B1024X10 gives the arguments of setTreeShape.
 func BenchmarkSteadyState(b *testing.B) {
-	for _, variant := range []struct {
-		name          string
-		adjustOptions optionsVariant
-	}{
-		{"Current", func(*pebble.Options) {}},
-		{"M64S2B256X10", setTreeShape(64, 2, 256, 10)},
-		{"M64S6B512X10", setTreeShape(64, 6, 512, 10)},
-		{"M256S2B1024X10", setTreeShape(256, 2, 1024, 10)},
-		{"M256S4B2048X5", setTreeShape(256, 4, 2048, 5)},
-		{"M256S8B2048X10", setTreeShape(256, 8, 2048, 10)},
-		{"M128S4B512X5", setTreeShape(128, 4, 512, 5)},
-		{"Row8KSnappy", setBlockFormat(8<<10, sstable.SnappyCompression, false)},
-		{"UncompressedLevel0", func(options *pebble.Options) {
-			options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-		}},
-		{"Row4KUncompressed", setBlockFormat(4<<10, sstable.NoCompression, false)},
-		{"Row8KUncompressed", setBlockFormat(8<<10, sstable.NoCompression, false)},
-		{"Row16KUncompressed", setBlockFormat(16<<10, sstable.NoCompression, false)},
-		{"Columnar8KUncompressed", setBlockFormat(8<<10, sstable.NoCompression, true)},
-	} {
-		b.Run(variant.name, func(b *testing.B) {
-			w := newWalletTree(b, variant.adjustOptions)
-			w.runTransfers(treeTransferCount / 4)
-			const measuredCount = treeTransferCount * 3 / 4
-			startTotals, startCPU := w.db.Metrics().Total(), process.GetCPUTime()
-			w.runTransfers(measuredCount)
-			metrics := w.db.Metrics()
-			b.ReportMetric(float64((process.GetCPUTime()-startCPU).Microseconds())/measuredCount, "cpu-us/transfer")
-			totals := metrics.Total()
-			b.ReportMetric(float64(totals.TableBytesFlushed+totals.TableBytesCompacted-
-				startTotals.TableBytesFlushed-startTotals.TableBytesCompacted)/measuredCount, "written-B/transfer")
-			b.ReportMetric(getMedianMicroseconds(w.absentDurations), "absent-us")
-			b.ReportMetric(getMedianMicroseconds(w.scanDurations), "scan-us")
-			b.ReportMetric(float64(totals.TablesSize>>20), "disk-MiB")
-		})
+	for _, shape := range treeShapes {
+		for _, variant := range []struct {
+			name          string
+			adjustOptions optionsVariant
+		}{
+			{"Current", func(*pebble.Options) {}},
+			{"DensityCompactions", func(options *pebble.Options) { options.Experimental.TombstoneDenseCompactionThreshold = 0.1 }},
+			{"M256S8B1024X10", setTreeShape(256, 8, 1024, 10)},
+			{"M512S4B1024X10", setTreeShape(512, 4, 1024, 10)},
+			{"M512S6B1024X10", setTreeShape(512, 6, 1024, 10)},
+			{"M512S4B2048X10", setTreeShape(512, 4, 2048, 10)},
+			{"M1024S4B1024X10", setTreeShape(1024, 4, 1024, 10)},
+			{"M1024S4B2048X10", setTreeShape(1024, 4, 2048, 10)},
+			{"Row8KSnappy", setBlockFormat(8<<10, sstable.SnappyCompression, false)},
+			{"Row4KUncompressed", setBlockFormat(4<<10, sstable.NoCompression, false)},
+			{"Columnar8KUncompressed", setBlockFormat(8<<10, sstable.NoCompression, true)},
+		} {
+			b.Run(shape.name+"/"+variant.name, func(b *testing.B) { newWalletTree(b, shape, variant.adjustOptions).measureTransfers() })
+		}
 	}
 }

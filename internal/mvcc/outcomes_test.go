@@ -326,8 +326,8 @@ func TestLateRollbackForcesNoPass(t *testing.T) {
 	f.deleteGarbageAt(safePoint)
 	f.write(2*safePoint, newPut("recent", "1"))
 	f.rollback(20, "a")
-	if hasDeleted, err := f.DeleteGarbage(t.Context(), safePoint+1); hasDeleted || err != nil {
-		t.Fatalf("has_deleted=%t error=%v: expected no pass over %d versions for one record", hasDeleted, err, len(mutations))
+	if visitedCount := f.countPassRecords(safePoint + 1); visitedCount > 1 {
+		t.Fatalf("visited_count=%d: expected no pass over %d versions for one record", visitedCount, len(mutations))
 	}
 }
 

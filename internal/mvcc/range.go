@@ -41,6 +41,7 @@ type Range struct {
 	span       *pb.KeySpan // Replaced by a split, and nil once the range is destroyed or replaced.
 	statistics rangeStatistics
 	garbage    garbageSchedule
+	debt       compactionDebt
 }
 
 // rangeStatistics summarizes a range's records. Checkpoints and snapshots carry it.
@@ -74,8 +75,7 @@ func (e *Engine) newRange(state *pb.RangeState, statistics rangeStatistics) *Ran
 		locks: lockTable{filter: &e.lockFilter, tree: newLockTree(), memoryTree: newLockTree()},
 		mutex: syncutil.NewIOMutex(), span: getSpan(state), statistics: statistics,
 	}
-	// The counts of earlier writes are not stored, so every version counts as written.
-	r.garbage.intervals = []writeInterval{{max(statistics.maxCommitTS, statistics.maxRollbackTS), statistics.versions.count}}
+	r.garbage = newGarbageSchedule(&statistics, &e.queueBudget)
 	r.generation.Store(e.lastGeneration.Add(1))
 	r.commitFloor.Store(statistics.maxCommitTS)
 	r.publishedCommitTS.Store(statistics.maxCommitTS)
@@ -119,7 +119,9 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 	partCount := int64(len(right) + 1)
 	r.statistics.versions = versionTotals{r.statistics.versions.size / partCount, r.statistics.versions.count / partCount}
 	r.statistics.isEstimate = true
+	r.garbage.dropQueue(&r.statistics)
 	r.garbage.divideWrites(partCount)
+	r.debt.deletedSize, r.debt.removedSize = r.debt.deletedSize/partCount, r.debt.removedSize/partCount
 
 	batch := r.engine.db.NewBatch()
 	ranges := make([]*Range, len(right))
@@ -138,7 +140,8 @@ func (r *Range) splitOffPart(state *pb.RangeState) *Range {
 	part.generation.Store(r.generation.Load())
 	part.commitFloor.Store(r.commitFloor.Load())
 	part.rollbackFloor = r.rollbackFloor
-	part.garbage.intervals, part.garbage.deletedSize = slices.Clone(r.garbage.intervals), r.garbage.deletedSize
+	part.garbage.intervals, part.garbage.writtenWeight = slices.Clone(r.garbage.intervals), r.garbage.writtenWeight
+	part.debt = r.debt
 	for _, lock := range r.locks.removeLocksFrom(part.span.StartKey) {
 		// A commit that began under r's latches can no longer apply, and must not change the mark of a later attempt.
 		moved := lock.clone()
@@ -171,6 +174,7 @@ func (r *Range) checkPartition(parts []*pb.RangeState) error {
 func (r *Range) swapSpan(span *pb.KeySpan) *pb.KeySpan {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.garbage.dropQueue(&r.statistics)
 	span, r.span = r.span, span
 	return span
 }

@@ -25,6 +25,7 @@ func (r *Range) Reassign(parts []*pb.RangeState) ([]*Range, error) {
 		return nil, fmt.Errorf("reassign range %d: %w", r.getRangeID(), err)
 	}
 	r.span, r.statistics.isEstimate = nil, true
+	r.garbage.dropQueue(&r.statistics)
 	batch := r.engine.db.NewBatch()
 	for page := range r.lockPageCount + 1 {
 		deleteKey(batch, getCheckpointKey(r.getRangeID(), page))

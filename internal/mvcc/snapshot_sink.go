@@ -272,7 +272,7 @@ func (s *SnapshotSink) Install(replaced *Range) (*Range, error) {
 	}
 	r := s.engine.newRange(s.header.state, s.header.statistics)
 	if replaced != nil {
-		r.garbage.deletedSize = replaced.getStatistics().versions.size + replaced.GetLockedSize()
+		r.debt.deletedSize = replaced.getStatistics().versions.size + replaced.GetLockedSize()
 		replaced.locks.removeLocksFrom(nil)
 	}
 	if replacedSpan != nil && s.engine.config.IsDiskFull() {

@@ -71,6 +71,7 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		GetMinVoterCount: s.getReplicaCount,
 		LogCacheSize:     shares.LogCache, MaxQueueSize: shares.RaftQueues, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
 		GetCPUTime:        s.config.GetCPUTime,
+		IsFlushPremature:  s.isFlushPremature,
 		IsBusy:            s.isBusy,
 		UpdateFences:      s.updateFences,
 		Resumption:        resumption,

@@ -62,6 +62,11 @@ func (s *store) Flush() error {
 	return s.engine.Flush()
 }
 
+// isFlushPremature implements multiraft.Config.IsFlushPremature. On a full disk, checkpoints bound the unflushed writes.
+func (s *store) isFlushPremature() bool {
+	return !s.isDiskFull.Load() && !s.engine.IsMemTableNearlyFull()
+}
+
 // getSafePoint returns the lowest timestamp at which this store's data is complete. Read it after the data: garbage
 // collection raises it before it deletes anything.
 func (s *store) getSafePoint() kv.Timestamp {

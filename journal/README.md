@@ -19,6 +19,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 
 ## Storage
 
+- [version-gc](version-gc.md): Fewer compactions and scans as data grows, and why memtables stay at 256 MiB.
 - [storage-layout](storage-layout.md): Versions in Pebble, and locks in memory.
 - [deferred-apply](deferred-apply.md): Followers apply effects in bulk.
 - [memtable-filter](memtable-filter.md): Point reads skip the memtables.

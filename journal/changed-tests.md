@@ -67,3 +67,10 @@ Both were expected failures that demanded service where no node can rule out a l
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish` | 40,000 calls in flight get a limit of 150 ms of the throughput, instead of 10,000 getting 80% of their number | It asserted the [decrease that cost goodput](admission.md#the-clients-limit-at-ten-times-the-capacity). It still demands one exact limit below the calls in flight, and none while they are stalled. |
+
+## The queue of version GC
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestPassWaitsUntilLargeRangeHasEnoughGarbage` | The two last writes have 2,048 keys instead of one | The [queue](version-gc.md) collects a single key without a full pass. The larger writes overflow it, and must still wait until the range is idle. Counts are exact. |
+| `TestLateRollbackForcesNoPass` | At most one record is read, instead of none deleted | The queue now deletes the rollback record. The test still fails on a pass over the range. |

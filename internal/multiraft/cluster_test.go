@@ -48,15 +48,17 @@ type testNode struct {
 	resumption       *pb.ResumptionRecord
 	minSnapshotIndex uint64 // The node refuses earlier snapshots, as a store does with UninitializedReplica.SplitIndex.
 
-	cluster    *testCluster
-	id         kv.NodeID
-	disk       *vfs.MemFS
-	flushed    map[uint64]listState // What the next process recovers.
-	syncDelay  atomic.Int64         // Nanoseconds.
-	readDelay  atomic.Int64         // Nanoseconds.
-	isBusy     atomic.Bool
-	flushDelay atomic.Int64 // Nanoseconds.
-	process    atomic.Pointer[testProcess]
+	cluster          *testCluster
+	id               kv.NodeID
+	disk             *vfs.MemFS
+	flushed          map[uint64]listState // What the next process recovers.
+	syncDelay        atomic.Int64         // Nanoseconds.
+	readDelay        atomic.Int64         // Nanoseconds.
+	isBusy           atomic.Bool
+	flushDelay       atomic.Int64 // Nanoseconds.
+	flushCount       atomic.Int64
+	isFlushPremature atomic.Bool
+	process          atomic.Pointer[testProcess]
 }
 
 func runCluster(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
@@ -153,6 +155,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		NodeID: n.id, ClusterID: 1, Address: getAddress(n.id), Directory: "log", Server: server, Pool: p.pool,
 		FS:          errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.delayOperation)),
 		Application: p, ResolveAddress: getAddress, LoopCount: 2, LogSegmentSize: 64 << 10, MaxLogSize: c.maxLogSize,
+		IsFlushPremature:  p.node.isFlushPremature.Load,
 		IsPeerDispensable: func(nodeID kv.NodeID) bool { return c.lostNodeID.Load() == nodeID },
 		IsBusy:            n.isBusy.Load, OnFailure: func(err error) { p.failure.Store(&err) },
 		DecodeSplit: c.decodeSplit, DiscardsConflicts: c.discardsConflicts, Resumption: n.resumption,

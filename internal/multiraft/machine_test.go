@@ -108,6 +108,7 @@ func (p *testProcess) addGroup(groupID uint64, state listState, campaign bool) (
 }
 
 func (p *testProcess) Flush() error {
+	p.node.flushCount.Add(1)
 	time.Sleep(time.Duration(p.node.flushDelay.Load()))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -40,3 +40,26 @@ func TestSnapshotLargerThanTheLogLimitCompletesUnderWrites(t *testing.T) {
 		checkNoError(t, <-result)
 	})
 }
+
+func TestCheckpointWaitsWhileAFlushIsPrematureUpToHalfOfTheLog(t *testing.T) {
+	runSeededCluster(t, 1, 1, 4<<20, func(t *testing.T, c *testCluster) {
+		leader, node := c.bootstrapGroup(1, 1), c.nodes[1]
+		host, initialCount := leader.process.host, node.flushCount.Load()
+		expectFlushCount := func(appliedSize, expected int64) {
+			t.Helper()
+			for host.appliedSize.Load() < appliedSize && node.flushCount.Load()-initialCount < max(expected, 1) {
+				c.fillLog(leader, 20)
+			}
+			time.Sleep(2 * truncationInterval)
+			if count := node.flushCount.Load() - initialCount; count != expected {
+				t.Fatalf("applied_size=%d flush_count=%d: expected %d", appliedSize, count, expected)
+			}
+		}
+		node.isFlushPremature.Store(true)
+		expectFlushCount(c.maxLogSize/3, 0)
+		node.isFlushPremature.Store(false)
+		expectFlushCount(0, 1)
+		node.isFlushPremature.Store(true)
+		expectFlushCount(c.maxLogSize/delayedSizeDivisor, 2)
+	})
+}

@@ -218,6 +218,9 @@ func (r *Range) commitPendingBatch() error {
 	s.oldestGarbageTS = min(s.oldestGarbageTS, a.oldestGarbageTS)
 	r.recordChanges(a.batch)
 	r.garbage.recordWrites(a, s)
+	if a.deleteCount > 0 {
+		r.debt.newestDeleteTS = max(r.debt.newestDeleteTS, a.maxCommitTS)
+	}
 	r.engine.db.CountAppliedBatch()
 	return r.engine.commitTrackedBatch(a.batch, &r.flushNumber)
 }

@@ -72,6 +72,7 @@ func (r *Range) beginPass(safePoint kv.Timestamp) (*garbagePass, error) {
 	g := &r.garbage
 	isFull := g.isFullPassDue(&r.statistics, safePoint, r.engine.config.IsDiskFull())
 	if g.isRunning || !isFull && g.queue.oldestTS > safePoint {
+		r.debt.updateIsDue(&r.statistics, safePoint)
 		return nil, nil
 	}
 	captured, err := r.captureLocked()
@@ -96,7 +97,7 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 	defer r.mutex.Unlock()
 	g := &r.garbage
 	g.isRunning = false
-	r.debt.recordPass(pass, r.statistics.maxCommitTS <= pass.safePoint)
+	r.debt.recordPass(pass, &r.statistics)
 	switch {
 	case !isComplete:
 		g.unqueued.addInterval(timestampInterval{pass.covered.oldestTS, max(pass.covered.newestTS, pass.safePoint)})

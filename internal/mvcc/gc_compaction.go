@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/perkv/perkv/internal/engine"
+	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -17,27 +18,36 @@ const (
 	// minCompactionSize is the size of deleted records from which a manual compaction may follow.
 	minCompactionSize = 128 << 10
 	// A compaction follows once the deleted records are the inverse of one of these ratios of the range.
-	passCompactionRatio     = 2   // The records that one pass has deleted.
-	removalCompactionRatio  = 4   // The records of deleted rows.
+	largeCompactionRatio    = 2   // The records of one pass, or those of deleted rows.
+	removalCompactionRatio  = 4   // The records of deleted rows, if the range has no delete above the safe point.
 	idleCompactionRatio     = 16  // All deleted records, if the range has no commit above the safe point.
 	fullDiskCompactionRatio = 256 // All deleted records, on a full disk.
 )
 
 // compactionDebt counts what a range has deleted since its last manual compaction. The range's mutex guards it.
 type compactionDebt struct {
-	deletedSize int64 // The bytes that passes or a snapshot have deleted.
-	removedSize int64 // The part of deletedSize that belongs to deleted rows.
-	isDue       bool
+	deletedSize    int64        // The bytes that passes or a snapshot have deleted.
+	removedSize    int64        // The part of deletedSize that belongs to deleted rows.
+	newestDeleteTS kv.Timestamp // No applied delete has a higher commit timestamp.
+	isDue          bool
 }
 
-// recordPass adds the deletions of pass. isIdle means that the range has no commit above the pass's safe point.
-func (d *compactionDebt) recordPass(pass *garbagePass, isIdle bool) {
+func reachesRatio(deletedSize, remainingSize, ratio int64) bool {
+	return deletedSize >= max(minCompactionSize, (deletedSize+remainingSize)/ratio)
+}
+
+// recordPass adds the deletions of pass, which s already reflects.
+func (d *compactionDebt) recordPass(pass *garbagePass, s *rangeStatistics) {
 	d.deletedSize, d.removedSize = d.deletedSize+pass.deletedSize, d.removedSize+pass.removedSize
-	reachesRatio := func(size, ratio int64) bool {
-		return size >= max(minCompactionSize, pass.statistics.versions.size/ratio)
-	}
-	d.isDue = d.isDue || reachesRatio(pass.deletedSize, passCompactionRatio) ||
-		reachesRatio(d.removedSize, removalCompactionRatio) || isIdle && reachesRatio(d.deletedSize, idleCompactionRatio)
+	d.isDue = d.isDue || pass.deletedSize >= max(minCompactionSize, pass.statistics.versions.size/largeCompactionRatio)
+	d.updateIsDue(s, pass.safePoint)
+}
+
+// updateIsDue lets a series of deletes end first, so that the range is rewritten once.
+func (d *compactionDebt) updateIsDue(s *rangeStatistics, safePoint kv.Timestamp) {
+	d.isDue = d.isDue || reachesRatio(d.removedSize, s.versions.size, largeCompactionRatio) ||
+		d.newestDeleteTS <= safePoint && reachesRatio(d.removedSize, s.versions.size, removalCompactionRatio) ||
+		s.maxCommitTS <= safePoint && reachesRatio(d.deletedSize, s.versions.size, idleCompactionRatio)
 }
 
 // IsCompactionDue reports whether the range has enough deleted records for a compaction. On a full disk, less suffices.

@@ -221,7 +221,7 @@ func TestPartialDeleteReturnsItsSpace(t *testing.T) {
 			f.write(10, puts...)
 			requireNoError(t, f.engine.compactSections(t.Context(), listColumnSections(f.span)))
 			getTableSize := func() int64 { return f.engine.db.Metrics().Total().TablesSize }
-			expectedSize := getTableSize() - int64(test.deletedOfTen)*rowCount/10*valueSize*7/10
+			expectedSize := getTableSize() - int64(test.deletedOfTen)*rowCount/10*valueSize*9/10
 			for step, mutations := range deletes {
 				f.write(20+10*kv.Timestamp(step), mutations...)
 			}

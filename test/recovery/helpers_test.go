@@ -46,15 +46,20 @@ func startNodes(s *scenario.Scenario, nodes ...*testcluster.Node) {
 	}
 }
 
-// dropRaftMessages loses the Raft messages of the links for which isDropped returns true. Node heartbeats still arrive.
+// dropRaftMessages loses the Raft messages of the links for which isDropped returns true. Node heartbeats still arrive. Meta
+// moves no leader and no replica until the filter is replaced.
 func dropRaftMessages(s *scenario.Scenario, isDropped func(from, to string) bool) {
 	s.Network.SetFilter(func(from, to string, frame simnet.FrameInfo) simnet.Action {
-		return simnet.Action{Drop: frame.Method == transport.FirstRaftMethod && isDropped(from, to)}
+		isBalancing := (frame.Method == transport.MethodTransferLeader || frame.Method == transport.MethodChangeReplicas) &&
+			strings.HasPrefix(from, string(testcluster.RoleMeta))
+		return simnet.Action{Drop: isBalancing || frame.Method == transport.FirstRaftMethod && isDropped(from, to)}
 	})
 }
 
-// moveLeaders makes store lead the ranges of keys.
+// moveLeaders makes store lead the ranges of keys. It sets the filter of dropRaftMessages, so that they stay there.
 func moveLeaders(s *scenario.Scenario, store *testcluster.Node, keys ...string) {
+	dropRaftMessages(s, func(_, _ string) bool { return false })
+	time.Sleep(100 * time.Millisecond) // A transfer that meta has already requested ends.
 	for _, key := range keys {
 		s.Require(s.TransferLeader(s.Context, []byte(key), s.FindNodeID(store)))
 	}

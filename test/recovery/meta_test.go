@@ -340,3 +340,27 @@ func TestRecoveryOfMetaFinalizesAnUpgrade(t *testing.T) {
 		requireWorkingCluster(s)
 	})
 }
+
+// The operator has initialized the empty members, which created another cluster.
+func TestStoreOfALostMetaIsToldToKeepItsDirectory(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		issued, members := issueValues(s), s.ListMetaMembers()
+		destroyDisks(s, members...)
+		startNodes(s, members...)
+		pool := transport.NewPool(transport.PoolConfig{Network: s.GetHostNetwork("operator")})
+		defer pool.Close()
+		s.Require(pool.GetPeer(s.Endpoints[0], transport.LaneRequest).Call(s.Context, transport.MethodInit, &pb.InitRequest{}, &pb.GetClusterResponse{}, 0))
+		s.RestartNodes(s.ListStores()...)
+		for _, store := range s.ListStores() {
+			waitForHealthText(s, store, "so keep it: correct --join; if that cluster's meta is lost, start empty members without `perkv init`")
+		}
+		for _, member := range members {
+			member.WipeDisk()
+		}
+		startNodes(s, s.ListNodes()...)
+		s.RecoverMeta()
+		issued.requireNoRegression(s)
+	})
+}

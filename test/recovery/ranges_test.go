@@ -183,7 +183,7 @@ func TestSplitThatTheSurvivorMissedIsReplaced(t *testing.T) {
 }
 
 // moveRightHalfAway splits the only range at "m" while survivor is cut off from lost, gives the right half a majority on two new stores,
-// and destroys lost. It returns their ids.
+// and destroys lost. It returns their ids. It follows moveLeaders, so meta moves no replica meanwhile.
 func moveRightHalfAway(s *scenario.Scenario, survivor *testcluster.Node, lost []*testcluster.Node) []kv.NodeID {
 	s.Require(s.SplitRange(s.Context, []byte("m")))
 	var added []*testcluster.Node
@@ -193,12 +193,6 @@ func moveRightHalfAway(s *scenario.Scenario, survivor *testcluster.Node, lost []
 		added = append(added, store)
 		s.Network.PartitionHosts([]string{survivor.Name}, []string{store.Name})
 	}
-	// Only the right half accepts snapshots.
-	s.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
-		request := &pb.RaftSnapshotRequest{}
-		isStart := frame.Kind == transport.FrameRequest && frame.Method > transport.FirstRaftMethod && request.UnmarshalVT(frame.Payload) == nil
-		return simnet.Action{Drop: isStart && request.Start.GetGroupId() == 1 && request.Start.GetMembership() != nil}
-	})
 	for index, from := range []*testcluster.Node{survivor, lost[1]} {
 		s.Require(retry.WaitUntil(s.Context, func() error {
 			return s.MoveReplica(s.Context, []byte("z"), s.FindNodeID(from), s.FindNodeID(added[index]))

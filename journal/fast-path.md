@@ -51,6 +51,13 @@ Then the previous release against the build with this change, [eager followers](
 | 3 stores, 1 client | 33,390, 31,385 | 31,637, 29,357 |
 | The same, interactive, uniform skew | 22,794, 24,731 | 24,866, 24,961 |
 
+On an idle 32-core machine, with 4,096 callers and runs of 12 s, and also with the storage changes of that day:
+
+| Cluster | Release | This build | Server CPU, us |
+| --- | --- | --- | --- |
+| 24 stores, 8 clients | 28,055, 27,212, 31,212 | 36,255, 32,850, 37,346 | 841 to 624 |
+| 3 stores, 1 client | 74,645, 68,798, 70,019 | 44,720 (the host withheld CPU time), 70,071, 73,588 | 263 to 259 |
+
 The gain is far below the 1.7 times of an unsafe prototype. With 200 ranges, the fast path's handlers are 9% of a store's profile and the homes 7%;
 the Raft loops are 34%. With 8 stores, system calls are 20%. About 27% of the transfers have a ranked key and go to their homes. Committing those
 together at the primary was not built: uniform skew, which has none, is not measurably faster.

@@ -21,10 +21,15 @@ type backlogReader struct {
 	followers    []*follower               // Those with a backlogIndex. The read for the first is in progress.
 	progressTime atomic.Pointer[time.Time] // When the read in progress began its current entry, or nil.
 	entries      []*raftpb.Entry           // The result of a read, only while sendEntries offers it to Raft.
+	isSending    bool                      // sendEntries is running.
 }
 
-// requestRead makes Raft send f the entries of its round from index on. It replaces an earlier request for f.
+// requestRead makes Raft send f the entries of its round from index on. It replaces an earlier request for f. Only a real
+// message causes a read: two followers could otherwise request reads for each other without end.
 func (r *backlogReader) requestRead(f *follower, index uint64) {
+	if r.isSending {
+		return
+	}
 	isQueued := f.backlogIndex != 0
 	f.backlogIndex = index
 	if !isQueued {
@@ -77,13 +82,20 @@ func (r *backlogReader) sendEntries(f *follower, read *wal.EntryRead) {
 	if errors.Is(err, raft.ErrCompacted) || !g.checkError(err) {
 		return
 	}
-	response := message{kind: raftpb.MsgHeartbeatResp, from: f.replicaID, to: g.replicaID, term: g.term}
-	r.entries = entries
-	for previousCount := 0; len(r.entries) > 0 && len(r.entries) != previousCount; {
-		previousCount = len(r.entries)
-		g.stepRaft(g.loop.convertToRaft(&response))
+	r.isSending = true
+	for _, target := range g.leader.followers {
+		// Raft does not say for which follower it reads, so the request may have been for another one that lacks the entries.
+		if target != f && (target.match >= entries[0].GetIndex() || target.peer.getStatus() != 0) {
+			continue
+		}
+		response := message{kind: raftpb.MsgHeartbeatResp, from: target.replicaID, to: g.replicaID, term: g.term}
+		r.entries = entries
+		for previousCount := 0; len(r.entries) > 0 && len(r.entries) != previousCount; {
+			previousCount = len(r.entries)
+			g.stepRaft(g.loop.convertToRaft(&response))
+		}
 	}
-	r.entries = nil
+	r.entries, r.isSending = nil, false
 }
 
 // takeEntries returns nil unless sendEntries offers the entry at low. Otherwise it returns one chunk of the entries below high,

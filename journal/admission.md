@@ -69,3 +69,7 @@ and 13,700 transfers/s between the runs, so only the latencies differ beyond the
 **Not kept:** holding the limit at 50 ms of the throughput while a queue stands gave 99% at 1.5 times and 103% at 3 times, so saturated stores are more efficient with fewer
 calls in flight than their target of 50 ms admits. But such a limit cannot grow where the network alone takes that long, and gave 62% above, where the client is the
 bottleneck. A limit that follows the measured gain in throughput would serve all three cases.
+
+On a new cluster with the same CPUs, the code before these two changes kept 78, 78 and 67% of the peak at 1.5, 3 and 10 times, and the code after them 94, 94 and 87%. Errors ended
+within 3 s. That is one run each, on builds that also differ in other commits. With 4 + 4 vCPUs, `TestOP5OverloadKeepsThroughputAndRecovers` kept 81 and 75% before, and 93 and 78% after.
+The run with 93% still had up to 3.6 times its earlier p99 in the last seconds, so the test stays an expected failure.

@@ -50,3 +50,22 @@ A store that is late because of its own load is cured by an eviction, and the ne
 | Also tolerate a delay that has followed the leaders | 2 |
 
 Before either rule applies, a node that uses most of its CPUs, or more than its peers, is busy and not slow. A starved node uses less than its peers.
+
+## Results
+
+Real processes at 500 transfers/s, behind a proxy that injects the delay. The three clusters ran at the same time on separate cores of an idle 32-core machine, and
+shared its disk. Each fault lasted 12 s. A cell has the median of each second's p99 in ms, before the fault and from 5 s into it, for three runs. The target is a
+ratio of 1.25, and the runs that miss it are bold.
+
+| Fault | 3 stores | 6 stores | 24 stores |
+| --- | --- | --- | --- |
+| A store is 60 ms late | 20/18, 8/10, 7/8 | 14/17, 9/9, 8/8 | 41/36, 51/52, 51/45 |
+| A store is stopped for 180 of every 200 ms | 15/17, **8/13**, **7/11** | 15/14, 8/8, 7/8 | 23/15, **18/38**, 13/10 |
+| The oracle leader is late | 14/13, 8/8, 7/8 | 13/14, 8/9, 8/9 | 13/15, 12/10, 10/9 |
+| The oracle leader is stopped likewise | **10/13**, 7/8, 7/8 | 12/12, 8/8, 9/8 | 13/13, 9/11, 9/9 |
+| The client alone cannot reach a store | **11/14**, **7/14**, **7/12** | **9/15**, **8/14**, **7/10** | 15/14, **10/14**, 9/10 |
+
+The p99 is high for 3 to 4 s in each run. The misses were not traced. With three stores, a stopped one leaves no second follower to cover a late sync, which may
+explain those. The last fault makes no node slow: the client's calls take an extra hop through another node.
+
+Saturated clusters of 3 and 6 stores on three shared cores had no verdict in 100 s each, under uniform, merchant and single skew.

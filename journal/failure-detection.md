@@ -50,3 +50,8 @@ no election. After one store was stopped, its 249 groups had new leaders within 
   the decoder refuses that type. The request is now dropped, and every test fails if a host rejects a peer's frame.
 - **A 10 s wait at each start after a node was removed.** The peers to ask about an old disk came from the checkpoints,
   which can be 30 s old. They now come from the last committed membership in the log, which also includes new members.
+
+## A pre-vote that arrives a tick early
+Two followers can notice a leader that no longer receives one tick apart. The later one ignored the earlier one's pre-votes, and then won every group
+while that one waited to repeat them. `TestOP4IdleLeaderIsReplacedInOneElection` failed for that reason in 10 of 5,000 runs, and a case that staggers the
+fault in 2 of 20. A follower now responds to the last ignored pre-vote when it loses its leader. Both cases then passed 2,000 runs.

@@ -31,6 +31,9 @@ type election struct {
 	attemptCount      int  // Campaigns since a leader was last known.
 	isInProgress      bool // The term has had no leader yet, so votes may be waiting for a disk.
 	isLeaderLost      bool // The next Ready reports that forgetLeader was called.
+
+	ignoredPreVote     *message // The last one that arrived while the leader seemed healthy, or nil.
+	ignoredPreVoteTick int
 }
 
 // getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
@@ -108,6 +111,7 @@ func (g *Group) handleFollowerTick() bool {
 	}
 	if g.leaderID != 0 {
 		g.forgetLeader()
+		g.repeatIgnoredPreVote()
 	} else {
 		g.election.remainingTicks--
 	}
@@ -178,9 +182,20 @@ func (g *Group) admitPreVote(m *message) bool {
 		g.election.remainingTicks += rankTicks // The candidate goes first.
 	default:
 		g.sendLeaderQuery(g.leaderID) // The leader's node may be healthy although the leader has stepped down.
+		g.election.ignoredPreVote, g.election.ignoredPreVoteTick = new(*m), g.loop.tickCount
 		return false
 	}
 	return true
+}
+
+// repeatIgnoredPreVote responds to a candidate that noticed the loss of the leader just before this replica. It would otherwise wait
+// for electionTicks, and lose all of its groups to this node.
+func (g *Group) repeatIgnoredPreVote() {
+	preVote := g.election.ignoredPreVote
+	g.election.ignoredPreVote = nil
+	if preVote != nil && g.loop.tickCount < g.election.ignoredPreVoteTick+electionTicks {
+		g.handleMessage(preVote)
+	}
 }
 
 // preemptOutdatedCandidate starts the first campaign without the rank delay if the pre-vote m comes from a replica with a shorter

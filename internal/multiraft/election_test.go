@@ -33,6 +33,15 @@ func TestOP4IdleLeaderIsReplacedInOneElection(t *testing.T) {
 				return simnet.Action{Drop: to == "node1"}
 			})
 		},
+		"receives from one follower for a tick longer": func(c *testCluster) {
+			c.network.SetFilter(func(from, to string, _ simnet.FrameInfo) simnet.Action {
+				return simnet.Action{Drop: from == "node3" && to == "node1"}
+			})
+			time.Sleep(tickInterval)
+			c.network.SetFilter(func(_, to string, _ simnet.FrameInfo) simnet.Action {
+				return simnet.Action{Drop: to == "node1"}
+			})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *testCluster) {

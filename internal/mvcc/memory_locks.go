@@ -15,11 +15,14 @@ import (
 //
 // Memory locks have their own tree, because checkpoints, snapshots and splits copy the replicated one. Every lookup of a
 // request sees both, and a memory lock hides the replicated lock that Apply briefly inserts for the same key.
+//
+// A memory lock is valid only in its term. Its latch excludes no write of another leader, so in a later term it could hide that
+// leader's lock on the key, or its commit of the same transaction.
 
 // EvaluateOnePhaseCommit commits request, which contains its primary key, at the result of fetch. The caller has appended the
-// effect of EvaluatePrewrite with the same minCommitTS. Whatever the result, it calls ReleaseMemoryLocks before it releases the
-// latches.
-func (r *Range) EvaluateOnePhaseCommit(effects *Effects, request *pb.PrewriteRequest, minCommitTS kv.Timestamp,
+// effect of EvaluatePrewrite with the same minCommitTS, as the leader of term. Whatever the result, it calls ReleaseMemoryLocks
+// before it releases the latches.
+func (r *Range) EvaluateOnePhaseCommit(effects *Effects, request *pb.PrewriteRequest, term uint64, minCommitTS kv.Timestamp,
 	fetch func(*Lock) (kv.Timestamp, error),
 ) (kv.Timestamp, error) {
 	locks, primary := newMemoryLocks(request, max(minCommitTS, request.StartTs+1))
@@ -35,7 +38,9 @@ func (r *Range) EvaluateOnePhaseCommit(effects *Effects, request *pb.PrewriteReq
 				request.StartTs, key)
 		}
 	}
-	r.locks.addMemoryLocks(locks)
+	if err := r.locks.addMemoryLocks(locks, term); err != nil {
+		return 0, err
+	}
 	effects.memoryLocks = locks
 	commitTS, err := r.SelectCommitTS(primary, fetch)
 	if err != nil {
@@ -89,17 +94,40 @@ func (r *Range) ReleaseMemoryLocks(effects *Effects) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := range effects.memoryLocks {
-		lock := &effects.memoryLocks[index]
-		t.memoryTree.Delete(newLockEntry(lock.Key, nil))
-		t.filter.getCounter(lock.keyHash).Add(-1)
-		lock.notifyWatchers()
+		t.removeMemoryLock(&effects.memoryLocks[index])
 	}
 	effects.memoryLocks = nil
 }
 
-func (t *lockTable) addMemoryLocks(locks []Lock) {
+// StartTerm removes the memory locks of the terms before term, and rejects further ones. A leader calls it before it serves in term,
+// when each command of those terms is either applied or certain never to be.
+func (r *Range) StartTerm(term uint64) {
+	t := &r.locks
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if term <= t.memoryTerm {
+		return
+	}
+	t.memoryTerm = term
+	for _, entry := range t.memoryTree.Items() {
+		t.removeMemoryLock(entry.lock)
+	}
+}
+
+// removeMemoryLock has no effect if StartTerm has removed lock: the latch excludes a successor. The caller holds the mutex.
+func (t *lockTable) removeMemoryLock(lock *Lock) {
+	if _, isRemoved := t.memoryTree.Delete(newLockEntry(lock.Key, nil)); isRemoved {
+		t.filter.getCounter(lock.keyHash).Add(-1)
+		lock.notifyWatchers()
+	}
+}
+
+func (t *lockTable) addMemoryLocks(locks []Lock, term uint64) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if term < t.memoryTerm {
+		return kv.NewError(pb.Code_CODE_NOT_LEADER, "one-phase commit was evaluated in term=%d: expected term=%d", term, t.memoryTerm)
+	}
 	for index := range locks {
 		lock := &locks[index]
 		t.filter.getCounter(lock.keyHash).Add(1)
@@ -107,6 +135,7 @@ func (t *lockTable) addMemoryLocks(locks []Lock) {
 			panic("two one-phase commits hold a memory lock on one key: expected the latch to exclude that")
 		}
 	}
+	return nil
 }
 
 // findVisibleLock returns the memory lock on key, or else the replicated lock, or nil. The caller holds the mutex.

@@ -153,6 +153,7 @@ func (r *replica) SetLeadership(leadership multiraft.Leadership) {
 			r.store.stop(err)
 			return
 		}
+		r.columns.StartTerm(leadership.Term)
 		// Keep-alives are not replicated, so a new leader restarts every TTL.
 		r.columns.ListLocks(1, func(lock *mvcc.Lock) bool {
 			lock.KeepAlive(0)

@@ -148,7 +148,7 @@ func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effec
 		return c.rejectKey(reserved.key)
 	}
 	if c.isPrimary {
-		c.response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, &c.prewrite, minCommitTS, c.fetchCommitTS)
+		c.response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, &c.prewrite, view.leadership.Term, minCommitTS, c.fetchCommitTS)
 	}
 	return err
 }

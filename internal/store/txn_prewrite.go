@@ -72,7 +72,7 @@ func (s *store) prewriteKeys(ctx context.Context, request *pb.PrewriteRequest, r
 				}
 			}
 			if err == nil && isOnePhase {
-				response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, request, minCommitTS, s.fetchCommitTS)
+				response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, request, view.leadership.Term, minCommitTS, s.fetchCommitTS)
 			}
 			return err
 		})

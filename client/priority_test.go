@@ -243,3 +243,49 @@ func TestConfigSetsDefaultPriorityAndName(t *testing.T) {
 		}
 	})
 }
+
+// TestPreemptionAgreesWithTheOutcome writes a locked key at each step of a low-priority transaction, up to its resolution.
+func TestPreemptionAgreesWithTheOutcome(t *testing.T) {
+	for name, test := range map[string]struct {
+		method      transport.Method
+		isReply     bool
+		isCommitted bool
+	}{
+		"before the commit":     {transport.MethodCommit, false, false},
+		"before the reply":      {transport.MethodCommit, true, true},
+		"before the resolution": {transport.MethodResolveLocks, false, true},
+	} {
+		for _, keyIndex := range []int{0, jobKeyCount - 1} {
+			t.Run(fmt.Sprint(name, " key ", keyIndex), func(t *testing.T) {
+				runWithDefaults(t, func(f *fixture) {
+					f.startPayments()
+					isDelayed, result := make(chan struct{}), make(chan error, 1)
+					signalDelay := sync.OnceFunc(func() { close(isDelayed) })
+					f.filterFrames(test.method, func(frame simnet.FrameInfo) simnet.Action {
+						if frame.IsReply() != test.isReply {
+							return simnet.Action{}
+						}
+						signalDelay()
+						return simnet.Action{Delay: 200 * time.Millisecond}
+					})
+					transaction := f.beginWrites(f.client, "job", listJobKeys()...)
+					go func() {
+						_, err := transaction.Commit(client.WithPriority(f.ctx, client.PriorityLow))
+						result <- err
+					}()
+					<-isDelayed
+					_, err := f.observer.ExecuteBatch(f.ctx, client.SetValue([]byte(formatJobKey(keyIndex)), []byte("payment")))
+					f.requireSuccess(err)
+					if err := <-result; test.isCommitted {
+						f.requireSuccess(err)
+						f.requireValues("job", formatJobKey(1), formatJobKey(jobKeyCount/2), formatJobKey(jobKeyCount-2))
+					} else {
+						f.requireError(err, client.ErrConflict)
+						f.requireValues("", formatJobKey(1), formatJobKey(jobKeyCount/2), formatJobKey(jobKeyCount-2))
+					}
+					f.requireValues("payment", formatJobKey(keyIndex))
+				})
+			})
+		}
+	}
+}

@@ -40,6 +40,17 @@ The statement's median beside 8 exports is 5.9 ms against 1.0 alone, with the st
 
 Every seventh call of the simulation has low priority. A planted bug, in which preemption removes the lock without the primary's decision, failed at least 4 of 6 seeds.
 
+## Programs that the default broke
+The first rule looked at one transaction at a time. Four programs that work at normal priority failed in virtual time, each in its only run before the fix.
+
+| Program | Cause | Now |
+| --- | --- | --- |
+| One delete with a deadline below a second; 48 concurrent ones with 200 ms | The promotion was checked only between chunks, and a chunk waits for up to a second in each attempt. | The chunk's context ends at the promotion, and the chunk is sent again at normal priority. So is one that a store rejects. |
+| 12 deletes under one deadline | Each had half of the remaining time, so the job was paced until almost nothing remained. | The coordinator remembers the promotion time of each deadline. |
+| A caller's own loop around `BeginTransaction` and `Commit`, as through the gateway, on a key that is written every 300 ms | Every attempt was a first attempt, and lasted longer than that interval. | A delete that overlaps a failed one has normal priority. |
+
+A job that derives a short timeout for each call from a long deadline still hides that deadline until its last calls.
+
 ## Not solved
 - Four exports of 2.9 million rows/s in all took the p99 from 2.6 to 8.2 ms. Their decoding shared the payments' 2 vCPUs, and was not separated from the stores' part.
 - A new leader does not know which inherited locks have low priority, so a payment waits for them.

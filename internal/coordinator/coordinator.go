@@ -36,6 +36,7 @@ type Coordinator struct {
 	outcomeRanges keyedSemaphore[uint64]
 	dryRunRanges  keyedSemaphore[uint64]
 	outcomeKeys   keyedSemaphore[string]
+	bulkDeletes   bulkDeleteHistory
 
 	onePhaseCount  atomic.Int32         // The attempts in progress, from their first prewrite on.
 	commitProgress [1024]commitProgress // By a hash of the range id.

@@ -14,38 +14,15 @@ import (
 // A low-priority transaction locks and resolves its keys in sequential chunks. While the stores report other work, a
 // chunk is one unit of their pacers, and so never occupies a log or an event loop for long. See journal/priorities.md.
 
-// minBulkDeleteKeyCount is the size from which a transaction that only deletes has low priority by default.
-const minBulkDeleteKeyCount = 2 * admission.PacedWriteKeyCount
-
 // resolutionOutageTimeout keeps a range without a leader from delaying a caller whose outcome is known.
 const resolutionOutageTimeout = 500 * time.Millisecond
-
-// IsBulkDelete reports whether a write of keyCount keys has low priority by default if it only deletes.
-func IsBulkDelete(keyCount int) bool { return keyCount >= minBulkDeleteKeyCount }
 
 // lowPriorityState is the zero value for a transaction of normal priority.
 type lowPriorityState struct {
 	isLowPriority bool
+	isDefault     bool      // The caller has not selected the low priority.
 	isPaced       bool      // A store paced the previous chunk.
 	promotionTime time.Time // If not zero, the rest of the transaction has normal priority from then on.
-}
-
-// selectPriority gives the first attempt of a bulk delete low priority unless ctx has a priority. Its caller has not
-// planned for pacing, so the default ends once half of the time to the deadline has passed.
-func selectPriority(ctx context.Context, transaction *Transaction) (state lowPriorityState) {
-	priority, isSet := admission.GetPriority(ctx)
-	if isSet {
-		return lowPriorityState{isLowPriority: priority == admission.PriorityLow}
-	}
-	state.isLowPriority = IsBulkDelete(len(transaction.Mutations)) && len(transaction.BatchIDs) == 0 &&
-		transaction.AttemptCount == 0 && kv.HasOnlyDeletes(transaction.Mutations)
-	if !state.isLowPriority {
-		return state
-	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		state.promotionTime = deadline.Add(-time.Until(deadline) / 2)
-	}
-	return state
 }
 
 // checkPromotion ends the low priority at promotionTime, and reports whether the transaction has normal priority.
@@ -56,12 +33,14 @@ func (s *lowPriorityState) checkPromotion() bool {
 	return !s.isLowPriority
 }
 
-// getContext returns ctx with the priority of the transaction.
-func (s *lowPriorityState) getContext(ctx context.Context) context.Context {
-	if s.isLowPriority {
-		return admission.WithPriority(ctx, admission.PriorityLow)
+// newChunkContext returns the context for one chunk of low priority. It ends at promotionTime, because a chunk can wait
+// for its share for longer than the deadline of ctx allows.
+func (s *lowPriorityState) newChunkContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx = admission.WithPriority(ctx, admission.PriorityLow)
+	if s.promotionTime.IsZero() {
+		return ctx, func() {}
 	}
-	return ctx
+	return context.WithDeadline(ctx, s.promotionTime)
 }
 
 // measureChunk returns the length of the next chunk of the non-empty items.
@@ -77,6 +56,20 @@ func measureChunk[Item any](items []Item, isPaced bool, describeItem func(Item) 
 	return count
 }
 
+// prewriteChunk locks mutations at the priority of the transaction. A default priority ends if it is the cause of a failure.
+func (c *Coordinator) prewriteChunk(ctx context.Context, state *commitState, mutations []*pb.Mutation) error {
+	if !state.checkPromotion() {
+		chunkContext, cancel := state.newChunkContext(ctx)
+		defer cancel()
+		err := c.prewriteDuringOutages(chunkContext, state, mutations)
+		if err == nil || !state.isDefault || chunkContext.Err() == nil && !kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+			return err
+		}
+		state.lowPriorityState = lowPriorityState{}
+	}
+	return c.prewriteDuringOutages(ctx, state, mutations)
+}
+
 // prewriteInChunks locks mutations, which are in key order, after the primary has been locked.
 func (c *Coordinator) prewriteInChunks(ctx context.Context, state *commitState, mutations []*pb.Mutation) error {
 	for len(mutations) > 0 {
@@ -86,7 +79,7 @@ func (c *Coordinator) prewriteInChunks(ctx context.Context, state *commitState, 
 		}
 		wasPaced := state.isPaced
 		state.isPaced = false
-		if err := c.prewriteDuringOutages(state.getContext(ctx), state, mutations[:count]); err != nil {
+		if err := c.prewriteChunk(ctx, state, mutations[:count]); err != nil {
 			state.isPaced = state.isPaced || wasPaced
 			return err
 		}
@@ -101,7 +94,7 @@ func (c *Coordinator) prewriteInChunks(ctx context.Context, state *commitState, 
 func (c *Coordinator) resolveInChunks(ctx context.Context, state *prewriteState, commitTS kv.Timestamp, keys [][]byte) {
 	for state.isPaced && len(keys) > admission.PacedWriteKeyCount && !state.checkPromotion() {
 		count := measureChunk(keys, true, describeKey)
-		if c.resolveChunk(ctx, state.StartTS, commitTS, keys[:count]) != nil {
+		if c.resolveChunk(ctx, state, commitTS, keys[:count]) != nil {
 			break
 		}
 		keys = keys[count:]
@@ -109,10 +102,11 @@ func (c *Coordinator) resolveInChunks(ctx context.Context, state *prewriteState,
 	c.ResolveLocksInBackground(state.StartTS, commitTS, keys)
 }
 
-func (c *Coordinator) resolveChunk(ctx context.Context, startTS, commitTS kv.Timestamp, keys [][]byte) error {
-	ctx = routing.WithOutageTimeout(admission.WithPriority(ctx, admission.PriorityLow), resolutionOutageTimeout)
+func (c *Coordinator) resolveChunk(ctx context.Context, state *prewriteState, commitTS kv.Timestamp, keys [][]byte) error {
+	ctx, cancel := state.newChunkContext(routing.WithOutageTimeout(ctx, resolutionOutageTimeout))
+	defer cancel()
 	return c.sendKeys(ctx, keys, transport.MethodResolveLocks, func(keys [][]byte) transport.Message {
-		resolution := &pb.LockResolution{StartTs: startTS, CommitTs: commitTS, Keys: keys}
+		resolution := &pb.LockResolution{StartTs: state.StartTS, CommitTs: commitTS, Keys: keys}
 		return &pb.ResolveLocksRequest{Resolutions: []*pb.LockResolution{resolution}, IsLowPriority: true}
 	})
 }

@@ -131,9 +131,11 @@ func (c *Coordinator) CommitPrimary(
 	return response.CommitTs, nil
 }
 
+func compareMutations(a, b *pb.Mutation) int { return bytes.Compare(a.Key, b.Key) }
+
 func sortMutations(mutations []*pb.Mutation) []*pb.Mutation {
 	sorted := slices.Clone(mutations)
-	slices.SortFunc(sorted, func(a, b *pb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(sorted, compareMutations)
 	return sorted
 }
 

@@ -114,7 +114,23 @@ type modelMachine struct {
 	outcomeModel
 }
 
-func TestEngineMatchesModel(t *testing.T) {
+func TestEngineMatchesModel(t *testing.T) { compareWithModel(t, func(*modelMachine) {}) }
+
+// TestQueuedPassesMatchModel makes every range count as large, so that version GC follows the queues.
+func TestQueuedPassesMatchModel(t *testing.T) {
+	compareWithModel(t, func(m *modelMachine) {
+		for _, node := range []*testNode{m.leader, m.follower} {
+			for _, replica := range node.replicas {
+				replica.mutex.Lock()
+				replica.statistics.versions.count = maxQueueSize
+				replica.mutex.Unlock()
+			}
+		}
+	})
+}
+
+// compareWithModel runs random actions, and calls prepareAction before each.
+func compareWithModel(t *testing.T, prepareAction func(*modelMachine)) {
 	testtier.RequireIntegration(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelMachine{keys: map[string]*modelKey{}, now: 1, logs: rangeLogs{1: nil}}
@@ -131,6 +147,7 @@ func TestEngineMatchesModel(t *testing.T) {
 			m.skipBuckets, m.enableOutcomes, m.expireOutcomes, m.resolveOldTransactions, m.collectGarbage,
 		}
 		for range 185 {
+			prepareAction(m)
 			actions[rapid.IntRange(0, 1<<20).Draw(t, "action")%len(actions)](t)
 		}
 		m.swapLeader(t)

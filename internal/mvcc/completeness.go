@@ -15,9 +15,9 @@ import (
 // GetCompleteTS returns a timestamp up to which the range has every commit of its span, whatever entries follow those that it has
 // applied. It must not run concurrently with Apply.
 //
-// A transaction that has a lock here commits after its start timestamp. Any other one that a later entry commits has fetched its
-// commit timestamp after the highest one of this range was issued. The lead covers a caller's timestamp that no store has validated,
-// and a one-phase commit that is proposed up to that much later than it has fetched its timestamp.
+// A transaction that has a lock here commits after its start timestamp. One whose lock is in a later entry, and a bulk load, fetch
+// their commit timestamps after the highest one of this range was accepted, which a caller may have chosen up to the lead ahead of the
+// oracle. For a one-phase commit, commitOrder enforces the same bound.
 func (r *Range) GetCompleteTS() (kv.Timestamp, error) {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return 0, err

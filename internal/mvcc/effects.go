@@ -13,8 +13,9 @@ import (
 // Effects is an encoded list of writes, which the leader replicates and every replica applies. Evaluate methods
 // append to Data, so the caller may put a header there first; on an error or a returned lock they append nothing.
 type Effects struct {
-	Data        []byte
-	memoryLocks []Lock // EvaluateOnePhaseCommit sets them, and ReleaseMemoryLocks removes them.
+	Data             []byte
+	memoryLocks      []Lock       // EvaluateOnePhaseCommit sets them, and ReleaseMemoryLocks removes them.
+	onePhaseCommitTS kv.Timestamp // Valid while memoryLocks is set.
 }
 
 // An effect is a header, a list of keys, and an empty key. In a prewrite, a kind and a value follow each key.
@@ -163,6 +164,7 @@ func newEffectWriter(effects *Effects, operation byte, startTS, timestamp kv.Tim
 }
 
 func (r *Range) newCommitWriter(effects *Effects, startTS, commitTS kv.Timestamp) effectWriter {
+	r.commitOrder.recordCommit(commitTS)
 	writer := newEffectWriter(effects, operationCommit, startTS, commitTS)
 	writer.header.marksSecondaries = r.engine.keepsOutcomes()
 	return writer

@@ -46,6 +46,7 @@ func (r *Range) EvaluateOnePhaseCommit(effects *Effects, request *pb.PrewriteReq
 	if err != nil {
 		return 0, err
 	}
+	effects.onePhaseCommitTS = commitTS
 	writer := r.newCommitWriter(effects, request.StartTs, commitTS)
 	for index := range locks {
 		writer.addKey(locks[index].Key)

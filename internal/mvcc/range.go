@@ -28,6 +28,7 @@ type Range struct {
 	rollbackFloor kv.Timestamp
 
 	locks         lockTable
+	commitOrder   commitOrder
 	applier       applier
 	deferred      deferredEffects
 	lockPageCount int // In the last checkpoint.

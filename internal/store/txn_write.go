@@ -59,7 +59,7 @@ func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 	}
 	if err == nil && len(effects.Data) > headerSize {
 		startTime := time.Now()
-		err = v.proposeCommand(effects.Data)
+		err = v.proposeEffects(effects)
 		v.columns.ReleaseMemoryLocks(effects)
 		v.latches.releaseLatches(guard)
 		v.store.statistics.recordReplication(time.Since(startTime))
@@ -75,4 +75,14 @@ func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 		return confirmationError
 	}
 	return v.store.checkEngineError(err)
+}
+
+// proposeEffects is proposeCommand for effects that may hold a one-phase commit.
+func (v *rangeView) proposeEffects(effects *mvcc.Effects) error {
+	pending := v.store.waiters.Get().(*waiter)
+	if err := v.columns.ProposeInOrder(effects, func() { v.group.Propose(v.leadership.Term, effects.Data, pending.complete) }); err != nil {
+		v.store.waiters.Put(pending)
+		return err
+	}
+	return v.awaitResult(pending)
 }

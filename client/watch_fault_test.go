@@ -228,3 +228,19 @@ func TestWatchDeliversALargeOrphanedTransactionWhole(t *testing.T) {
 		}
 	})
 }
+
+// The client of a one-phase commit locks the secondaries first. Their TTL is a minute, and the primary never appears.
+func TestWatchPassesALockWhosePrimaryIsAbsent(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		w := f.startWatcher("", "", client.WatchOptions{After: f.fetchTimestamp()})
+		f.requireSuccess(f.cluster.Admin.Router.CallKey(f.ctx, []byte("z"), transport.MethodPrewrite, &pb.PrewriteRequest{
+			StartTs: uint64(f.fetchTimestamp()), PrimaryKey: []byte("a"), LockTtlMs: 60_000, IsLeaderTimed: true,
+			Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte("orphaned")}},
+		}, &pb.PrewriteResponse{}))
+		startTime := time.Now()
+		f.requireChanges(w.waitUntilResolved(f.commitWrites("1", "y")), "y=1")
+		if lag := time.Since(startTime); lag > time.Second {
+			f.Fatalf("the feed has lagged by %v: expected at most 1s", lag)
+		}
+	})
+}

@@ -58,6 +58,8 @@ type Feed struct {
 	config     Config
 	consumerID uint64
 	rangeCount int // In the span, as of the last read.
+	// The first read sets these. The stores compare them with the recoveries of their ranges.
+	firstAfterTS, startTS kv.Timestamp
 }
 
 // NewFeed returns a Feed, or an error if the cluster's version has no change feed.

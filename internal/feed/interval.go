@@ -50,6 +50,13 @@ func (f *Feed) ReadInterval(ctx context.Context, afterTS, untilTS kv.Timestamp, 
 	if !kv.IsBeforeEnd(f.config.StartKey, f.config.EndKey) {
 		return nil
 	}
+	if f.startTS == 0 {
+		startTS, err := f.meta.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		f.firstAfterTS, f.startTS = afterTS, startTS
+	}
 	read := &intervalRead{feed: f, afterTS: afterTS, untilTS: untilTS, addBlock: addBlock}
 	spans, backoff := []*pb.ChangeSpan{{StartKey: f.config.StartKey, EndKey: f.config.EndKey}}, routing.NewBackoff()
 	for isFirstAttempt := true; ; isFirstAttempt = false {
@@ -165,6 +172,7 @@ func (r *intervalRead) newRequest(spans []routedSpan) *pb.ReadChangesRequest {
 	request := &pb.ReadChangesRequest{
 		AfterTs: r.afterTS, UntilTs: r.untilTS, IncludesPreviousValue: r.feed.config.IncludesPreviousValue,
 		ConsumerId: r.feed.consumerID, ConsumerName: r.feed.config.ConsumerName, Spans: make([]*pb.ChangeSpan, 0, len(spans)),
+		FirstAfterTs: r.feed.firstAfterTS, FeedStartTs: r.feed.startTS,
 	}
 	for keySize := 0; len(request.Spans) < len(spans) && keySize < maxRequestKeySize; {
 		span := spans[len(request.Spans)].span

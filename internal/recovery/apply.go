@@ -149,6 +149,10 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.
 	}); err != nil {
 		return err
 	}
+	rebuildTS, err := r.cluster.Meta.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
 	requests := map[kv.NodeID]*pb.RebuildRangesRequest{}
 	for _, store := range stores {
 		requests[store.NodeId] = &pb.RebuildRangesRequest{NodeId: store.NodeId, Epoch: plan.Epoch, RetiredRangeIds: plan.RetiredRangeIDs}
@@ -156,6 +160,7 @@ func (r *Ranges) rebuildRanges(ctx context.Context, plan *Plan, firstRangeID kv.
 	for index, planned := range plan.Ranges {
 		rebuilt := &pb.RebuiltRange{Range: planned.getDescriptor()}
 		rebuilt.Range.RangeId, rebuilt.Range.Version = firstRangeID+kv.RangeID(index), uint64(plan.Epoch)<<epochVersionShift
+		rebuilt.Range.RecoveryWindows = []*pb.RecoveryWindow{{CompleteTs: planned.CompleteTS, RebuildTs: rebuildTS}}
 		if rebuilt.Range.Membership = kv.NewMembership(planned.StoreID); !planned.IsEmpty {
 			rebuilt.SourceRangeId, rebuilt.SourceEntry = planned.SourceRangeID, &pb.EntryId{Term: planned.LastTerm, Index: planned.LastIndex}
 		}

@@ -105,6 +105,19 @@ func validateChangeRequest(request *pb.ReadChangesRequest) error {
 	return nil
 }
 
+// checkRecoveryWindows rejects a consumer that may have received commits which a recovery of descriptor has given up, or may have
+// missed commits which it has added. A feed that starts afterwards, at or before complete_ts, reads the recovered history only.
+func checkRecoveryWindows(request *pb.ReadChangesRequest, descriptor *pb.RangeDescriptor) error {
+	for _, window := range descriptor.RecoveryWindows {
+		if request.FeedStartTs <= window.RebuildTs || request.FirstAfterTs > window.CompleteTs && request.FirstAfterTs <= window.RebuildTs {
+			return kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD, "a recovery has rebuilt the keys [%.64q, %.64q), so the changes that the "+
+				"feed has delivered between complete_ts=%d and timestamp %d may differ from the data: start again from a new snapshot, "+
+				"or from the state at complete_ts", descriptor.StartKey, descriptor.EndKey, window.CompleteTs, window.RebuildTs)
+		}
+	}
+	return nil
+}
+
 // confirmSpans finds the leader of each span in [startIndex, endIndex), and has a quorum confirm it. The confirmations
 // share their messages.
 func (c *changeRead) confirmSpans(ctx context.Context, startIndex, endIndex int) {
@@ -117,6 +130,9 @@ func (c *changeRead) confirmSpans(ctx context.Context, startIndex, endIndex int)
 		}
 		if descriptor := state.view.descriptor; !kv.ContainsEndKey(descriptor, span.EndKey) {
 			state.err = c.store.newRangeMismatchError(state.view, c.store.replicas.findByKey(descriptor.EndKey))
+			continue
+		}
+		if state.err = checkRecoveryWindows(c.request, state.view.descriptor); state.err != nil {
 			continue
 		}
 		state.confirmation = state.view.startConfirmation()

@@ -59,7 +59,7 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltR
 	check := func(stored multiraft.StoredLog) (err error) {
 		if log, err = readInspectedLog(stored, stored.StateMachine.(*replica).getState()); err == nil {
 			log.raiseCommitIndex(s.host.HasSeenGroup)
-			parts, err = selectParts(log, ranges)
+			parts, err = selectParts(log, ranges, s.getSafePoint())
 		}
 		return err
 	}
@@ -87,7 +87,8 @@ func (b *rangeRebuilder) retireReplica(rangeID kv.RangeID, ranges []*pb.RebuiltR
 }
 
 // selectParts returns those of ranges that overlap the replica of log. It fails if the plan has expected another replica there.
-func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange) (parts []*pb.RangeState, err error) {
+// The parts inherit the recovery windows in which a cursor may still be at or above safePoint.
+func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange, safePoint kv.Timestamp) (parts []*pb.RangeState, err error) {
 	source, _ := log.applyCommittedChanges(log.state.Range)
 	for _, rebuilt := range ranges {
 		part, isSource := rebuilt.Range, rebuilt.SourceRangeId == source.RangeId
@@ -98,6 +99,12 @@ func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange) (parts []*pb.Rang
 			return nil, kv.NewError(pb.Code_CODE_CONDITION_FAILED, "range_id=%d has the keys [%.64q, %.64q) and ends at {%v}: expected "+
 				"range_id=%d with the keys [%.64q, %.64q), which ends at {%v}", source.RangeId, source.StartKey, source.EndKey, log.lastEntry,
 				rebuilt.SourceRangeId, part.StartKey, part.EndKey, rebuilt.SourceEntry)
+		}
+		part = part.CloneVT()
+		for _, window := range source.RecoveryWindows {
+			if window.RebuildTs >= safePoint {
+				part.RecoveryWindows = append(part.RecoveryWindows, window)
+			}
 		}
 		parts = append(parts, newInitialState(part))
 	}

@@ -256,14 +256,15 @@ func (x *Membership) GetVersion() uint64 {
 
 // RangeDescriptor defines a range. Descriptors are immutable once shared.
 type RangeDescriptor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Exclusive. Empty means unbounded.
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`            // Increases with every split and bulk load. Both halves get the same value; the left keeps range_id.
-	Membership    *Membership            `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RangeId         uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	StartKey        []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey          []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Exclusive. Empty means unbounded.
+	Version         uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`            // Increases with every split and bulk load. Both halves get the same value; the left keeps range_id.
+	Membership      *Membership            `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	RecoveryWindows []*RecoveryWindow      `protobuf:"bytes,250,rep,name=recovery_windows,json=recoveryWindows,proto3" json:"recovery_windows,omitempty"` // Of the recoveries that have rebuilt these keys. Splits inherit them.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeDescriptor) Reset() {
@@ -331,6 +332,66 @@ func (x *RangeDescriptor) GetMembership() *Membership {
 	return nil
 }
 
+func (x *RangeDescriptor) GetRecoveryWindows() []*RecoveryWindow {
+	if x != nil {
+		return x.RecoveryWindows
+	}
+	return nil
+}
+
+// RecoveryWindow holds the timestamps (complete_ts, rebuild_ts], whose commits a recovery may have changed.
+type RecoveryWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CompleteTs    uint64                 `protobuf:"varint,1,opt,name=complete_ts,json=completeTs,proto3" json:"complete_ts,omitempty"`
+	RebuildTs     uint64                 `protobuf:"varint,2,opt,name=rebuild_ts,json=rebuildTs,proto3" json:"rebuild_ts,omitempty"` // Issued after the lost stores were fenced, and before the rebuilt range served.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryWindow) Reset() {
+	*x = RecoveryWindow{}
+	mi := &file_perkvpb_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryWindow) ProtoMessage() {}
+
+func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryWindow.ProtoReflect.Descriptor instead.
+func (*RecoveryWindow) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoveryWindow) GetCompleteTs() uint64 {
+	if x != nil {
+		return x.CompleteTs
+	}
+	return 0
+}
+
+func (x *RecoveryWindow) GetRebuildTs() uint64 {
+	if x != nil {
+		return x.RebuildTs
+	}
+	return 0
+}
+
 // RangeRoute is a descriptor with the most recent known leader.
 type RangeRoute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +405,7 @@ type RangeRoute struct {
 
 func (x *RangeRoute) Reset() {
 	*x = RangeRoute{}
-	mi := &file_perkvpb_common_proto_msgTypes[3]
+	mi := &file_perkvpb_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +417,7 @@ func (x *RangeRoute) String() string {
 func (*RangeRoute) ProtoMessage() {}
 
 func (x *RangeRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[3]
+	mi := &file_perkvpb_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +430,7 @@ func (x *RangeRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRoute.ProtoReflect.Descriptor instead.
 func (*RangeRoute) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeRoute) GetRange() *RangeDescriptor {
@@ -410,7 +471,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_perkvpb_common_proto_msgTypes[4]
+	mi := &file_perkvpb_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +483,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[4]
+	mi := &file_perkvpb_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +496,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -462,7 +523,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_perkvpb_common_proto_msgTypes[5]
+	mi := &file_perkvpb_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +535,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[5]
+	mi := &file_perkvpb_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +548,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeySpan) GetStartKey() []byte {
@@ -517,7 +578,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_perkvpb_common_proto_msgTypes[6]
+	mi := &file_perkvpb_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +590,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[6]
+	mi := &file_perkvpb_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +603,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogPosition) GetNodeId() uint32 {
@@ -588,7 +649,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_perkvpb_common_proto_msgTypes[7]
+	mi := &file_perkvpb_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +661,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[7]
+	mi := &file_perkvpb_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +674,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterSettings) GetReplicaCount() uint32 {
@@ -671,7 +732,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_perkvpb_common_proto_msgTypes[8]
+	mi := &file_perkvpb_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +744,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[8]
+	mi := &file_perkvpb_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +757,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Error) GetCode() Code {
@@ -775,7 +836,7 @@ type LogPositions struct {
 
 func (x *LogPositions) Reset() {
 	*x = LogPositions{}
-	mi := &file_perkvpb_common_proto_msgTypes[9]
+	mi := &file_perkvpb_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +848,7 @@ func (x *LogPositions) String() string {
 func (*LogPositions) ProtoMessage() {}
 
 func (x *LogPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[9]
+	mi := &file_perkvpb_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +861,7 @@ func (x *LogPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositions.ProtoReflect.Descriptor instead.
 func (*LogPositions) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogPositions) GetPositions() []*LogPosition {
@@ -852,7 +913,7 @@ type MetaPositionsRequest struct {
 
 func (x *MetaPositionsRequest) Reset() {
 	*x = MetaPositionsRequest{}
-	mi := &file_perkvpb_common_proto_msgTypes[10]
+	mi := &file_perkvpb_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +925,7 @@ func (x *MetaPositionsRequest) String() string {
 func (*MetaPositionsRequest) ProtoMessage() {}
 
 func (x *MetaPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[10]
+	mi := &file_perkvpb_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +938,7 @@ func (x *MetaPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaPositionsRequest.ProtoReflect.Descriptor instead.
 func (*MetaPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MetaPositionsRequest) GetNodeId() uint32 {
@@ -926,7 +987,7 @@ type EntryId struct {
 
 func (x *EntryId) Reset() {
 	*x = EntryId{}
-	mi := &file_perkvpb_common_proto_msgTypes[11]
+	mi := &file_perkvpb_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +999,7 @@ func (x *EntryId) String() string {
 func (*EntryId) ProtoMessage() {}
 
 func (x *EntryId) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[11]
+	mi := &file_perkvpb_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1012,7 @@ func (x *EntryId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryId.ProtoReflect.Descriptor instead.
 func (*EntryId) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryId) GetTerm() uint64 {
@@ -984,7 +1045,7 @@ type FinalLog struct {
 
 func (x *FinalLog) Reset() {
 	*x = FinalLog{}
-	mi := &file_perkvpb_common_proto_msgTypes[12]
+	mi := &file_perkvpb_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1057,7 @@ func (x *FinalLog) String() string {
 func (*FinalLog) ProtoMessage() {}
 
 func (x *FinalLog) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[12]
+	mi := &file_perkvpb_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1070,7 @@ func (x *FinalLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalLog.ProtoReflect.Descriptor instead.
 func (*FinalLog) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinalLog) GetGroupId() uint64 {
@@ -1070,7 +1131,7 @@ type FinalLogs struct {
 
 func (x *FinalLogs) Reset() {
 	*x = FinalLogs{}
-	mi := &file_perkvpb_common_proto_msgTypes[13]
+	mi := &file_perkvpb_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1143,7 @@ func (x *FinalLogs) String() string {
 func (*FinalLogs) ProtoMessage() {}
 
 func (x *FinalLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[13]
+	mi := &file_perkvpb_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1156,7 @@ func (x *FinalLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalLogs.ProtoReflect.Descriptor instead.
 func (*FinalLogs) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinalLogs) GetLogs() []*FinalLog {
@@ -1119,7 +1180,7 @@ type ResumptionRecord struct {
 
 func (x *ResumptionRecord) Reset() {
 	*x = ResumptionRecord{}
-	mi := &file_perkvpb_common_proto_msgTypes[14]
+	mi := &file_perkvpb_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1192,7 @@ func (x *ResumptionRecord) String() string {
 func (*ResumptionRecord) ProtoMessage() {}
 
 func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[14]
+	mi := &file_perkvpb_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1205,7 @@ func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionRecord.ProtoReflect.Descriptor instead.
 func (*ResumptionRecord) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumptionRecord) GetIncarnationOffset() uint64 {
@@ -1186,7 +1247,7 @@ type RecoveryEpochs struct {
 
 func (x *RecoveryEpochs) Reset() {
 	*x = RecoveryEpochs{}
-	mi := &file_perkvpb_common_proto_msgTypes[15]
+	mi := &file_perkvpb_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1259,7 @@ func (x *RecoveryEpochs) String() string {
 func (*RecoveryEpochs) ProtoMessage() {}
 
 func (x *RecoveryEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[15]
+	mi := &file_perkvpb_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1272,7 @@ func (x *RecoveryEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryEpochs.ProtoReflect.Descriptor instead.
 func (*RecoveryEpochs) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryEpochs) GetStoreEpoch() uint32 {
@@ -1241,7 +1302,7 @@ type RangeRecovery struct {
 
 func (x *RangeRecovery) Reset() {
 	*x = RangeRecovery{}
-	mi := &file_perkvpb_common_proto_msgTypes[16]
+	mi := &file_perkvpb_common_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1314,7 @@ func (x *RangeRecovery) String() string {
 func (*RangeRecovery) ProtoMessage() {}
 
 func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[16]
+	mi := &file_perkvpb_common_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1327,7 @@ func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecovery.ProtoReflect.Descriptor instead.
 func (*RangeRecovery) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeRecovery) GetStoreEpoch() uint32 {
@@ -1308,7 +1369,7 @@ type RecoveryBounds struct {
 
 func (x *RecoveryBounds) Reset() {
 	*x = RecoveryBounds{}
-	mi := &file_perkvpb_common_proto_msgTypes[17]
+	mi := &file_perkvpb_common_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1381,7 @@ func (x *RecoveryBounds) String() string {
 func (*RecoveryBounds) ProtoMessage() {}
 
 func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[17]
+	mi := &file_perkvpb_common_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1394,7 @@ func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryBounds.ProtoReflect.Descriptor instead.
 func (*RecoveryBounds) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryBounds) GetCompleteTs() uint64 {
@@ -1363,7 +1424,7 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x03 \x03(\x04R\x0eoutgoingVoters\x12#\n" +
 	"\rnext_learners\x18\x04 \x03(\x04R\fnextLearners\x12.\n" +
 	"\x13next_replica_number\x18\x05 \x01(\rR\x11nextReplicaNumber\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"\xb7\x01\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"\x82\x02\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1371,7 +1432,13 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x129\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
-	"membership\"\xae\x01\n" +
+	"membership\x12I\n" +
+	"\x10recovery_windows\x18\xfa\x01 \x03(\v2\x1d.perkv.cluster.RecoveryWindowR\x0frecoveryWindows\"P\n" +
+	"\x0eRecoveryWindow\x12\x1f\n" +
+	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
+	"completeTs\x12\x1d\n" +
+	"\n" +
+	"rebuild_ts\x18\x02 \x01(\x04R\trebuildTs\"\xae\x01\n" +
 	"\n" +
 	"RangeRoute\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12$\n" +
@@ -1496,47 +1563,49 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 }
 
 var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_perkvpb_common_proto_goTypes = []any{
 	(Code)(0),                    // 0: perkv.cluster.Code
 	(*Empty)(nil),                // 1: perkv.cluster.Empty
 	(*Membership)(nil),           // 2: perkv.cluster.Membership
 	(*RangeDescriptor)(nil),      // 3: perkv.cluster.RangeDescriptor
-	(*RangeRoute)(nil),           // 4: perkv.cluster.RangeRoute
-	(*NodeAddress)(nil),          // 5: perkv.cluster.NodeAddress
-	(*KeySpan)(nil),              // 6: perkv.cluster.KeySpan
-	(*LogPosition)(nil),          // 7: perkv.cluster.LogPosition
-	(*ClusterSettings)(nil),      // 8: perkv.cluster.ClusterSettings
-	(*Error)(nil),                // 9: perkv.cluster.Error
-	(*LogPositions)(nil),         // 10: perkv.cluster.LogPositions
-	(*MetaPositionsRequest)(nil), // 11: perkv.cluster.MetaPositionsRequest
-	(*EntryId)(nil),              // 12: perkv.cluster.EntryId
-	(*FinalLog)(nil),             // 13: perkv.cluster.FinalLog
-	(*FinalLogs)(nil),            // 14: perkv.cluster.FinalLogs
-	(*ResumptionRecord)(nil),     // 15: perkv.cluster.ResumptionRecord
-	(*RecoveryEpochs)(nil),       // 16: perkv.cluster.RecoveryEpochs
-	(*RangeRecovery)(nil),        // 17: perkv.cluster.RangeRecovery
-	(*RecoveryBounds)(nil),       // 18: perkv.cluster.RecoveryBounds
+	(*RecoveryWindow)(nil),       // 4: perkv.cluster.RecoveryWindow
+	(*RangeRoute)(nil),           // 5: perkv.cluster.RangeRoute
+	(*NodeAddress)(nil),          // 6: perkv.cluster.NodeAddress
+	(*KeySpan)(nil),              // 7: perkv.cluster.KeySpan
+	(*LogPosition)(nil),          // 8: perkv.cluster.LogPosition
+	(*ClusterSettings)(nil),      // 9: perkv.cluster.ClusterSettings
+	(*Error)(nil),                // 10: perkv.cluster.Error
+	(*LogPositions)(nil),         // 11: perkv.cluster.LogPositions
+	(*MetaPositionsRequest)(nil), // 12: perkv.cluster.MetaPositionsRequest
+	(*EntryId)(nil),              // 13: perkv.cluster.EntryId
+	(*FinalLog)(nil),             // 14: perkv.cluster.FinalLog
+	(*FinalLogs)(nil),            // 15: perkv.cluster.FinalLogs
+	(*ResumptionRecord)(nil),     // 16: perkv.cluster.ResumptionRecord
+	(*RecoveryEpochs)(nil),       // 17: perkv.cluster.RecoveryEpochs
+	(*RangeRecovery)(nil),        // 18: perkv.cluster.RangeRecovery
+	(*RecoveryBounds)(nil),       // 19: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
 	2,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
-	3,  // 1: perkv.cluster.RangeRoute.range:type_name -> perkv.cluster.RangeDescriptor
-	5,  // 2: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
-	0,  // 3: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
-	4,  // 4: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
-	7,  // 5: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
-	12, // 6: perkv.cluster.LogPositions.witnessed_entry:type_name -> perkv.cluster.EntryId
-	7,  // 7: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
-	12, // 8: perkv.cluster.MetaPositionsRequest.witnessed_entry:type_name -> perkv.cluster.EntryId
-	13, // 9: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
-	12, // 10: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
-	14, // 11: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
-	18, // 12: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 1: perkv.cluster.RangeDescriptor.recovery_windows:type_name -> perkv.cluster.RecoveryWindow
+	3,  // 2: perkv.cluster.RangeRoute.range:type_name -> perkv.cluster.RangeDescriptor
+	6,  // 3: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
+	0,  // 4: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
+	5,  // 5: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
+	8,  // 6: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
+	13, // 7: perkv.cluster.LogPositions.witnessed_entry:type_name -> perkv.cluster.EntryId
+	8,  // 8: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
+	13, // 9: perkv.cluster.MetaPositionsRequest.witnessed_entry:type_name -> perkv.cluster.EntryId
+	14, // 10: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
+	13, // 11: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
+	15, // 12: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
+	19, // 13: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -1550,7 +1619,7 @@ func file_perkvpb_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

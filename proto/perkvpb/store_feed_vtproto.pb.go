@@ -30,6 +30,8 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.IncludesPreviousValue = m.IncludesPreviousValue
 	r.ConsumerId = m.ConsumerId
 	r.ConsumerName = m.ConsumerName
+	r.FirstAfterTs = m.FirstAfterTs
+	r.FeedStartTs = m.FeedStartTs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*ChangeSpan, len(rhs))
 		for k, v := range rhs {
@@ -161,6 +163,12 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 	if this.ConsumerName != that.ConsumerName {
 		return false
 	}
+	if this.FirstAfterTs != that.FirstAfterTs {
+		return false
+	}
+	if this.FeedStartTs != that.FeedStartTs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -289,6 +297,20 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeedStartTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedStartTs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.FirstAfterTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstAfterTs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.ConsumerName) > 0 {
 		i -= len(m.ConsumerName)
@@ -532,6 +554,12 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FirstAfterTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstAfterTs))
+	}
+	if m.FeedStartTs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedStartTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -773,6 +801,44 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ConsumerName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAfterTs", wireType)
+			}
+			m.FirstAfterTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAfterTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedStartTs", wireType)
+			}
+			m.FeedStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1389,6 +1455,44 @@ func (m *ReadChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ConsumerName = stringValue
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAfterTs", wireType)
+			}
+			m.FirstAfterTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAfterTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedStartTs", wireType)
+			}
+			m.FeedStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,7 +98,8 @@ func (s *Server) authorizeForwarding(pool *Pool, request *forwardRequest, respon
 	}
 	handler := s.handlers[method].Load()
 	if handler == nil || (*pool.peers.Load())[peerKey{request.target.address, LaneRaft}] == nil {
-		return kv.NewError(pb.Code_CODE_NOT_SENT, "proxy %s does not serve method %d, or address %.100q is not its peer",
+		// Both may change before a duplicate of the request arrives.
+		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "proxy %s does not serve method %d, or address %.100q is not its peer",
 			s.config.Address, method, request.target.address)
 	}
 	responder.method = method

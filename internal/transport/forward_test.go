@@ -39,7 +39,7 @@ func TestProxyForwardsOnlyWhatTheCallerMayRequest(t *testing.T) {
 		for request, expected := range map[*rawMessage]pb.Code{
 			encodeForwardRequest(serverAddress, transport.MethodSetHold, 0, &pb.Hold{Name: "backup"}): pb.Code_CODE_PERMISSION_DENIED,
 			encodeForwardRequest(serverAddress, transport.MethodPrewrite, 0, nil):                     pb.Code_CODE_PERMISSION_DENIED,
-			encodeForwardRequest("other:1", methodEcho, 0, nil):                                       pb.Code_CODE_NOT_SENT,
+			encodeForwardRequest("other:1", methodEcho, 0, nil):                                       pb.Code_CODE_OUTCOME_UNKNOWN,
 			encodeForwardRequest(serverAddress, methodEcho, transport.LaneRaft, nil):                  pb.Code_CODE_INVALID_ARGUMENT,
 			encodeForwardRequest(serverAddress, transport.MethodForward, 0, nil):                      pb.Code_CODE_INVALID_ARGUMENT,
 			encodeForwardRequest(serverAddress, transport.FirstRaftMethod, 0, nil):                    pb.Code_CODE_INVALID_ARGUMENT,
@@ -49,4 +49,41 @@ func TestProxyForwardsOnlyWhatTheCallerMayRequest(t *testing.T) {
 			requireCode(t, forwardCall(request), expected, "")
 		}
 	})
+}
+
+// A definite rejection would let the caller roll back the secondaries of a commit that the duplicate then executes.
+func TestStartingProxyReportsAnUnknownOutcome(t *testing.T) {
+	for name, isEnabled := range map[string]bool{"without forwarding": false, "without the peer": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := simnet.New(1)
+				target := startServer(t, transport.ServerConfig{Network: network.GetHost("server"), Address: serverAddress})
+				proxy := startServer(t, transport.ServerConfig{Network: network.GetHost("proxy"), Address: "proxy:1"})
+				proxyPool := startPool(t, transport.PoolConfig{Network: network.GetHost("proxy")})
+				executed := make(chan struct{})
+				for _, server := range []*transport.Server{proxy, target} {
+					transport.HandleFunc(server, transport.MethodSetHold, func(context.Context, *pb.Hold, *pb.Empty) error {
+						close(executed)
+						return nil
+					})
+				}
+				if isEnabled {
+					proxy.EnableForwarding(proxyPool)
+				}
+				network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+					isDuplicated := frame.Method == transport.MethodForward && !frame.IsReply()
+					return simnet.Action{Duplicate: isDuplicated, Hold: isDuplicated}
+				})
+				peer := startPool(t, transport.PoolConfig{Network: network.GetHost("client")}).GetPeer("proxy:1", transport.LaneRequest)
+				request := encodeForwardRequest(serverAddress, transport.MethodSetHold, transport.LaneRequest, &pb.Hold{})
+				err := peer.Call(t.Context(), transport.MethodForward, request, nil, time.Second)
+
+				proxy.EnableForwarding(proxyPool)
+				proxyPool.GetPeer(serverAddress, transport.LaneRaft)
+				network.ReleaseHeldFrames()
+				<-executed
+				requireCode(t, err, pb.Code_CODE_OUTCOME_UNKNOWN, "")
+			})
+		})
+	}
 }

@@ -124,7 +124,11 @@ func decodeRequest(payload []byte, request Message, responder Responder) error {
 }
 
 func newNoHandlerError(method Method) error {
-	return kv.NewError(pb.Code_CODE_UNAVAILABLE, "the node has not finished starting, or is not the kind of node (meta "+
+	code := pb.Code_CODE_UNAVAILABLE
+	if method == MethodForward { // The target has not seen the request, so it would accept a duplicate that is forwarded later.
+		code = pb.Code_CODE_OUTCOME_UNKNOWN
+	}
+	return kv.NewError(code, "the node has not finished starting, or is not the kind of node (meta "+
 		"member or store) that the request needs: see its /health, and check the address (method %d)", method)
 }
 

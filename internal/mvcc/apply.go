@@ -174,15 +174,17 @@ func (r *Range) addRollback(key []byte, startTS kv.Timestamp, lock *Lock) {
 	}
 }
 
-// publishWrites makes the pending writes visible, in the order that readers rely on: Pebble, the version cache, the
-// lock column, publishedCommitTS.
+// publishWrites makes the pending writes visible, in the order that readers rely on: the empty spans, Pebble, the
+// version cache, the lock column, publishedCommitTS.
 func (r *Range) publishWrites() error {
 	a := &r.applier
 	defer r.locks.reportSize()
 	if a.batch == nil {
 		return nil
 	}
-	if err := r.commitPendingBatch(); err != nil {
+	r.emptySpans.beginWrite(pendingVersions{updates: a.updates})
+	err := r.commitPendingBatch()
+	if r.emptySpans.endWrite(); err != nil {
 		return err
 	}
 	for index := range a.updates {

@@ -71,6 +71,7 @@ type Engine struct {
 	memTableFilter                                     memTableFilter
 	readerPool                                         syncutil.Pool[pointReader]
 	batchIndexes                                       batchIndexCache
+	emptySpanPolicy                                    emptySpanPolicy
 	changeLogs                                         changeLogSet
 
 	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
@@ -88,6 +89,7 @@ type Engine struct {
 	layoutFlushNumber  atomic.Uint64 // Of the flush that covers the last split or removal of a range.
 	isMeasuring        atomic.Bool   // A background goroutine measures a range.
 	hasQuarantine      atomic.Bool
+	scannedCount       atomic.Uint64
 	collectedCount     atomic.Uint64
 
 	collectors []prometheus.Collector
@@ -109,6 +111,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	slotCount := getPowerOfTwo(config.MemoryLimit>>11, 1<<12, 1<<19)
 	e := &Engine{
 		config:            config,
+		emptySpanPolicy:   defaultEmptySpanPolicy,
 		safePointMutex:    syncutil.NewIOMutex(),
 		cache:             newVersionCache(config.MemoryLimit / 5 * 2),
 		recentVersions:    make(recentTable, slotCount),

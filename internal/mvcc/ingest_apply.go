@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,7 +67,7 @@ func (i *ingestion) listTables() [][]byte {
 }
 
 // ApplyIngestion applies the result of EvaluateIngestion, under the rules of Apply. Replaying it is idempotent.
-// It publishes in the same order as Apply: Pebble, the version cache, publishedCommitTS.
+// It publishes in the same order as Apply: the empty spans, Pebble, the version cache, publishedCommitTS.
 func (r *Range) ApplyIngestion(encoded []byte) error {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return err
@@ -84,7 +83,13 @@ func (r *Range) applyIngestion(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	isIngested, err := r.engine.ingestTables(decoded)
+	bounds, err := r.engine.getIngestionBounds(decoded)
+	if err != nil {
+		return err
+	}
+	r.emptySpans.beginWrite(pendingVersions{ingested: bounds})
+	defer r.emptySpans.endWrite()
+	isIngested, err := r.engine.ingestTables(decoded, bounds)
 	if err != nil {
 		return err
 	}
@@ -149,7 +154,7 @@ var errVisitStopped = errors.New("visit of a table was stopped")
 
 // ingestTables adds the tables to Pebble as files. It returns false if their records must go to the memtable instead:
 // they are small, the disk is full, or their span has versions, so that Pebble might first flush the whole memtable.
-func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
+func (e *Engine) ingestTables(decoded *ingestion, bounds keyBounds) (isIngested bool, err error) {
 	if decoded.versions.size < minIngestedSize {
 		return false, nil
 	}
@@ -161,7 +166,7 @@ func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
 			return false, err
 		}
 	}
-	if hasVersions, err := e.hasVersionsInSpan(decoded); hasVersions || err != nil {
+	if hasVersions, err := e.hasRecords(bounds); hasVersions || err != nil {
 		return false, err
 	}
 	var paths []string
@@ -186,21 +191,16 @@ func (e *Engine) ingestTables(decoded *ingestion) (isIngested bool, err error) {
 	return false, engine.ClassifyError(err)
 }
 
-func (e *Engine) hasVersionsInSpan(decoded *ingestion) (_ bool, err error) {
-	options := pebble.IterOptions{UpperBound: appendSuffix(bytes.Clone(decoded.lastPrefix), 0)}
+// getIngestionBounds returns the engine keys that enclose the keys of decoded.writeTable, or the zero value if it is empty.
+func (e *Engine) getIngestionBounds(decoded *ingestion) (bounds keyBounds, _ error) {
 	if err := e.visitTable(decoded.writeTable, func(recordKey, _ []byte) error {
 		prefix, _ := splitRecordKey(recordKey)
-		options.LowerBound = bytes.Clone(prefix)
+		bounds = keyBounds{bytes.Clone(prefix), appendPrefixEnd(nil, decoded.lastPrefix)}
 		return errVisitStopped
 	}); !errors.Is(err, errVisitStopped) {
-		return false, err
+		return keyBounds{}, err
 	}
-	iterator, err := e.db.NewIter(&options)
-	if err != nil {
-		return false, engine.ClassifyError(err)
-	}
-	defer closeIterator(iterator, &err)
-	return iterator.First(), nil
+	return bounds, nil
 }
 
 func writeTableFile(fs vfs.FS, path string, table []byte) error {

@@ -46,6 +46,13 @@ func appendPrefix(buffer []byte, column byte, key []byte) []byte {
 	}
 }
 
+// appendPrefixEnd appends an engine key that follows the records with prefix, and precedes every later prefix.
+func appendPrefixEnd(buffer, prefix []byte) []byte {
+	buffer = append(buffer, prefix...)
+	buffer[len(buffer)-1]++ // The terminator becomes 0x00 0x02.
+	return buffer
+}
+
 func appendSuffix(prefix []byte, timestamp kv.Timestamp) []byte {
 	return append(binary.BigEndian.AppendUint64(prefix, ^timestamp), suffixSize)
 }
@@ -128,10 +135,6 @@ func newComparer() *pebble.Comparer {
 		Split:                getPrefixSize,
 		Separator:            appendSeparator,
 		Successor:            func(buffer, key []byte) []byte { return append(buffer, key...) },
-		ImmediateSuccessor: func(buffer, prefix []byte) []byte {
-			buffer = append(buffer, prefix...)
-			buffer[len(buffer)-1]++ // The terminator becomes 0x00 0x02.
-			return buffer
-		},
+		ImmediateSuccessor:   appendPrefixEnd,
 	}
 }

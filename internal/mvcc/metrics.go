@@ -44,6 +44,8 @@ func (e *Engine) registerMetrics() {
 		func() float64 { return float64(e.db.GetSampledMetrics().Levels[0].TableBytesFlushed) })
 	addCounter("compacted_bytes_total", "Bytes of the tables that compactions wrote.",
 		func() float64 { return float64(e.db.GetSampledMetrics().Total().TableBytesCompacted) })
+	addCounter("scanned_records_total", "Records that scans stepped over, with old versions and tombstones.",
+		func() float64 { return float64(e.scannedCount.Load()) })
 	addCounter("collected_records_total", "Records that garbage collection deleted.",
 		func() float64 { return float64(e.collectedCount.Load()) })
 }

@@ -171,7 +171,7 @@ func (w *walletTree) runGroup() {
 		key := appendBalanceKey(nil, w.random.IntN(w.shape.walletCount))
 		s := scanner{engine: w.Engine, request: &pb.ScanRequest{Limit: 11}, response: new(ScanPage), readTS: w.now}
 		start := time.Now()
-		if err := s.scanSpan(key, append(key[:13:13], 'm')); err != nil || len(s.response.Keys) == 0 {
+		if err := s.scanSpan(new(Range), key, append(key[:13:13], 'm')); err != nil || len(s.response.Keys) == 0 {
 			w.b.Fatalf("scan from key=%q returned %d rows: %v", key, len(s.response.Keys), err)
 		}
 		w.scanDurations = append(w.scanDurations, time.Since(start))

@@ -29,6 +29,7 @@ type Range struct {
 
 	locks         lockTable
 	commitOrder   commitOrder
+	emptySpans    emptySpanTable
 	applier       applier
 	deferred      deferredEffects
 	lockPageCount int // In the last checkpoint.

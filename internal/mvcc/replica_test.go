@@ -45,6 +45,7 @@ func newTestNode(t failer) *testNode {
 func (n *testNode) openEngine(t failer) {
 	engine, ranges, err := OpenEngine(newConfig(n.memory))
 	requireNoError(t, err)
+	engine.emptySpanPolicy = verifiedEmptySpanPolicy
 	n.engine, n.replicas = engine, map[kv.RangeID]*testReplica{}
 	for _, r := range ranges {
 		for _, other := range n.replicas {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -38,7 +39,7 @@ func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *Sca
 		endKey = stopKey
 	}
 	if kv.IsBeforeEnd(startKey, endKey) {
-		if err := s.scanSpan(startKey, endKey); err != nil {
+		if err := s.scanSpan(r, startKey, endKey); err != nil {
 			return nil, err
 		}
 	}
@@ -121,25 +122,85 @@ type scanner struct {
 	response *ScanPage
 	readTS   kv.Timestamp
 
+	state              *scanState
 	iterator           *pebble.Iterator
+	keyPosition        uint64       // The result of getPosition when the iterator reached the current key.
 	reader             *pointReader // Supplies the key buffer, and reads long values from a clone of iterator.
 	size, skippedCount int
 	lastKey            []byte // Set when the page is full.
 }
 
-func (s *scanner) scanSpan(startKey, endKey []byte) (err error) {
-	lower, upper := getColumnBounds(columnWrite, startKey, endKey)
-	if s.iterator, err = s.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
-		return engine.ClassifyError(err)
+// scanState is the part of a scanner whose memory is reused.
+type scanState struct {
+	scan     spanScan
+	finder   emptySpanFinder
+	segments []scanSegment
+}
+
+var scanStatePool syncutil.Pool[scanState]
+
+// scanSpan follows the check of the locks, because the empty spans and the iterator must be newer than that.
+func (s *scanner) scanSpan(r *Range, startKey, endKey []byte) error {
+	state := scanStatePool.Get()
+	defer scanStatePool.Put(state)
+	s.state, state.scan = state, spanScan{}
+	state.scan.lower, state.scan.upper = getColumnBounds(columnWrite, startKey, endKey)
+	state.finder.isReverse, state.finder.minRecordCount = s.request.IsReverse, s.engine.emptySpanPolicy.minRecordCount
+	err := s.scanSegments(r, r.emptySpans.beginScan(&state.scan, s.readTS))
+	r.emptySpans.endScan(&state.scan, state.finder.takeSpans(), s.readTS)
+	return err
+}
+
+// scanSegments reads the scan's bounds except for skipped.
+func (s *scanner) scanSegments(r *Range, skipped []keyBounds) (err error) {
+	state := s.state
+	if s.iterator, err = s.engine.openIterator(state.scan.keyBounds); err != nil {
+		return err
 	}
 	defer closeIterator(s.iterator, &err)
 	s.reader = s.engine.acquireReader()
 	defer s.reader.release()
-	if s.request.IsReverse {
-		return s.scanBackward()
+	state.segments = listSegments(state.segments[:0], state.scan.keyBounds, skipped, s.request.IsReverse)
+	for _, segment := range state.segments {
+		if len(skipped) > 0 {
+			s.iterator.SetBounds(segment.lower, segment.upper)
+		}
+		if err := s.scanSegment(segment); err != nil {
+			return err
+		}
+		if s.lastKey != nil {
+			break
+		}
 	}
-	return s.scanForward()
+	s.engine.scannedCount.Add(s.getPosition())
+	if s.engine.emptySpanPolicy.isVerified {
+		return s.verifySkippedSpans(r, skipped)
+	}
+	return nil
 }
+
+func (s *scanner) scanSegment(segment scanSegment) (err error) {
+	finder := &s.state.finder
+	if finder.beginSegment(segment, s.getPosition()); s.request.IsReverse {
+		err = s.scanBackward()
+	} else {
+		err = s.scanForward()
+	}
+	switch {
+	case err != nil:
+		return err
+	case s.iterator.Error() != nil: // The rest of the segment is not known to be empty, and the next seek would clear the error.
+		return engine.ClassifyError(s.iterator.Error())
+	case s.lastKey != nil:
+		finder.endPage()
+	default:
+		finder.endRun(nil, s.getPosition())
+	}
+	return nil
+}
+
+// getPosition returns the number of records that the iterator has met, with Pebble's tombstones.
+func (s *scanner) getPosition() uint64 { return s.iterator.Stats().InternalStats.PointCount }
 
 func (s *scanner) scanForward() error {
 	var previous []byte // The prefix of the key whose versions are all above readTS so far.
@@ -147,18 +208,22 @@ func (s *scanner) scanForward() error {
 	for s.iterator.First(); s.iterator.Valid(); {
 		prefix, commitTS := splitRecordKey(s.iterator.Key())
 		if stepCount > 0 && !bytes.Equal(prefix, previous) {
-			if stepCount = 0; s.skipKey(previous) {
+			if stepCount = 0; s.skipNewerKey(previous) {
 				return nil
 			}
 		}
+		if stepCount == 0 {
+			s.keyPosition = s.getPosition()
+		}
 		switch {
 		case commitTS <= s.readTS:
+			isNewest := stepCount == 0
 			stepCount = 0
 			encoded, err := readValue(s.iterator)
 			if err != nil {
 				return err
 			}
-			if err := s.addVersion(prefix, encoded, commitTS); err != nil || s.lastKey != nil {
+			if err := s.addVersion(prefix, encoded, commitTS, isNewest); err != nil || s.lastKey != nil {
 				return err
 			}
 			s.iterator.NextPrefix()
@@ -171,6 +236,9 @@ func (s *scanner) scanForward() error {
 			s.iterator.SeekGE(s.reader.key)
 		}
 	}
+	if stepCount > 0 {
+		s.state.finder.visitKey(previous, 0, s.keyPosition)
+	}
 	return nil
 }
 
@@ -180,14 +248,19 @@ func (s *scanner) scanBackward() error {
 	for s.iterator.Last(); s.iterator.Valid() && s.lastKey == nil; {
 		currentPrefix, _ := splitRecordKey(s.iterator.Key())
 		prefix = append(prefix[:0], currentPrefix...)
-		var visibleTS kv.Timestamp
+		s.keyPosition = s.getPosition()
+		var visibleTS, newestTS kv.Timestamp
 		for stepCount := 0; s.iterator.Valid() && bytes.HasPrefix(s.iterator.Key(), prefix); stepCount++ {
 			_, commitTS := splitRecordKey(s.iterator.Key())
-			if commitTS <= s.readTS && stepCount == maxStepCount {
-				if s.reader.key = appendSuffix(append(s.reader.key[:0], prefix...), s.readTS); !s.iterator.SeekGE(s.reader.key) {
-					return nil // The seek cannot miss, so closeIterator reports an error.
+			if newestTS = commitTS; commitTS <= s.readTS && stepCount == maxStepCount {
+				if newestTS = s.seekVersion(prefix, maxTimestamp); newestTS > s.readTS {
+					commitTS = s.seekVersion(prefix, s.readTS)
+				} else {
+					commitTS = newestTS
 				}
-				_, commitTS = splitRecordKey(s.iterator.Key())
+				if commitTS == 0 {
+					return nil // The seeks cannot miss, so the iterator has an error.
+				}
 			}
 			if commitTS <= s.readTS {
 				value, err := readValue(s.iterator)
@@ -203,12 +276,28 @@ func (s *scanner) scanBackward() error {
 			}
 		}
 		if visibleTS == 0 {
-			s.skipKey(prefix)
-		} else if err := s.addVersion(prefix, encoded, visibleTS); err != nil {
+			s.skipNewerKey(prefix)
+		} else if err := s.addVersion(prefix, encoded, visibleTS, visibleTS == newestTS); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// seekVersion moves to the newest version at or below timestamp of the key with prefix, which has one. It returns that
+// version's timestamp, or 0 after an error.
+func (s *scanner) seekVersion(prefix []byte, timestamp kv.Timestamp) kv.Timestamp {
+	if s.reader.key = appendSuffix(append(s.reader.key[:0], prefix...), timestamp); !s.iterator.SeekGE(s.reader.key) {
+		return 0
+	}
+	_, commitTS := splitRecordKey(s.iterator.Key())
+	return commitTS
+}
+
+// skipNewerKey is skipKey for a key whose versions are all above readTS.
+func (s *scanner) skipNewerKey(prefix []byte) bool {
+	s.state.finder.visitKey(prefix, 0, s.keyPosition)
+	return s.skipKey(prefix)
 }
 
 // skipKey accounts for a key without a visible value, and reports whether the page is full.
@@ -219,12 +308,17 @@ func (s *scanner) skipKey(prefix []byte) bool {
 	return s.lastKey != nil
 }
 
-// addVersion handles the visible version of the key with prefix.
-func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp) error {
+// addVersion handles the visible version of the key with prefix. isNewest means that the key has no later version.
+func (s *scanner) addVersion(prefix, encoded []byte, commitTS kv.Timestamp, isNewest bool) error {
 	var record commitRecord
 	if err := record.decode(encoded, commitTS); err != nil {
 		return err
 	}
+	var deleteTS kv.Timestamp
+	if isNewest && !record.hasValue() {
+		deleteTS = commitTS
+	}
+	s.state.finder.visitKey(prefix, deleteTS, s.keyPosition)
 	if !record.hasValue() || s.request.MaxCommitTs != 0 && commitTS > s.request.MaxCommitTs {
 		s.skipKey(prefix)
 		return nil

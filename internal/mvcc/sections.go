@@ -13,6 +13,23 @@ import (
 // keyBounds holds the engine keys in [lower, upper). The records of a span lie in several such sections.
 type keyBounds struct{ lower, upper []byte }
 
+func (b keyBounds) cloneBounds() keyBounds {
+	return keyBounds{bytes.Clone(b.lower), bytes.Clone(b.upper)}
+}
+
+func (b keyBounds) containsKey(engineKey []byte) bool {
+	return bytes.Compare(b.lower, engineKey) <= 0 && bytes.Compare(engineKey, b.upper) < 0
+}
+
+func (b keyBounds) hasOverlap(other keyBounds) bool {
+	return bytes.Compare(b.lower, other.upper) < 0 && bytes.Compare(other.lower, b.upper) < 0
+}
+
+// intersectBounds returns the part of b inside other, which overlaps it.
+func (b keyBounds) intersectBounds(other keyBounds) keyBounds {
+	return keyBounds{slices.MaxFunc([][]byte{b.lower, other.lower}, bytes.Compare), slices.MinFunc([][]byte{b.upper, other.upper}, bytes.Compare)}
+}
+
 // subtractBounds returns the parts of b that are outside other.
 func (b keyBounds) subtractBounds(other keyBounds) []keyBounds {
 	return slices.DeleteFunc([]keyBounds{

@@ -2,13 +2,18 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/perkv/perkv/internal/engine"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -246,6 +251,39 @@ func BenchmarkDrainedQueue(b *testing.B) {
 				}
 				b.ReportMetric(float64(recordCount), "records/op")
 			})
+		}
+	}
+}
+
+func TestFailedScanCreatesNoSpanOverUnreadRows(t *testing.T) {
+	for _, isReverse := range []bool{false, true} {
+		f, errRead := newHookedFixture(t), errors.New("injected read error")
+		q := &queueFixture{fixture: f.fixture, isReverse: isReverse}
+		// The segment before the span of rows [3001, 3100) has one row, at its end.
+		q.appendRows(3100)
+		q.writeRows(3001, 99, true)
+		scanRows(t, q.Range, q.newRequest(), ReadOptions{ReadTS: q.now})
+		q.drainRows(3000)
+		requireNoError(t, f.engine.Flush())
+		var remainingReadCount atomic.Int64
+		f.setHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && engine.IsTableFile(operation.Path) && remainingReadCount.Add(-1) < 0 {
+				return errRead
+			}
+			return nil
+		})
+		failureCount := 0
+		for ; ; failureCount++ {
+			remainingReadCount.Store(int64(failureCount))
+			_, err := q.Scan(q.newRequest(), ReadOptions{ReadTS: q.now}, new(ScanPage))
+			if !errors.Is(err, errRead) {
+				requireNoError(t, err)
+				break
+			}
+		}
+		remainingReadCount.Store(math.MaxInt64)
+		if q.expectPoll(q.now, 3000, 3001); failureCount == 0 {
+			t.Fatal("failure_count=0: expected a scan to fail")
 		}
 	}
 }

@@ -219,7 +219,7 @@ func (f *fixture) expectBoundedWork(key string, timestamp uint64) {
 	for _, scan := range []func(*scanner) error{(*scanner).scanForward, (*scanner).scanBackward} {
 		captured, err := f.capture()
 		requireNoError(f.t, err)
-		s := &scanner{engine: f.engine, request: &pb.ScanRequest{}, response: &ScanPage{}, readTS: timestamp,
+		s := &scanner{state: new(scanState), engine: f.engine, request: &pb.ScanRequest{}, response: &ScanPage{}, readTS: timestamp,
 			iterator: captured.iterator, reader: reader}
 		requireNoError(f.t, scan(s))
 		visitedCounts = append(visitedCounts, countVisitedRecords(captured.iterator))

@@ -53,6 +53,7 @@ func TestPagesAreBounded(t *testing.T) {
 	f.write(20, deletes...)
 	for _, isReverse := range []bool{false, true} {
 		for _, readTS := range []uint64{15, 25} {
+			f.emptySpans.spans = nil // An earlier scan's spans would spare this one the deleted keys.
 			rows, pageCount := scanRows(t, f.Range, &pb.ScanRequest{IsReverse: isReverse}, ReadOptions{ReadTS: readTS})
 			if len(rows) != 5 || pageCount < 5 {
 				t.Fatalf("scan at %d returned %d rows in %d pages", readTS, len(rows), pageCount)

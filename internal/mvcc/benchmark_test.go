@@ -62,9 +62,9 @@ func newWalletBenchmark(b *testing.B) *walletBenchmark {
 
 func (w *walletBenchmark) drawKey() []byte { return w.balanceKeys[rand.IntN(benchmarkWalletCount)] }
 
-func (w *walletBenchmark) readKeys(b *testing.B, keys [][]byte, bypassCache bool) {
+func (w *walletBenchmark) readKeys(b *testing.B, keys [][]byte, isBackground bool) {
 	var response pb.GetResponse
-	_, err := w.GetValues(keys, ReadOptions{ReadTS: w.now, BypassCache: bypassCache}, &response)
+	_, err := w.GetValues(keys, ReadOptions{ReadTS: w.now, IsBackground: isBackground}, &response)
 	if err != nil || len(response.Values) != len(keys) {
 		b.Fatalf("read %d of %d keys: %v", len(response.Values), len(keys), err)
 	}
@@ -144,12 +144,15 @@ func BenchmarkWallets(b *testing.B) {
 			}
 		})
 	}
+	cache := w.engine.cache
+	w.engine.cache = &versionCache{shards: make([]cacheShard, 1)} // It has no free space.
 	runLoop("GetUncached", func(b *testing.B) { w.readKeys(b, [][]byte{w.drawKey()}, true) })
 	runLoop("GetAbsent", func(b *testing.B) { w.readKeys(b, [][]byte{append(w.drawKey()[:13:13], "l/0"...)}, true) })
 	runLoop("Scan11Rows", func(b *testing.B) { w.scanPage(b, &pb.ScanRequest{StartKey: w.drawKey(), Limit: 11}) })
 	b.Run("ScanForwardRow", func(b *testing.B) { w.measureFullScan(b, false) })
 	b.Run("ScanReverseRow", func(b *testing.B) { w.measureFullScan(b, true) })
 	b.Run("ReportUncachedKey", w.measureReport)
+	w.engine.cache = cache
 	for offset := 0; offset < benchmarkWalletCount; offset += 1000 {
 		w.readKeys(b, w.balanceKeys[offset:][:1000], false)
 	}
@@ -210,7 +213,7 @@ func BenchmarkManyVersions(b *testing.B) {
 		b.Run(fmt.Sprint(versionCount), func(b *testing.B) {
 			for b.Loop() {
 				for _, version := range []uint64{0, versionCount / 2, versionCount - 1} {
-					options := ReadOptions{ReadTS: 2*version + 3, BypassCache: true}
+					options := ReadOptions{ReadTS: 2*version + 3}
 					var point pb.GetResponse
 					var forward, reverse ScanPage
 					_, pointErr := f.GetValues([][]byte{[]byte("key")}, options, &point)

@@ -17,9 +17,9 @@ const (
 	entryHeaderSize = 14
 	maxEntrySize    = 255
 
-	// A write of an entry up to maxWriteFillSize fills the cache while that evicts nothing. Such an entry is cheap to
-	// keep, and saves a read of Pebble after a load and after a leader change.
-	maxWriteFillSize = 64
+	// A write or background read of an entry up to maxFreeFillSize fills the free space of the cache. Such an entry is
+	// cheap to keep, and saves a read of Pebble after a load, after a leader change and in a repeated report.
+	maxFreeFillSize = 64
 	// growthPercent is the occupancy above which buckets begin to overflow.
 	growthPercent = 45
 
@@ -181,6 +181,12 @@ func (c *versionCache) insertEntry(shard *cacheShard, key *cacheKey, newest *ver
 	encodeEntry(shard.allocateEntry(key.hash, size), key, newest)
 }
 
+// fitsFreeSpace reports whether newest is a small value, and shard has so much free space that its buckets rarely overflow.
+func (c *versionCache) fitsFreeSpace(shard *cacheShard, key *cacheKey, newest *version) bool {
+	return newest.hasValue && entryHeaderSize+len(key.key)+len(newest.value) <= maxFreeFillSize &&
+		100*shard.usedSize < growthPercent*c.maxBucketCount*bucketDataSize
+}
+
 // getVersion returns the newest version of key, with its value copied to arena, or without it if arena is nil.
 // After a miss, fillToken is the argument for fillVersion.
 func (c *versionCache) getVersion(key *cacheKey, arena *byteArena) (newest version, isHit bool, fillToken uint32) {
@@ -201,11 +207,12 @@ func (c *versionCache) getVersion(key *cacheKey, arena *byteArena) (newest versi
 	return newest, true, 0
 }
 
-// fillVersion stores newest, unless key may have been written since getVersion returned fillToken.
-func (c *versionCache) fillVersion(key *cacheKey, newest *version, fillToken uint32) {
+// fillVersion stores newest, unless key may have been written since getVersion returned fillToken. If isBackground,
+// it stores only what fitsFreeSpace accepts, so that a report does not evict the keys of other reads.
+func (c *versionCache) fillVersion(key *cacheKey, newest *version, fillToken uint32, isBackground bool) {
 	shard := c.lockShard(key.hash)
 	defer shard.mutex.Unlock()
-	if *shard.getWriteCounter(key.hash) != fillToken {
+	if *shard.getWriteCounter(key.hash) != fillToken || isBackground && !c.fitsFreeSpace(shard, key, newest) {
 		return
 	}
 	if bucket, index, entry := shard.findEntry(key); entry != nil {
@@ -224,8 +231,7 @@ func (c *versionCache) updateVersion(key *cacheKey, written *version, isLong boo
 	*shard.getWriteCounter(key.hash)++
 	bucket, index, entry := shard.findEntry(key)
 	if entry == nil {
-		if written.hasValue && !isLong && entryHeaderSize+len(key.key)+len(written.value) <= maxWriteFillSize &&
-			100*shard.usedSize < growthPercent*c.maxBucketCount*bucketDataSize {
+		if !isLong && c.fitsFreeSpace(shard, key, written) {
 			c.insertEntry(shard, key, written)
 		}
 		return

@@ -12,8 +12,8 @@ func newCacheKey(name string) *cacheKey { return &cacheKey{[]byte(name), hashKey
 func TestCacheDropsFillThatRacedWithWrite(t *testing.T) {
 	cache, key := newVersionCache(1<<20), newCacheKey("a")
 	_, _, fillToken := cache.getVersion(key, nil)
-	cache.updateVersion(key, &version{make([]byte, maxWriteFillSize), 20, true}, false) // Too large to fill the cache.
-	cache.fillVersion(key, &version{[]byte("old"), 10, true}, fillToken)
+	cache.updateVersion(key, &version{make([]byte, maxFreeFillSize), 20, true}, false) // Too large to fill the cache.
+	cache.fillVersion(key, &version{[]byte("old"), 10, true}, fillToken, false)
 	if cached, isHit, _ := cache.getVersion(key, &byteArena{}); isHit {
 		t.Fatalf("the cache holds %+v", cached)
 	}
@@ -23,7 +23,7 @@ func TestSmallWriteFillsCacheAheadOfOlderFill(t *testing.T) {
 	cache, key := newVersionCache(1<<20), newCacheKey("a")
 	_, _, fillToken := cache.getVersion(key, nil)
 	cache.updateVersion(key, &version{[]byte("new"), 20, true}, false)
-	cache.fillVersion(key, &version{[]byte("old"), 10, true}, fillToken)
+	cache.fillVersion(key, &version{[]byte("old"), 10, true}, fillToken, false)
 	if cached, isHit, _ := cache.getVersion(key, &byteArena{}); !isHit || string(cached.value) != "new" {
 		t.Fatalf("the cache holds %+v: expected the written version", cached)
 	}
@@ -37,7 +37,7 @@ func TestCacheStaysCoherentAndBoundedUnderEviction(t *testing.T) {
 		key, expected := newCacheKey(name), newest[name]
 		switch cached, isHit, fillToken := cache.getVersion(key, &byteArena{}); {
 		case !isHit:
-			cache.fillVersion(key, &expected, fillToken)
+			cache.fillVersion(key, &expected, fillToken, false)
 		case cached.commitTS != expected.commitTS || cached.hasValue != expected.hasValue ||
 			!bytes.Equal(cached.value, expected.value):
 			t.Fatalf("key %s is cached as %+v: expected %+v", name, cached, expected)
@@ -63,7 +63,7 @@ func TestCacheGrowsOnDemandAndHoldsSmallRowsIn80Bytes(t *testing.T) {
 		for index := range keyCount {
 			key := newCacheKey(fmt.Sprintf("%014d", index))
 			if _, isHit, fillToken := cache.getVersion(key, nil); !isHit {
-				cache.fillVersion(key, &version{make([]byte, 8), 1, true}, fillToken)
+				cache.fillVersion(key, &version{make([]byte, 8), 1, true}, fillToken, false)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ type ReadOptions struct {
 	ReadTS kv.Timestamp
 	// IgnoredStartTS holds the transactions that are known not to commit at or before ReadTS.
 	IgnoredStartTS map[kv.Timestamp]struct{}
-	BypassCache    bool // Do not fill the version cache.
+	IsBackground   bool // The read fills only the free space of the version cache.
 	SkipsPush      bool // See pb.GetRequest.
 	// MaxSize, if not 0, bounds the bytes that the read copies. One that needs more fails with a *SizeError.
 	MaxSize int
@@ -62,10 +62,11 @@ func (o *ReadOptions) isBlockedBy(lock *Lock, getLock func(key []byte) *Lock) bo
 
 // cacheMiss is a key that has to be read from Pebble.
 type cacheMiss struct {
-	index      int
-	keyHash    uint64
-	fillToken  uint32
-	shouldFill bool
+	index        int
+	keyHash      uint64
+	fillToken    uint32
+	shouldFill   bool
+	isBackground bool
 }
 
 // GetValues appends the values of keys to response, until its size reaches the page size. It stops at a key whose
@@ -112,7 +113,7 @@ func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptio
 		}
 		newest, isHit, fillToken := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &page.arena)
 		if !isHit || newest.commitTS > options.ReadTS {
-			reader.misses = append(reader.misses, cacheMiss{index, keyHash, fillToken, !isHit && !options.BypassCache})
+			reader.misses = append(reader.misses, cacheMiss{index, keyHash, fillToken, !isHit, options.IsBackground})
 		}
 		response.Values, response.Found = append(response.Values, newest.value), append(response.Found, newest.hasValue)
 	}
@@ -152,7 +153,7 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 		newest := &reader.record
 		if newest.kind != kindLongPut {
 			r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation.Load()},
-				&version{newest.shortValue, newest.commitTS, newest.hasValue()}, miss.fillToken)
+				&version{newest.shortValue, newest.commitTS, newest.hasValue()}, miss.fillToken, miss.isBackground)
 		}
 		if newest.commitTS <= readTS {
 			return reader.loadVersion(key, arena)

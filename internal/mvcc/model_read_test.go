@@ -11,7 +11,7 @@ import (
 )
 
 func (m *modelMachine) drawReadOptions(t *rapid.T) ReadOptions {
-	options := ReadOptions{ReadTS: m.drawReadTS(t), BypassCache: rapid.IntRange(0, 3).Draw(t, "bypass") == 3}
+	options := ReadOptions{ReadTS: m.drawReadTS(t), IsBackground: rapid.IntRange(0, 3).Draw(t, "isBackground") == 3}
 	if lock := m.keys[drawKey(t)].lock; lock != nil {
 		options.IgnoredStartTS = map[kv.Timestamp]struct{}{lock.request.StartTs: {}}
 	}

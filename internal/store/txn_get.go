@@ -88,7 +88,7 @@ func (s *store) serveGet(
 			sample = view.recordRead(request.Keys)
 		}
 		response.Values, response.Found = nil, nil
-		options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: request.IsBackground, SkipsPush: request.SkipsPush}
+		options := mvcc.ReadOptions{ReadTS: request.ReadTs, IsBackground: request.IsBackground, SkipsPush: request.SkipsPush}
 		err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
 			if isPaced {
 				locks, err = view.readPacedValues(ctx, request.Keys, options, response)

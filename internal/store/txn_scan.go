@@ -51,7 +51,7 @@ func (s *store) scanRange(
 	if !request.IsBackground {
 		sample = view.recordRead([][]byte{clamped.StartKey})
 	}
-	options := mvcc.ReadOptions{ReadTS: request.ReadTs, BypassCache: true}
+	options := mvcc.ReadOptions{ReadTS: request.ReadTs}
 	err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
 		if isPacedScan(request) {
 			locks, err = view.scanPacedPage(ctx, clamped, options, response)

@@ -133,7 +133,7 @@ type GetRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ReadTs       uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	Keys         [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	IsBackground bool                   `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // Bulk read: yields to other requests and does not fill the version cache.
+	IsBackground bool                   `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // Bulk read: yields to other requests and fills only the free space of the version cache.
 	// The caller of a single key needs a current value, not a repeatable one, so an undecided transaction is not pushed.
 	SkipsPush     bool `protobuf:"varint,4,opt,name=skips_push,json=skipsPush,proto3" json:"skips_push,omitempty"`
 	IsLowPriority bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.

@@ -74,3 +74,9 @@ Both were expected failures that demanded service where no node can rule out a l
 | --- | --- | --- |
 | `TestPassWaitsUntilLargeRangeHasEnoughGarbage` | The two last writes have 2,048 keys instead of one | The [queue](version-gc.md) collects a single key without a full pass. The larger writes overflow it, and must still wait until the range is idle. Counts are exact. |
 | `TestLateRollbackForcesNoPass` | At most one record is read, instead of none deleted | The queue now deletes the rollback record. The test still fails on a pass over the range. |
+
+## Empty spans
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestPagesAreBounded` | It drops the range's [empty spans](empty-spans.md) before each scan | The reverse scan skipped the deleted keys that the forward scan had read, and needed 3 pages. Each scan still meets all of them, with the same limits. |

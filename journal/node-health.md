@@ -51,6 +51,12 @@ A store that is late because of its own load is cured by an eviction, and the ne
 
 Before either rule applies, a node that uses most of its CPUs, or more than its peers, is busy and not slow. A starved node uses less than its peers.
 
+## The zone of a meta member
+
+A member registered only when it joined, and nothing used its zone before. Three members that had kept the example's `zone-a` were then listed as a problem
+that no restart could end, and a distant member could not be given the zone that keeps it from counting as slow. The leader now compares each record with the
+member's own description in the health probes, and repeats the registration command, which the previous release also applies.
+
 ## Results
 
 Real processes at 500 transfers/s, behind a proxy that injects the delay. The three clusters ran at the same time on separate cores of an idle 32-core machine, and

@@ -126,18 +126,19 @@ func (m *member) runMemberHealth(ctx context.Context) {
 	}
 }
 
-// collectMemberMeasurements queries the other members. It also records their clocks and the leader's slow_node_ids.
+// collectMemberMeasurements queries the other members. It also records their clocks and zones, and the leader's slow_node_ids.
 func (m *member) collectMemberMeasurements(ctx context.Context) (measurements health.Measurements) {
 	ctx, cancel := context.WithTimeout(ctx, healthQueryTimeout)
 	defer cancel()
 	current, reports := m.machine.getState(), map[kv.NodeID]*pb.HealthReport{}
 	var clockOffsets []time.Duration
+	records := []*pb.NodeRecord{m.server.newRecord()}
 	queryTime := m.server.config.GetWallTime()
 	for _, response := range m.server.probeMembers(ctx, m.listPeerAddresses()) {
 		if !response.GetIsStarted() || response.ClusterId != current.Genesis.ClusterId {
 			continue
 		}
-		reports[response.Member.GetNodeId()] = response.HealthReport
+		reports[response.Member.GetNodeId()], records = response.HealthReport, append(records, response.Member)
 		if response.WallTimeMs != 0 {
 			clockOffsets = append(clockOffsets, time.UnixMilli(response.WallTimeMs).Sub(queryTime))
 		}
@@ -146,6 +147,11 @@ func (m *member) collectMemberMeasurements(ctx context.Context) (measurements he
 		}
 	}
 	m.memberHealth.recordClockOffsets(clockOffsets)
+	if l := m.leader.Load(); l != nil {
+		for _, record := range records {
+			l.recordMemberZone(record)
+		}
+	}
 	reports[m.nodeID] = m.createHealthReport()
 	getEndpoint := func(nodeID kv.NodeID) health.Endpoint {
 		return health.Endpoint{ID: nodeID, Zone: current.GetNode(nodeID).GetZone()}

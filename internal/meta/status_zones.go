@@ -41,7 +41,7 @@ func listZoneProblems(current state.State) (problems []string) {
 	for _, zone := range slices.Sorted(maps.Keys(memberZones)) {
 		if nodeIDs := memberZones[zone]; zone != "" && memberCount >= 3 && 2*len(nodeIDs) >= memberCount {
 			problems = append(problems, fmt.Sprintf("meta would not survive the loss of zone %q, which has the members %v of %d: "+
-				"spread the members over three zones", zone, nodeIDs, memberCount))
+				"spread the members over three zones, or restart them with their real --zone", zone, nodeIDs, memberCount))
 		}
 	}
 	return problems

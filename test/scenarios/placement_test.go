@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -136,7 +138,32 @@ func TestStatusListsZonesThatHoldAMajority(t *testing.T) {
 	})
 	t.Run("two meta members in one zone", func(t *testing.T) {
 		zones := map[string]string{"store0": "a", "store1": "b", "store2": "c", "meta0": "a", "meta1": "b", "meta2": "b"}
-		runWithZones(t, 3, zones, func(s *scenario.Scenario) { requireZoneProblem(s, `meta would not survive the loss of zone "b"`) })
+		runWithZones(t, 3, zones, func(s *scenario.Scenario) {
+			requireZoneProblem(s, `meta would not survive the loss of zone "b"`)
+			zones["meta2"] = "c"
+			s.RestartNodes(s.ListMetaMembers()[2])
+			waitForNoProblems(s)
+		})
+	})
+	t.Run("meta members that all had the example's zone", func(t *testing.T) {
+		zones := map[string]string{"store0": "a", "store1": "b", "store2": "c", "meta0": "a", "meta1": "a", "meta2": "a"}
+		runWithZones(t, 3, zones, func(s *scenario.Scenario) {
+			requireZoneProblem(s, `meta would not survive the loss of zone "a"`)
+			zones["meta0"], zones["meta1"], zones["meta2"] = "x", "y", "z" // The next leader's own zone changes too.
+			s.RestartNodes(s.ListMetaMembers()...)
+			waitForNoProblems(s)
+			s.Require(retry.WaitUntil(s.Context, func() error {
+				status, err := s.GetStatus(s.Context)
+				if err == nil && slices.ContainsFunc(status.MetaMembers, func(member *pb.NodeStatus) bool { return member.Zone == "a" }) {
+					err = fmt.Errorf("members=%v: expected none in zone a", status.MetaMembers)
+				}
+				return err
+			}))
+		})
+	})
+	t.Run("one zone", func(t *testing.T) {
+		zones := map[string]string{"store0": "a", "store1": "a", "store2": "a", "meta0": "a", "meta1": "a", "meta2": "a"}
+		runWithZones(t, 3, zones, waitForNoProblems)
 	})
 }
 

@@ -80,3 +80,4 @@ Both were expected failures that demanded service where no node can rule out a l
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `TestPagesAreBounded` | It drops the range's [empty spans](empty-spans.md) before each scan | The reverse scan skipped the deleted keys that the forward scan had read, and needed 3 pages. Each scan still meets all of them, with the same limits. |
+| `TestLateRollbackForcesNoPass` | At most one record is read, instead of none deleted | The queue now deletes the rollback record. The test still fails on a pass over the range. With a queue it passed without the fix that it protects, so it also runs without one, where it reads no record. |

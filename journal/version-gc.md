@@ -56,3 +56,7 @@ still that of the release. Each build ran three times for 105 s, alternately, an
   was not found. The two malloc arenas are a guess.
 
 Neither regime won. The release stays without cgo, and both keep their workarounds: a plain `go build` selects cgo wherever a C compiler exists.
+
+## The queue against the model
+The ranges of `TestEngineMatchesModel` are too small for a queue. `TestQueuedPassesMatchModel` counts them as large, which combines queued passes with crashes,
+splits, snapshots, long values and outcomes. 2,000 histories found no fault. A planted bug, in which only full passes save outcomes, fails it and passes the other.

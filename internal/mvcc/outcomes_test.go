@@ -317,17 +317,22 @@ func TestOldBatchOfAHotKeyResolvesBeforeAndAfterItsPass(t *testing.T) {
 
 func TestLateRollbackForcesNoPass(t *testing.T) {
 	const safePoint = 3 * maxGarbageAge
-	f := newOutcomeFixture(t)
-	var mutations []*pb.Mutation
-	for index := range 2 * smallVersionCount {
-		mutations = append(mutations, newPut(fmt.Sprint(index), "1"))
-	}
-	f.write(10, mutations...)
-	f.deleteGarbageAt(safePoint)
-	f.write(2*safePoint, newPut("recent", "1"))
-	f.rollback(20, "a")
-	if visitedCount := f.countPassRecords(safePoint + 1); visitedCount > 1 {
-		t.Fatalf("visited_count=%d: expected no pass over %d versions for one record", visitedCount, len(mutations))
+	// Without memory for the queue, only a full pass could delete the rollback record.
+	for queueBudgetSize, maxVisitedCount := range map[int64]int{maxQueueSize: 1, 0: 0} {
+		f := newOutcomeFixture(t)
+		f.engine.queueBudget.availableSize.Store(queueBudgetSize)
+		var mutations []*pb.Mutation
+		for index := range 2 * smallVersionCount {
+			mutations = append(mutations, newPut(fmt.Sprint(index), "1"))
+		}
+		f.write(10, mutations...)
+		f.deleteGarbageAt(safePoint)
+		f.write(2*safePoint, newPut("recent", "1"))
+		f.rollback(20, "a")
+		if visitedCount := f.countPassRecords(safePoint + 1); visitedCount > maxVisitedCount {
+			t.Fatalf("queue_budget_size=%d visited_count=%d: expected no pass over %d versions for one record",
+				queueBudgetSize, visitedCount, len(mutations))
+		}
 	}
 }
 

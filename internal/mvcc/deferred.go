@@ -19,6 +19,9 @@ const (
 	maxWindowAge = time.Second
 	// The deferred effects of all ranges may use 1/deferredMemoryDivisor of the memory limit.
 	deferredMemoryDivisor = 16
+	// applierSize is what the goroutine of a range counts toward that share, for its stack and its timer. A replay of 20,000
+	// ranges would otherwise start a goroutine for each.
+	applierSize = 4 << 10
 )
 
 var windowPool syncutil.Pool[effectWindow]
@@ -49,6 +52,7 @@ func (r *Range) deferWrites(effects [][]byte, ingestion []byte) error {
 	d.mutex.Lock()
 	if d.done == nil {
 		d.done, d.wake = make(chan struct{}), make(chan struct{}, 1)
+		totalSize = e.deferredSize.Add(applierSize)
 		e.background.Go(r.applyWindows)
 	}
 	window := d.getOpenWindow()
@@ -170,6 +174,7 @@ func (r *Range) awaitWindow() (window *effectWindow) {
 		if len(d.sealed) > 0 {
 			window, d.sealed[0], d.sealed = d.sealed[0], nil, d.sealed[1:]
 		} else if !isWaiting {
+			r.engine.deferredSize.Add(-applierSize)
 			close(d.done)
 			d.done = nil
 		}

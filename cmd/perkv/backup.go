@@ -68,7 +68,7 @@ type backupCommand struct {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	return c.runJob(c.Output, "Backed up", func(options backup.Options) (summary backup.Summary, err error) {
-		err = c.runSession(ctx, func(session *admin.Session) error {
+		err = c.runRetryingSession(ctx, c.RetryTimeout, func(session *admin.Session) error {
 			openContext, cancel := context.WithTimeout(ctx, c.RetryTimeout)
 			defer cancel()
 			snapshot, err := c.At.openSnapshot(openContext, session.Client)
@@ -115,7 +115,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		})
 	}
 	return c.runJob(c.Input, "Restored", func(options backup.Options) (summary backup.Summary, err error) {
-		err = c.runSession(ctx, func(session *admin.Session) error {
+		err = c.runRetryingSession(ctx, c.RetryTimeout, func(session *admin.Session) error {
 			summary, err = backup.RestoreBackup(ctx, session, options)
 			return describeBulkError(err, "run the same command again to continue")
 		})

@@ -19,7 +19,9 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/security"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // connectionFlags is embedded in every command that connects to a cluster.
@@ -55,13 +57,35 @@ func (f *connectionFlags) limitTime(ctx context.Context) (context.Context, conte
 
 // runSession connects within --timeout and calls run, which limits its own operations.
 func (f *connectionFlags) runSession(ctx context.Context, run func(*admin.Session) error) error {
+	return f.runRetryingSession(ctx, 0, run)
+}
+
+// openSession repeats the connection for up to retryTimeout while no endpoint responds. Each attempt has --timeout.
+func (f *connectionFlags) openSession(ctx context.Context, tlsConfig *tls.Config, retryTimeout time.Duration) (*admin.Session, error) {
+	retryContext, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	backoff := retry.Backoff{Initial: 50 * time.Millisecond, Maximum: time.Second}
+	for isFirst := true; ; isFirst = false {
+		attemptContext, cancelAttempt := f.limitTime(ctx)
+		session, err := admin.OpenClusterSession(attemptContext, f.Endpoints, tlsConfig, uint64(f.ClusterID))
+		cancelAttempt()
+		isTransient := kv.HasCode(err, pb.Code_CODE_UNAVAILABLE) || errors.Is(err, context.DeadlineExceeded)
+		if !isTransient || backoff.Wait(retryContext) != nil {
+			return session, err
+		}
+		if isFirst {
+			fmt.Fprintf(errorOutput, "perkv: cannot connect, and retrying for up to %s: %v\n", retryTimeout, err)
+		}
+	}
+}
+
+// runRetryingSession is runSession for a long job, which outlasts an outage of meta of up to retryTimeout at its start.
+func (f *connectionFlags) runRetryingSession(ctx context.Context, retryTimeout time.Duration, run func(*admin.Session) error) error {
 	tlsConfig, err := f.loadTLS()
 	if err != nil {
 		return err
 	}
-	connectContext, cancel := f.limitTime(ctx)
-	defer cancel()
-	session, err := admin.OpenClusterSession(connectContext, f.Endpoints, tlsConfig, uint64(f.ClusterID))
+	session, err := f.openSession(ctx, tlsConfig, retryTimeout)
 	if err != nil {
 		return fmt.Errorf("connect (check --endpoints and --certs-directory): %w", err)
 	}

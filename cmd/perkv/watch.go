@@ -48,7 +48,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	if c.After.isSet && c.After.value == 0 || c.Until.isSet && c.Until.value == 0 {
 		return errors.New("--after or --until is 0, which predates the cluster: omit --after to start now, and --until for no end")
 	}
-	return c.runSession(ctx, func(session *admin.Session) error {
+	return c.runRetryingSession(ctx, c.Timeout, func(session *admin.Session) error {
 		err := c.printChanges(ctx, session.Client)
 		if ctx.Err() != nil && !c.Until.isSet {
 			return nil // A signal is the normal end of a feed without an end.

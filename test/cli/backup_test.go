@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -54,4 +55,25 @@ func TestBackupWaitsForItsSnapshotUntilTheRetryTimeout(t *testing.T) {
 	cluster := s.startCluster("--store-count", "1", "--no-gateway")
 	requireSuccess(t, localcluster.KillNodes(cluster.Nodes[:2]...))
 	s.requireFailure("no progress within --retry-timeout", "backup", "--output", t.TempDir(), "--retry-timeout", "1s")
+}
+
+func TestLongJobsOutlastAMetaOutageAtTheirStart(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	s, directory := newShell(t), filepath.Join(t.TempDir(), "backup")
+	member := s.startCluster("--meta-count", "1", "--store-count", "1", "--no-gateway").Nodes[0]
+	s.runCommand("backup", "--output", directory)
+	requireSuccess(t, localcluster.KillNodes(member))
+	for _, arguments := range [][]string{{"restore", "--input", directory, "--retry-timeout", "1s"}, {"watch", "--timeout", "1s"}} {
+		s.waitForExit(s.startCommand(arguments...), 1, "retrying for up to 1s", "check --endpoints")
+	}
+
+	// The listener stands for a member that accepts the connection and then fails.
+	listener := listenOnAddress(t, member.Address)
+	job := s.startCommand("backup", "--output", t.TempDir())
+	connection, err := listener.Accept()
+	requireSuccess(t, err)
+	requireSuccess(t, errors.Join(connection.Close(), listener.Close()))
+	restartNode(t, member)
+	s.waitForExit(job, 0)
 }

@@ -60,6 +60,9 @@ func (g *Group) resetElectionTimer() {
 	e := &g.election
 	switch {
 	case g.leaderID != 0:
+		if e.attemptCount > 0 {
+			g.loop.campaignWindow.recordResponse()
+		}
 		e.attemptCount, e.abstentionTicks, e.isInProgress = 0, 0, false
 	case g.isRemoved, e.isLeaderLost && g.role == raft.StateFollower && g.term == g.GetTerm():
 	default:
@@ -118,19 +121,23 @@ func (g *Group) handleFollowerTick() bool {
 	if g.stateMachine == nil {
 		return false
 	}
-	remainingTicks := g.election.remainingTicks
-	if g.election.isInProgress {
-		remainingTicks += electionSyncCount * int(g.host.syncDelayTicks.Load())
-	}
-	if remainingTicks <= 0 {
+	if g.election.remainingTicks+g.getSyncAllowance() <= 0 && g.startCampaign() {
 		g.host.metrics.electionTimeoutCount.Inc()
-		g.startCampaign()
 	}
 	return true
 }
 
-// startCampaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member.
-func (g *Group) startCampaign() {
+// getSyncAllowance returns the ticks by which slow disks extend the wait for an election in progress.
+func (g *Group) getSyncAllowance() int {
+	if !g.election.isInProgress {
+		return 0
+	}
+	return electionSyncCount * int(g.host.syncDelayTicks.Load())
+}
+
+// startCampaign starts a pre-vote if it can succeed. Otherwise it asks whether the replica is still a member. It returns
+// false if the campaign has to wait for the loop's campaignWindow.
+func (g *Group) startCampaign() bool {
 	if g.skippedTerm.Load() != 0 && g.lacksPromises(g.host.peerCheck.state.Load(), g.voters) {
 		g.requestPromises()
 	}
@@ -143,10 +150,17 @@ func (g *Group) startCampaign() {
 	lastTerm, _ := g.log.Term(g.lastIndex)
 	if g.voters.selfMask == 0 || g.isExcluded || !g.voters.hasReachableQuorum() ||
 		g.isSuspended(g.voters) || g.term < g.getForgottenTerm() || g.isBelowVoteFloor(lastTerm, g.lastIndex) {
-		if g.queryMembers(); g.entryCopyCount == 0 {
+		if g.loop.queryWindow.tryAddRequest(maxPendingQueryCount) {
+			g.queryMembers()
+		}
+		if g.entryCopyCount == 0 {
 			g.copyFloorEntries()
 		}
-		return
+		return true
+	}
+	if !g.loop.campaignWindow.tryAddRequest(maxPendingCampaignCount) {
+		g.election.remainingTicks = -g.getSyncAllowance() // The next tick tries again.
+		return false
 	}
 	if g.election.attemptCount >= queryAttemptCount {
 		g.queryMembers()
@@ -154,6 +168,7 @@ func (g *Group) startCampaign() {
 	g.election.attemptCount, g.election.campaignTick = g.election.attemptCount+1, g.loop.tickCount
 	_ = g.raft.Campaign()
 	g.markDirty()
+	return true
 }
 
 func (g *Group) queryMembers() {
@@ -203,8 +218,8 @@ func (g *Group) repeatIgnoredPreVote() {
 func (g *Group) preemptOutdatedCandidate(m *message) {
 	e := &g.election
 	if g.role == raft.StateFollower && (g.leaderID == 0 || e.isLeaderLost) && m.term == g.term+1 && g.log.IsMoreRecent(m.logTerm, m.index) &&
-		e.attemptCount == 0 && e.abstentionTicks == 0 && !e.isInProgress && g.stateMachine != nil && !g.host.isAvoidingLeadership() {
+		e.attemptCount == 0 && e.abstentionTicks == 0 && !e.isInProgress && g.stateMachine != nil && !g.host.isAvoidingLeadership() &&
+		g.startCampaign() {
 		g.host.metrics.electionTimeoutCount.Inc()
-		g.startCampaign()
 	}
 }

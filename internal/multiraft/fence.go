@@ -49,6 +49,7 @@ type fencer struct {
 	needsSync   bool                        // The next update relies on records that the log may not have synced.
 	hasTimedOut bool                        // The last update exceeded its timeout.
 	refreshTime time.Time
+	routineTime time.Time // When the work for unmonitored peers was last done. See getRoutineDelay.
 }
 
 func newFencer(h *Host) *fencer {
@@ -72,7 +73,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 		f.fences[fence.NodeId] = fence
 		h.getPeer(fence.NodeId).isFenced.Store(true)
 	}
-	peers, isLogComplete := map[kv.NodeID]peerResult{}, h.applyStopRecord(response.Record.GetVersion())
+	peers, isLogComplete := map[kv.NodeID]peerResult{}, h.applyStopRecord(response)
 	localEnds := indexLogEnds(h.listLogEnds())
 	for _, other := range response.Peers {
 		if err := h.CheckPosition(other.Fence.GetPeerPosition()); err != nil {
@@ -150,7 +151,11 @@ func (f *fencer) updateRecord(isStopping bool) error {
 			return err
 		}
 	}
-	if err := f.addFences(f.selectFences(isStopping)); err != nil {
+	isRoutineDue := isStopping || time.Since(f.routineTime) >= getRoutineDelay(len(f.response.Load().Peers))
+	if isRoutineDue && isRefreshDue {
+		f.routineTime = time.Now()
+	}
+	if err := f.addFences(f.selectFences(isStopping, isRoutineDue)); err != nil {
 		return err
 	}
 	timeout := fenceCallTimeout
@@ -160,7 +165,7 @@ func (f *fencer) updateRecord(isStopping bool) error {
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	defer func() { f.hasTimedOut = ctx.Err() != nil }()
-	if err := f.saveRecord(ctx); err != nil || !isRefreshDue || len(h.ListPendingPeers()) == 0 {
+	if err := f.saveRecord(ctx, isRoutineDue); err != nil || !isRefreshDue || !isRoutineDue || len(h.ListPendingPeers()) == 0 {
 		return err
 	}
 	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID})
@@ -171,7 +176,7 @@ func (f *fencer) updateRecord(isStopping bool) error {
 }
 
 // selectFences deletes the fences that the next update lifts, and returns the peers that need a new one.
-func (f *fencer) selectFences(isStopping bool) (selected []*peer) {
+func (f *fencer) selectFences(isStopping, isRoutineDue bool) (selected []*peer) {
 	h, downNodeIDs := f.host, *f.downNodeIDs.Load()
 	for _, nodeID := range downNodeIDs {
 		if nodeID != h.config.NodeID {
@@ -182,9 +187,9 @@ func (f *fencer) selectFences(isStopping bool) (selected []*peer) {
 	canRecord := h.canRecordFences()
 	for _, p := range h.listPeers() {
 		isMonitored, isDown := p.isMonitored(), slices.Contains(downNodeIDs, p.nodeID)
-		isAbsent := p.silentTicks.Load() >= unreachableTicks && p.progress.receivingTicks.Load() == 0 || isDown && !isMonitored
+		isAbsent := p.silentTicks.Load() >= unreachableTicks && p.progress.receivingTicks.Load() == 0 || isDown && !isMonitored && isRoutineDue
 		switch hasFence := f.fences[p.nodeID] != nil; {
-		case hasFence && !isStopping && (p.hasFrameSinceFence.Load() || isRecovered && !isMonitored && !isDown):
+		case hasFence && !isStopping && (p.hasFrameSinceFence.Load() || isRecovered && !isMonitored && !isDown && isRoutineDue):
 			delete(f.fences, p.nodeID)
 		case !hasFence && isRecovered && (isAbsent && canRecord || isStopping && isMonitored):
 			selected = append(selected, p)
@@ -261,7 +266,7 @@ func (f *fencer) dropCommittedEnds() error {
 
 // saveRecord writes the record if it has changed, and then resumes the messages to the peers that it does not fence.
 // The version keeps a delayed update, of this process or an earlier one, from replacing it.
-func (f *fencer) saveRecord(ctx context.Context) error {
+func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	h := f.host
 	state := h.peerCheck.state.Load()
 	record := &pb.FenceRecord{NodeId: h.config.NodeID, PendingNodeIds: state.pendingNodeIDs}
@@ -269,6 +274,9 @@ func (f *fencer) saveRecord(ctx context.Context) error {
 		func(nodeID kv.NodeID) bool { return state.peers[nodeID].isRequired })
 	for _, nodeID := range slices.Sorted(maps.Keys(f.fences)) {
 		record.Fences = append(record.Fences, f.fences[nodeID])
+	}
+	if !isRoutineDue && f.hasOnlyRoutineChanges(record) {
+		record = f.saved
 	}
 	// The entries that reached a floor must be within the recorded position.
 	hasFewerPending := len(record.PendingNodeIds) < len(f.response.Load().Record.GetPendingNodeIds())

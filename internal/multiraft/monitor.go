@@ -175,10 +175,15 @@ func (m *monitor) checkService() bool {
 
 // advanceTick sends a heartbeat if the peer is monitored, and reports whether its status or incarnation has changed.
 func (p *peer) advanceTick() bool {
-	if p.subscriptionTicks.Load() > 0 {
+	if p.isNeeded() {
+		// The heartbeats outlast the need as long as the peer's subscription does. The peer would otherwise find this node silent,
+		// fence it, and be told to watch it, after which the same would happen in the other direction.
+		p.subscriptionTicks.Store(subscriptionTicks)
+	} else if p.subscriptionTicks.Load() > 0 {
 		p.subscriptionTicks.Add(-1)
 	}
 	p.progress.advanceTick()
+	p.releaseUnusedConnection()
 	if p.isMonitored() {
 		if p.silentTicks.Load() >= unreachableTicks || p.silentTicks.Add(1) >= unreachableTicks {
 			p.reportedStatus.Store(0)

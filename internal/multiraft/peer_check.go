@@ -134,6 +134,7 @@ func (h *Host) startPeerCheck(
 		state.startupGroups = startupGroups
 		maps.Copy(state.peers, peers)
 	})
+	h.markStartupPeers(startupGroups)
 	for nodeID := range peers {
 		h.startGoroutine(h.getPeer(nodeID).compareLogs)
 	}
@@ -148,6 +149,9 @@ func (h *Host) startPeerCheck(
 // has not answered, it then waits for requests for promises, which a later split or snapshot may cause.
 func (p *peer) compareLogs() {
 	h, check := p.host, &p.host.peerCheck
+	if !p.waitForFirstQuery() {
+		return
+	}
 	result := check.state.Load().peers[p.nodeID]
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
 	for result.isRequired || result.hasFencedEnds || check.state.Load().hasUnansweredPeer {
@@ -202,17 +206,11 @@ func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool 
 		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
-		retryTimer = time.After(backoff.DrawDelay())
+		retryTimer = time.After(backoff.DrawDelay() * p.getQuerySlowdown(result))
 	} else if !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
 		return false
 	}
-	select {
-	case <-retryTimer:
-	case <-p.queryWakeup:
-	case <-p.host.ctx.Done():
-		return false
-	}
-	return true
+	return p.waitForQueryTimer(retryTimer)
 }
 
 // queryPosition asks the peer for its record of this node and its log ends. It returns nil if the call fails.
@@ -222,6 +220,9 @@ func (p *peer) queryPosition(groupIDs ...uint64) *pb.RaftPositionResponse {
 	request := &pb.RaftPositionRequest{FromNodeId: h.config.NodeID, ToNodeId: p.nodeID, FromAddress: h.config.Address, GroupIds: groupIDs}
 	if p.callPosition(request, response) == nil {
 		return response
+	}
+	if p.isQueriedSlowly() {
+		p.releaseConnection() // The transport would redial several times before the next query.
 	}
 	p.resolveAddress()
 	// One broken link must not stop the groups that both nodes share with a third.
@@ -240,6 +241,7 @@ func (p *peer) callPosition(request *pb.RaftPositionRequest, response *pb.RaftPo
 	if route == nil {
 		return kv.NewError(pb.Code_CODE_UNAVAILABLE, "node_id=%d has no known address", p.nodeID)
 	}
+	p.unusedTicks.Store(0)
 	return route.connection.Call(p.host.ctx, methodGetPosition, request, response, positionQueryTimeout)
 }
 

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/wal"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -108,6 +109,9 @@ func (h *Host) servePosition(ctx context.Context, request *pb.RaftPositionReques
 	}
 	p := h.getPeer(request.FromNodeId)
 	p.setAddress([]byte(request.FromAddress))
+	if p.isQueriedSlowly() && h.peerCheck.state.Load().peers[p.nodeID].isAwaited() {
+		syncutil.SendSignal(p.queryWakeup) // The peer runs, so the local query need not wait for its backoff.
+	}
 	if len(request.PromisedTerms) > 0 {
 		ends, err := h.promiseTerms(ctx, p, request.PromisedTerms)
 		reply.LogEnds, reply.ReceiverPosition = ends, h.GetPosition()
@@ -146,7 +150,7 @@ func (h *Host) verifyDisk(ctx context.Context, recorded []*pb.LogPosition) error
 	if err := h.startPeerCheck(ctx, peers, startupGroups); err != nil {
 		return err
 	}
-	return h.fencer.saveRecord(ctx)
+	return h.fencer.saveRecord(ctx, true)
 }
 
 // listStartupPeers returns the other nodes of each group's last committed membership, and a summary of each

@@ -41,6 +41,9 @@ func (p *Peer) runConnections(connection *clientConnection) {
 		case <-p.pool.ctx.Done():
 			return
 		}
+		if p.stopDialingIfReleased() {
+			return
+		}
 		p.lastDialTime = time.Now()
 		err := p.runConnection(connection)
 		if p.pool.ctx.Err() != nil {
@@ -71,7 +74,7 @@ func (p *Peer) runConnections(connection *clientConnection) {
 		if wasConnected {
 			interval, callError = minDialInterval, p.newError(pb.Code_CODE_OUTCOME_UNKNOWN, "connection lost: %v", err)
 		}
-		if !wasDown {
+		if !wasDown && !errors.Is(err, errReleased) {
 			p.pool.config.Logger.Info("connection failed", "address", p.address, "error", err)
 		}
 		if !wasDown && !wasReset && failure.isSilence {

@@ -39,6 +39,7 @@ type Peer struct {
 	connection             *clientConnection
 	downError              error
 	hasDemand              bool // Whether a call was refused with downError since the last dial.
+	isReleased             bool // See ReleaseConnection.
 	lastDialTime           time.Time
 	calls                  callTable
 	isSweeping             bool

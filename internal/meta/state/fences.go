@@ -42,15 +42,24 @@ func (s State) listStorePeers(nodeID kv.NodeID, isLost bool) (peers []*pb.StoreP
 			continue
 		}
 		peer, record := &pb.StorePeer{NodeId: store.NodeId}, s.GetFenceRecord(store.NodeId)
-		for _, fence := range record.GetFences() {
-			// A store that has restarted and not heard from nodeID since has forgotten that node's position.
-			if fence.NodeId == nodeID && (fence.PeerPosition != nil || !slices.Contains(record.PendingNodeIds, nodeID)) {
-				peer.Fence = fence
-			}
+		// A store that has restarted and not heard from nodeID since has forgotten that node's position.
+		if fence := findFence(record, nodeID); fence != nil && (fence.PeerPosition != nil || !slices.Contains(record.PendingNodeIds, nodeID)) {
+			peer.Fence = fence
 		}
 		peers = append(peers, peer)
 	}
 	return peers
+}
+
+// findFence returns the fence of record, which may be nil, against nodeID, or nil. Stores send their fences in ascending order.
+func findFence(record *pb.FenceRecord, nodeID kv.NodeID) *pb.PeerFence {
+	index, found := slices.BinarySearchFunc(record.GetFences(), nodeID, func(fence *pb.PeerFence, nodeID kv.NodeID) int {
+		return cmp.Compare(fence.NodeId, nodeID)
+	})
+	if !found {
+		return nil
+	}
+	return record.Fences[index]
 }
 
 // IsNodeLost reports whether restarted stores vote without an answer from nodeID. A replacement does not make a store

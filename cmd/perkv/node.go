@@ -48,35 +48,3 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		return c.printLine(report, "Removed node %d.", node.NodeID)
 	})
 }
-
-type nodeDeclareLostCommand struct {
-	Node string `arg:"" help:"Id or address of the node. Writes that only its disk still holds are lost."`
-	connectionFlags
-	outputFlags
-}
-
-func (c *nodeDeclareLostCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
-		declareLost := session.DeclareMemberLost
-		node, err := session.FindMember(c.Node)
-		lostMajority := ""
-		if err != nil {
-			status, err := session.GetStatus(ctx)
-			if err != nil {
-				return err
-			}
-			if node, err = admin.FindNode(status.ListNodes(), c.Node); err != nil {
-				return err
-			}
-			declareLost, lostMajority = session.DeclareNodeLost, status.FindLostMajority()
-		}
-		if err := declareLost(ctx, node.NodeID); err != nil {
-			return err
-		}
-		message := fmt.Sprintf("Declared node %d lost. The other nodes no longer wait for it.", node.NodeID)
-		if lostMajority != "" {
-			message += fmt.Sprintf("\nThat restores no range without a majority: %s.", lostMajority)
-		}
-		return c.printLine(map[string]any{"node_id": node.NodeID, "address": node.Address, "lost_majority_problem": lostMajority}, "%s", message)
-	})
-}

@@ -18,10 +18,9 @@ func (s *Session) DescribeMembers(ctx context.Context) []string {
 	var calls sync.WaitGroup
 	for index, member := range members {
 		calls.Go(func() {
-			peer, response := s.Pool.GetPeer(member.Address, transport.LaneRequest), &pb.GetClusterResponse{}
 			var state string
-			switch err := peer.Call(ctx, transport.MethodGetCluster, metaclient.NewClusterRequest(), response, memberCallTimeout); {
-			case kv.HasCode(err, pb.Code_CODE_NOT_SENT), kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN):
+			switch response, err := s.queryMember(ctx, member.Address); {
+			case isUnanswered(err):
 				state = fmt.Sprintf("does not respond (%v)", err)
 			case err != nil:
 				state = fmt.Sprintf("runs, but does not serve (%v)", err)
@@ -37,4 +36,34 @@ func (s *Session) DescribeMembers(ctx context.Context) []string {
 	}
 	calls.Wait()
 	return lines
+}
+
+// DeclareAwaitedMembersLost calls DeclareMemberLost for each meta member that does not respond, and returns those for which another
+// has waited. A member may also wait for one that runs, which this must not give up.
+func (s *Session) DeclareAwaitedMembersLost(ctx context.Context) (nodeIDs []kv.NodeID) {
+	members := s.Meta.GetCluster().Members
+	isDeclared := make([]bool, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			_, err := s.queryMember(ctx, member.Address)
+			isDeclared[index] = isUnanswered(err) && s.DeclareMemberLost(ctx, member.NodeId) == nil
+		})
+	}
+	calls.Wait()
+	for index, member := range members {
+		if isDeclared[index] {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
+func (s *Session) queryMember(ctx context.Context, address string) (*pb.GetClusterResponse, error) {
+	peer, response := s.Pool.GetPeer(address, transport.LaneRequest), &pb.GetClusterResponse{}
+	return response, peer.Call(ctx, transport.MethodGetCluster, metaclient.NewClusterRequest(), response, memberCallTimeout)
+}
+
+func isUnanswered(err error) bool {
+	return kv.HasCode(err, pb.Code_CODE_NOT_SENT) || kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN)
 }

@@ -59,6 +59,7 @@ type Node struct {
 	IsLive           bool      `json:"is_live"`            // The node runs and is reachable, also while it is draining.
 	IsWitness        bool      `json:"is_witness"`         // The store saves meta's log positions.
 	IsFenced         bool      `json:"is_fenced"`          // A recovery has given up the store. Its state is "replaced".
+	IsAwaited        bool      `json:"is_awaited"`         // Restarted stores or meta wait for the store.
 	MaintenanceTTLMS uint64    `json:"maintenance_ttl_ms"` // The remaining time of its maintenance, or 0.
 	Health           string    `json:"health"`             // "healthy", "slow" or "recovering", or empty unless the node runs.
 	SlowCause        string    `json:"slow_cause"`         // "network", "cpu" or "disk", or empty.
@@ -143,7 +144,7 @@ func convertNode(node *pb.NodeStatus) Node {
 	return Node{
 		NodeID: node.NodeId, Address: node.Address, HTTPAddress: node.HttpAddress, Zone: node.Zone, State: node.State,
 		LeaderCount: statistics.GetLeaderCount(), ReplicaCount: statistics.GetReplicaCount(),
-		MaintenanceTTLMS: node.MaintenanceTtlMs, IsWitness: node.IsWitness, IsFenced: node.IsFenced,
+		MaintenanceTTLMS: node.MaintenanceTtlMs, IsWitness: node.IsWitness, IsFenced: node.IsFenced, IsAwaited: node.IsAwaited,
 		Health: node.Health.GetState(), SlowCause: node.Health.GetCause(), ExcessLatencyMS: node.Health.GetExcessLatencyMs(),
 		IsLive: node.IsLive, LockCount: statistics.GetLockCount(),
 		UsedBytes: statistics.GetUsedBytes(), AvailableBytes: statistics.GetAvailableBytes(),

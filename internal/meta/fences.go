@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -51,12 +52,20 @@ func listWaitingStores(current state.State, stores []storeView, absent storeView
 	return nodeIDs
 }
 
-func (b statusBuilder) addAwaitedStores(stores []storeView) {
+// addAwaitedStores reports the stores for which restarted ones wait, and returns their ids. While every range serves, it omits a
+// store that no range lists: the comparison with it stays unfinished, but suspends no replica that a range needs.
+func (b statusBuilder) addAwaitedStores(ranges *directory.Directory, stores []storeView) (awaitedIDs []kv.NodeID) {
+	isNeeded := func(nodeID kv.NodeID) bool {
+		return len(b.health.unavailable) > 0 || !b.health.IsComplete || slices.ContainsFunc(ranges.ListAllRanges(),
+			func(entry *directory.Range) bool { return kv.FindReplica(entry.Descriptor.Membership, nodeID) != 0 })
+	}
 	for _, store := range stores {
-		if nodeIDs := listWaitingStores(b.current, stores, store); len(nodeIDs) > 0 {
+		if nodeIDs := listWaitingStores(b.current, stores, store); len(nodeIDs) > 0 && isNeeded(store.NodeID) {
+			awaitedIDs = append(awaitedIDs, store.NodeID)
 			b.addProblem("the restarted stores %v wait for store %d at %s, which may hold the only copy of their last "+
 				"writes, and do not vote in the ranges that need it: restart it with its data directory; if that is lost "+
 				"for good, run `perkv node declare-lost %[2]d`", nodeIDs, store.NodeID, store.record.Address)
 		}
 	}
+	return awaitedIDs
 }

@@ -139,15 +139,21 @@ func (l *leader) waitForConfirmedMember(ctx context.Context, record *pb.NodeReco
 	}
 }
 
+// findUnconfirmedStart returns the stores for which waitForConfirmedQuorum waits, if any, and the member whose start they must confirm.
+func (l *leader) findUnconfirmedStart() (memberID kv.NodeID, storeIDs []kv.NodeID) {
+	if l.confirmation.isComplete.Load() {
+		return 0, nil
+	}
+	storeIDs = l.listUnconfirmingStores()
+	if peer := l.confirmation.unconfirmedPeer.Load(); len(storeIDs) == 0 && peer != nil {
+		return peer.Member.GetNodeId(), peer.UnconfirmingStoreIds
+	}
+	return l.nodeID, storeIDs
+}
+
 // checkStartConfirmation returns a transient error while waitForConfirmedQuorum waits for stores.
 func (l *leader) checkStartConfirmation() error {
-	if l.confirmation.isComplete.Load() {
-		return nil
-	}
-	memberID, storeIDs := l.nodeID, l.listUnconfirmingStores()
-	if peer := l.confirmation.unconfirmedPeer.Load(); len(storeIDs) == 0 && peer != nil {
-		memberID, storeIDs = peer.Member.GetNodeId(), peer.UnconfirmingStoreIds
-	}
+	memberID, storeIDs := l.findUnconfirmedStart()
 	if len(storeIDs) == 0 {
 		return nil
 	}

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/state"
@@ -60,10 +61,14 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 		b.addProblem("%s", kv.ConvertError(err).Message)
 	}
 	b.addMissingWitnesses(&l.witnesses)
-	b.addAwaitedStores(stores)
+	_, unconfirmingIDs := l.findUnconfirmedStart()
+	awaitedIDs := slices.Concat(b.addAwaitedStores(&l.directory, stores), l.witnesses.listBlockingWitnesses(), unconfirmingIDs)
 	b.addRanges(&l.directory, stores)
 	b.addMembers(liveMembers, l.listLaggingMembers(), l.server.pool)
 	b.addStores(&l.directory, stores)
+	for _, store := range b.Stores {
+		store.IsAwaited = slices.Contains(awaitedIDs, store.NodeId)
+	}
 	b.addNodeHealth(l.listVerdicts())
 	b.Problems = append(b.Problems, listZoneProblems(b.current)...)
 	b.addOracleOffset(l.getOracleOffset())

@@ -38,6 +38,7 @@ type NodeStatus struct {
 	Version          *NodeVersion           `protobuf:"bytes,100,opt,name=version,proto3" json:"version,omitempty"`                                              // Meta members only. The statistics have that of a store.
 	IsFenced         bool                   `protobuf:"varint,245,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`                           // A recovery has given up the store.
 	IsDeclaredLost   bool                   `protobuf:"varint,246,opt,name=is_declared_lost,json=isDeclaredLost,proto3" json:"is_declared_lost,omitempty"`       // Stores only.
+	IsAwaited        bool                   `protobuf:"varint,310,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`                        // Restarted stores or meta wait for the store, until it responds or is declared lost.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -159,6 +160,13 @@ func (x *NodeStatus) GetIsFenced() bool {
 func (x *NodeStatus) GetIsDeclaredLost() bool {
 	if x != nil {
 		return x.IsDeclaredLost
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
 	}
 	return false
 }
@@ -575,7 +583,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\xe5\x03\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x85\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -593,7 +601,9 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"is_witness\x18x \x01(\bR\tisWitness\x124\n" +
 	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversion\x12\x1c\n" +
 	"\tis_fenced\x18\xf5\x01 \x01(\bR\bisFenced\x12)\n" +
-	"\x10is_declared_lost\x18\xf6\x01 \x01(\bR\x0eisDeclaredLost\"\xbc\x01\n" +
+	"\x10is_declared_lost\x18\xf6\x01 \x01(\bR\x0eisDeclaredLost\x12\x1e\n" +
+	"\n" +
+	"is_awaited\x18\xb6\x02 \x01(\bR\tisAwaited\"\xbc\x01\n" +
 	"\vRangeStatus\x12/\n" +
 	"\x05route\x18\x01 \x01(\v2\x19.perkv.cluster.RangeRouteR\x05route\x12\x1d\n" +
 	"\n" +

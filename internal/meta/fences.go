@@ -52,15 +52,29 @@ func listWaitingStores(current state.State, stores []storeView, absent storeView
 	return nodeIDs
 }
 
-// addAwaitedStores reports the stores for which restarted ones wait, and returns their ids. While every range serves, it omits a
-// store that no range lists: the comparison with it stays unfinished, but suspends no replica that a range needs.
-func (b statusBuilder) addAwaitedStores(ranges *directory.Directory, stores []storeView) (awaitedIDs []kv.NodeID) {
-	isNeeded := func(nodeID kv.NodeID) bool {
-		return len(b.health.unavailable) > 0 || !b.health.IsComplete || slices.ContainsFunc(ranges.ListAllRanges(),
-			func(entry *directory.Range) bool { return kv.FindReplica(entry.Descriptor.Membership, nodeID) != 0 })
+// listRangePeers returns the nodes that share a range with nodeID.
+func listRangePeers(ranges *directory.Directory, nodeID kv.NodeID) map[kv.NodeID]bool {
+	isPeer := map[kv.NodeID]bool{}
+	for _, entry := range ranges.ListAllRanges() {
+		if membership := entry.Descriptor.Membership; kv.FindReplica(membership, nodeID) != 0 {
+			for _, replicaID := range kv.ListReplicas(membership) {
+				isPeer[kv.GetNodeID(replicaID)] = true
+			}
+		}
 	}
+	return isPeer
+}
+
+// addAwaitedStores reports the stores for which restarted ones wait, and returns their ids. While every range serves, it omits a
+// wait between stores that share no range: their comparison stays unfinished, but suspends no replica that a range needs.
+func (b statusBuilder) addAwaitedStores(ranges *directory.Directory, stores []storeView) (awaitedIDs []kv.NodeID) {
 	for _, store := range stores {
-		if nodeIDs := listWaitingStores(b.current, stores, store); len(nodeIDs) > 0 && isNeeded(store.NodeID) {
+		nodeIDs := listWaitingStores(b.current, stores, store)
+		if len(nodeIDs) > 0 && len(b.health.unavailable) == 0 && b.health.IsComplete {
+			isPeer := listRangePeers(ranges, store.NodeID)
+			nodeIDs = slices.DeleteFunc(nodeIDs, func(nodeID kv.NodeID) bool { return !isPeer[nodeID] })
+		}
+		if len(nodeIDs) > 0 {
 			awaitedIDs = append(awaitedIDs, store.NodeID)
 			b.addProblem("the restarted stores %v wait for store %d at %s, which may hold the only copy of their last "+
 				"writes, and do not vote in the ranges that need it: restart it with its data directory; if that is lost "+

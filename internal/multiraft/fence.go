@@ -73,7 +73,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 		f.fences[fence.NodeId] = fence
 		h.getPeer(fence.NodeId).isFenced.Store(true)
 	}
-	peers, isLogComplete := map[kv.NodeID]peerResult{}, h.applyStopRecord(response)
+	peers, isLogComplete := map[kv.NodeID]peerResult{}, h.applyStopRecord(response.Record)
 	localEnds := indexLogEnds(h.listLogEnds())
 	for _, other := range response.Peers {
 		if err := h.CheckPosition(other.Fence.GetPeerPosition()); err != nil {
@@ -289,6 +289,7 @@ func (f *fencer) saveRecord(ctx context.Context, isRoutineDue bool) error {
 	for !record.EqualVT(f.saved) {
 		request := &pb.UpdateFencesRequest{NodeId: record.NodeId, Record: record.CloneVT(), Position: h.GetPosition()}
 		f.saved, request.Record.Version = nil, f.response.Load().Record.GetVersion()
+		request.Record.WriterNonce = h.getWriterNonce()
 		response, err := h.sendFenceUpdate(ctx, request)
 		if err != nil {
 			return err

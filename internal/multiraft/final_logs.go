@@ -41,7 +41,7 @@ func (h *Host) RecordFinalLogs() {
 		return
 	}
 	record := h.fencer.response.Load().Record.CloneVT()
-	record.FinalLogs = content
+	record.FinalLogs, record.WriterNonce = content, h.getWriterNonce()
 	ctx, cancel := context.WithTimeout(context.Background(), finalFenceTimeout)
 	defer cancel()
 	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID, Record: record, Position: h.GetPosition()})

@@ -61,6 +61,8 @@ type Config struct {
 	UpdateFences func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error)
 	// StopRecord is the result of GetStopRecord on the node's previous host, or nil. It requires UpdateFences.
 	StopRecord *pb.StopRecord
+	// MayNameFenceWriter reports whether a FenceRecord may have a WriterNonce. Nil means false.
+	MayNameFenceWriter func() bool
 	// DiscardsConflicts is for an application that acknowledges no entry that a leader could lack. A replica whose
 	// committed entries conflict with the leader's then installs a snapshot, instead of failing with ErrLogConflict.
 	DiscardsConflicts bool

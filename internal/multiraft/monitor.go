@@ -183,7 +183,7 @@ func (p *peer) advanceTick() bool {
 		p.subscriptionTicks.Add(-1)
 	}
 	p.progress.advanceTick()
-	p.releaseUnusedConnection()
+	p.trackUsage()
 	if p.isMonitored() {
 		if p.silentTicks.Load() >= unreachableTicks || p.silentTicks.Add(1) >= unreachableTicks {
 			p.reportedStatus.Store(0)

@@ -206,7 +206,7 @@ func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool 
 		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
-		retryTimer = time.After(backoff.DrawDelay() * p.getQuerySlowdown(result))
+		retryTimer = time.After(backoff.DrawDelay() * p.selectQuerySlowdown(result))
 	} else if !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -18,6 +19,8 @@ const (
 	peersPerSlowdown = 16   // The number of peers that a node serves at the full rate.
 	endsPerSlowdown  = 2000 // The number of log ends in a response that a node requests at the full rate.
 	maxSlowdown      = 25
+	// firstQueryFactor spreads the first queries further, because each needs a connection: a node opens about 20 a second.
+	firstQueryFactor = 4
 
 	// releaseTicks is the period for which the connection to an unmonitored peer stays open without use, at least.
 	releaseTicks = 50
@@ -49,10 +52,11 @@ func (p *peer) isQueriedSlowly() bool {
 	return len(p.host.peerCheck.state.Load().peers) > peersPerSlowdown && !p.isStartupPeer.Load() && !p.isMonitored()
 }
 
-// getQuerySlowdown returns the factor for the delay after the query that has led to result.
-func (p *peer) getQuerySlowdown(result peerResult) time.Duration {
+// selectQuerySlowdown returns the factor for the delay after the query that has led to result, and sets hasSlowWait.
+func (p *peer) selectQuerySlowdown(result peerResult) time.Duration {
 	slowdown := getSlowdown(len(result.ends), endsPerSlowdown)
 	if p.isQueriedSlowly() {
+		p.hasSlowWait.Store(true)
 		return max(slowdown, getSlowdown(len(p.host.peerCheck.state.Load().peers), peersPerSlowdown))
 	}
 	return slowdown
@@ -63,7 +67,8 @@ func (p *peer) waitForFirstQuery() bool {
 	if !p.isQueriedSlowly() {
 		return true
 	}
-	return p.waitForQueryTimer(time.After(rand.N(getRoutineDelay(len(p.host.peerCheck.state.Load().peers)))))
+	p.hasSlowWait.Store(true)
+	return p.waitForQueryTimer(time.After(rand.N(firstQueryFactor * getRoutineDelay(len(p.host.peerCheck.state.Load().peers)))))
 }
 
 // waitForQueryTimer waits for timer, which may be nil, or for queryWakeup. It returns false if the host has stopped.
@@ -84,12 +89,18 @@ func (p *peer) releaseConnection() {
 	}
 }
 
-// releaseUnusedConnection runs on each tick. Without it, every restart would leave a connection to every store.
-func (p *peer) releaseUnusedConnection() {
-	if p.isMonitored() {
-		p.unusedTicks.Store(0)
-	} else if p.unusedTicks.Add(1)%releaseTicks == 0 {
-		p.releaseConnection()
+// trackUsage runs on each tick. It releases the connection to an unmonitored peer, since every restart would otherwise leave one to
+// every store. It ends the slow wait for a peer that has become monitored, whose response a replica may now need.
+func (p *peer) trackUsage() {
+	if !p.isMonitored() {
+		if p.unusedTicks.Add(1)%releaseTicks == 0 {
+			p.releaseConnection()
+		}
+		return
+	}
+	p.unusedTicks.Store(0)
+	if p.hasSlowWait.CompareAndSwap(true, false) {
+		syncutil.SendSignal(p.queryWakeup)
 	}
 }
 

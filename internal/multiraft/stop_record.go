@@ -8,8 +8,9 @@ import (
 // log is complete. An old image may contain one as well, but every start raises the version of the FenceRecord before it
 // sends a message, which invalidates that StopRecord.
 //
-// The stopping process may also have raised the version, with an update whose response meta's own stop has lost. Each update
-// raises meta's record of the log position to its sender's incarnation, so that position tells the two cases apart.
+// The stopping process may also have raised the version, with an update whose response meta's own stop has lost. The record then
+// has that process's nonce, which no update of a later process has. Meta's record of the log position cannot tell the two cases
+// apart, because the first update of a start precedes its incarnation.
 
 // GetStopRecord returns the next host's Config.StopRecord, or nil if this one has not started. Call it after Close. It
 // requires Config.UpdateFences.
@@ -25,9 +26,9 @@ func (h *Host) GetStopRecord() *pb.StopRecord {
 
 // applyStopRecord reports whether Config.StopRecord proves that the log has lost nothing since the last start. It then
 // restores the peers' positions, without which a later fence would hide a peer's old disk.
-func (h *Host) applyStopRecord(response *pb.UpdateFencesResponse) bool {
+func (h *Host) applyStopRecord(fences *pb.FenceRecord) bool {
 	record := h.config.StopRecord
-	if record == nil || !isFromLastProcess(record, response) || h.CheckPosition(record.Position) != nil {
+	if record == nil || !isFromLastProcess(record, fences) || h.CheckPosition(record.Position) != nil {
 		return false
 	}
 	for _, position := range record.PeerPositions {
@@ -36,9 +37,16 @@ func (h *Host) applyStopRecord(response *pb.UpdateFencesResponse) bool {
 	return true
 }
 
-// isFromLastProcess reports whether response shows that no process has updated the FenceRecord since the one that wrote record.
-func isFromLastProcess(record *pb.StopRecord, response *pb.UpdateFencesResponse) bool {
-	version, recorded := response.Record.GetVersion(), response.RecordedPosition
-	return version == record.FenceVersion || version == record.FenceVersion+1 &&
-		recorded.GetIncarnation() == record.Position.GetIncarnation() && recorded.GetNonce() == record.Position.GetNonce()
+// isFromLastProcess reports whether no process has updated fences, which may be nil, since the one that wrote record.
+func isFromLastProcess(record *pb.StopRecord, fences *pb.FenceRecord) bool {
+	version, nonce := fences.GetVersion(), fences.GetWriterNonce()
+	return version == record.FenceVersion || version == record.FenceVersion+1 && nonce != 0 && nonce == record.Position.GetNonce()
+}
+
+// getWriterNonce returns the WriterNonce of the next update. Until the host has started, its log has the previous process's nonce.
+func (h *Host) getWriterNonce() uint64 {
+	if !h.isStarted.Load() || h.config.MayNameFenceWriter == nil || !h.config.MayNameFenceWriter() {
+		return 0
+	}
+	return h.getLogPosition().Nonce
 }

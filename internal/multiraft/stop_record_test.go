@@ -56,21 +56,18 @@ func TestStopRecordOfAFailedCloseCoversOnlyALogWithEverySync(t *testing.T) {
 func TestStopRecordCoversOnlyAnUnacknowledgedUpdateOfItsOwnProcess(t *testing.T) {
 	record := &pb.StopRecord{FenceVersion: 7, Position: &pb.LogPosition{Incarnation: 3, Nonce: 30}}
 	for _, test := range []struct {
-		name                        string
-		version, incarnation, nonce uint64
-		isValid                     bool
+		name           string
+		version, nonce uint64
+		isValid        bool
 	}{
-		{"no update", 7, 3, 30, true},
-		{"own update", 8, 3, 30, true},
-		{"update of the next process", 8, 4, 40, false},
-		{"update of a process with another history", 8, 3, 31, false},
-		{"two updates", 9, 3, 30, false},
-		{"earlier record", 6, 3, 30, false},
+		{"no update", 7, 0, true},
+		{"own update", 8, 30, true},
+		{"first update of the next process", 8, 0, false},
+		{"update of another process", 8, 40, false},
+		{"two updates", 9, 30, false},
+		{"earlier record", 6, 30, false},
 	} {
-		response := &pb.UpdateFencesResponse{
-			Record: &pb.FenceRecord{Version: test.version}, RecordedPosition: &pb.LogPosition{Incarnation: test.incarnation, Nonce: test.nonce},
-		}
-		if isValid := isFromLastProcess(record, response); isValid != test.isValid {
+		if isValid := isFromLastProcess(record, &pb.FenceRecord{Version: test.version, WriterNonce: test.nonce}); isValid != test.isValid {
 			t.Errorf("%s: is_valid=%v: expected %v", test.name, isValid, test.isValid)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -70,15 +71,16 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		AdmitSnapshot:    s.admitSnapshot,
 		GetMinVoterCount: s.getReplicaCount,
 		LogCacheSize:     shares.LogCache, MaxQueueSize: shares.RaftQueues, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
-		GetCPUTime:        s.config.GetCPUTime,
-		IsFlushPremature:  s.isFlushPremature,
-		IsBusy:            s.isBusy,
-		UpdateFences:      s.updateFences,
-		Resumption:        resumption,
-		RecordDiscard:     s.recordDiscard,
-		StopRecord:        s.loadStopRecord(),
-		GetServiceSilence: s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
-		GetReadDelay:      getReadDelay, DecodeSplit: s.decodeSplit,
+		GetCPUTime:         s.config.GetCPUTime,
+		IsFlushPremature:   s.isFlushPremature,
+		IsBusy:             s.isBusy,
+		UpdateFences:       s.updateFences,
+		Resumption:         resumption,
+		RecordDiscard:      s.recordDiscard,
+		MayNameFenceWriter: func() bool { return s.features.IsActive(version.FenceWriter) },
+		StopRecord:         s.loadStopRecord(),
+		GetServiceSilence:  s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
+		GetReadDelay:       getReadDelay, DecodeSplit: s.decodeSplit,
 	})
 	return err
 }

@@ -33,3 +33,6 @@ var NamedClientHold = Feature{Version2}
 
 // MajorityRecovery covers the commands of `perkv recover`, and the summary of meta's state that the witnesses save for them.
 var MajorityRecovery = Feature{Version2}
+
+// FenceWriter is FenceRecord.writer_nonce, with which a stop record stays valid after a fence update without a response.
+var FenceWriter = Feature{Version2}

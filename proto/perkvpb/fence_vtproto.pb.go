@@ -5,6 +5,7 @@
 package perkvpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -51,6 +52,7 @@ func (m *FenceRecord) CloneVT() *FenceRecord {
 	r := new(FenceRecord)
 	r.NodeId = m.NodeId
 	r.Version = m.Version
+	r.WriterNonce = m.WriterNonce
 	if rhs := m.Fences; rhs != nil {
 		tmpContainer := make([]*PeerFence, len(rhs))
 		for k, v := range rhs {
@@ -293,6 +295,9 @@ func (this *FenceRecord) EqualVT(that *FenceRecord) bool {
 		}
 	}
 	if string(this.FinalLogs) != string(that.FinalLogs) {
+		return false
+	}
+	if this.WriterNonce != that.WriterNonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -576,6 +581,14 @@ func (m *FenceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriterNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriterNonce))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.FinalLogs) > 0 {
 		i -= len(m.FinalLogs)
@@ -1040,6 +1053,9 @@ func (m *FenceRecord) SizeVT() (n int) {
 	l = len(m.FinalLogs)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriterNonce != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1593,6 +1609,16 @@ func (m *FenceRecord) UnmarshalVT(dAtA []byte) error {
 				m.FinalLogs = []byte{}
 			}
 			iNdEx = postIndex
+		case 310:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterNonce", wireType)
+			}
+			m.WriterNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriterNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2860,6 +2886,16 @@ func (m *FenceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FinalLogs = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 310:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterNonce", wireType)
+			}
+			m.WriterNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriterNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,7 @@ func TestLongJobsOutlastAMetaOutageAtTheirStart(t *testing.T) {
 	s.runCommand("backup", "--output", directory)
 	requireSuccess(t, localcluster.KillNodes(member))
 	for _, arguments := range [][]string{{"restore", "--input", directory, "--retry-timeout", "1s"}, {"watch", "--timeout", "1s"}} {
-		s.waitForExit(s.startCommand(arguments...), 1, "retrying for up to 1s", "check --endpoints")
+		s.waitForExit(s.startCommand(arguments...), 2, "retrying for up to 1s", "check --endpoints")
 	}
 
 	// The listener stands for a member that accepts the connection and then fails.

@@ -53,6 +53,7 @@ type Client struct {
 
 	probeMutex    sync.Mutex
 	lastProbeTime time.Time
+	outage        outageTracker
 
 	batcher timestampBatcher
 
@@ -133,7 +134,7 @@ func (c *Client) Call(ctx context.Context, method transport.Method, request, res
 		if cause = err; errors.Is(err, transport.ErrTimeout) {
 			timeout = slowCallTimeout
 		}
-		if backoff.Wait(ctx) == nil {
+		if retry.Sleep(ctx, backoff.DrawDelay()*c.outage.recordFailure()) == nil {
 			retry.ResetResponse(response)
 		}
 	}

@@ -29,8 +29,9 @@ func (c *Client) handleFailure(failed *member, err error) error {
 // probeMembers asks all other members in parallel, so that a silent one delays nothing. An answer that names the
 // failed member changes no leader: followers name a dead one until the election ends. But they may reach a live one.
 func (c *Client) probeMembers(failed *member) {
+	interval := probeInterval * c.outage.recordFailure()
 	c.probeMutex.Lock()
-	isDue := time.Since(c.lastProbeTime) >= probeInterval && c.leader.Load() == failed
+	isDue := time.Since(c.lastProbeTime) >= interval && c.leader.Load() == failed
 	if isDue {
 		c.lastProbeTime = time.Now()
 	}

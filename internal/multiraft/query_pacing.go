@@ -67,6 +67,7 @@ func (p *peer) waitForFirstQuery() bool {
 	if !p.isQueriedSlowly() {
 		return true
 	}
+	p.resolveAddress() // One look-up then serves all peers.
 	p.hasSlowWait.Store(true)
 	return p.waitForQueryTimer(time.After(rand.N(firstQueryFactor * getRoutineDelay(len(p.host.peerCheck.state.Load().peers)))))
 }

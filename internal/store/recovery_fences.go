@@ -16,7 +16,11 @@ func (s *store) updateFences(ctx context.Context, request *pb.UpdateFencesReques
 		request.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	}
 	response := new(pb.UpdateFencesResponse)
-	return response, s.meta.Call(ctx, transport.MethodUpdateFences, request, response)
+	err := s.meta.Call(ctx, transport.MethodUpdateFences, request, response)
+	if err == nil {
+		s.meta.SetCallerCount(len(response.Peers))
+	}
+	return response, err
 }
 
 // loadStopRecord returns nil if the file is absent or unreadable. The store then asks its peers, as after a crash.

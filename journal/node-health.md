@@ -71,7 +71,7 @@ ratio of 1.25, and the runs that miss it are bold.
 | The oracle leader is stopped likewise | **10/13**, 7/8, 7/8 | 12/12, 8/8, 9/8 | 13/13, 9/11, 9/9 |
 | The client alone cannot reach a store | **11/14**, **7/14**, **7/12** | **9/15**, **8/14**, **7/10** | 15/14, **10/14**, 9/10 |
 
-The p99 is high for 3 to 4 s in each run. The misses were not traced. With three stores, a stopped one leaves no second follower to cover a late sync, which may
+The p99 is high for 3 to 4 s in each run. [The misses](bugs/two-partial-faults-raise-the-p99.md) remain. With three stores, a stopped one leaves no second follower to cover a late sync, which may
 explain those. The last fault makes no node slow: the client's calls take an extra hop through another node.
 
 Saturated clusters of 3 and 6 stores on three shared cores had no verdict in 100 s each, under uniform, merchant and single skew.

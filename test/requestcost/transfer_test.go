@@ -20,16 +20,18 @@ func newTransferKeys(index int) transferKeys {
 	}
 }
 
+func runBatchTransfer(s *scenario.Scenario, index int) {
+	keys := newTransferKeys(index)
+	_, err := s.Client.ExecuteBatch(s.Context,
+		client.InsertValue(keys.payerEntry, []byte("-1")), client.AddInt64WithMinimum(keys.payerBalance, -1, -1),
+		client.AddInt64WithMinimum(keys.payeeBalance, 1, 1), client.SetValue(keys.payeeEntry, []byte("+1")))
+	s.Require(err)
+}
+
 func TestCostOfBatchTransfer(t *testing.T) {
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		splitAcrossStores(s)
-		actual := measureCost(s, func(index int) {
-			keys := newTransferKeys(index)
-			_, err := s.Client.ExecuteBatch(s.Context,
-				client.InsertValue(keys.payerEntry, []byte("-1")), client.AddInt64WithMinimum(keys.payerBalance, -1, -1),
-				client.AddInt64WithMinimum(keys.payeeBalance, 1, 1), client.SetValue(keys.payeeEntry, []byte("+1")))
-			s.Require(err)
-		})
+		actual := measureCost(s, func(index int) { runBatchTransfer(s, index) })
 		requireCost(s, actual, cost{roundTripCount: 5, commandCount: 3, raftMessageCount: 7})
 	})
 }

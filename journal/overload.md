@@ -346,3 +346,19 @@ Thirteen passed, and all ten with batches recovered. Neither miss was traced. Th
 peak. The generator used 2.8 of its 3 CPUs, and in most seconds the stores refused nothing. For the first 4 s the clients' queues hold 40,000 to
 70,000 goroutines, and a collection of their stacks takes 150 to 680 ms. A shorter queue while the client's own CPUs are saturated might help.
 It was not tried: a failover's backlog saturates them too, and needs the long queue.
+
+## The last runs before [the admission package](admission.md)
+
+Two clients offer three times the closed-loop peak for 15 s, with a 1 s timeout, and then half of it. Each row has five runs,
+with 5 vCPUs for the nodes and 3 for the clients, built with cgo. The peak was 17,900 to 27,900 transfers/s. A run has recovered if no
+second from the sixth to the eighth has an error or over twice the earlier p99.
+
+| Load | Commits, as a share of the peak | Largest store, of 1,024 MiB | Recovered |
+| --- | --- | --- | --- |
+| Batch API, uniform skew | 113, 99, 106, 91, 109% | 861 MiB | 5 of 5, at 0.7, 1.2, 1.3, 1.3 and 1.6 times the earlier p99 |
+| Batch API, merchant skew | **77**, 89, 86, 106, 105% | 870 MiB | 5 of 5, at 1.8, 1.7, 1.1, 1.1 and 1.1 times |
+| Interactive API, uniform skew | 83, 97, 86, 86, 88% | 755 MiB | 4 of 5, at 1.7, 0.8, **2.3**, 1.0 and 1.2 times |
+
+The target is 80% and recovery within 5 s, which two of the 15 runs missed. The p99 falls from about 1 s to at most 148 ms by the fourth second
+after the surge. Without any surge, the p99 of a second also varies by a factor of 2 with the cycle of compactions. The interactive runs
+saturate the clients' CPUs, and kept as little as 73% beside other jobs.

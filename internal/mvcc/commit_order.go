@@ -24,6 +24,9 @@ func (o *commitOrder) recordCommit(commitTS kv.Timestamp) {
 	o.highestTS = max(o.highestTS, commitTS)
 }
 
+// RecordIdleMark precedes the proposal of a command that carries markTS, which the oracle has issued, and no commit.
+func (r *Range) RecordIdleMark(markTS kv.Timestamp) { r.commitOrder.recordCommit(markTS) }
+
 // ProposeInOrder calls propose, which fixes the position of effects in the log and does not block. It returns an error instead if
 // effects has a one-phase commit that a much later commit may precede there.
 func (r *Range) ProposeInOrder(effects *Effects, propose func()) error {

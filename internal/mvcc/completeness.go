@@ -13,16 +13,16 @@ import (
 // This file supplies the evidence from which a recovery tells which transactions a lost log may have held.
 
 // GetCompleteTS returns a timestamp up to which the range has every commit of its span, whatever entries follow those that it has
-// applied. It must not run concurrently with Apply.
+// applied. idleMarkTS, the last applied argument of RecordIdleMark, counts as a commit. It must not run concurrently with Apply.
 //
 // A transaction that has a lock here commits after its start timestamp. One whose lock is in a later entry, and a bulk load, fetch
 // their commit timestamps after the highest one of this range was accepted, which a caller may have chosen up to the lead ahead of the
 // oracle. For a one-phase commit, commitOrder enforces the same bound.
-func (r *Range) GetCompleteTS() (kv.Timestamp, error) {
+func (r *Range) GetCompleteTS(idleMarkTS kv.Timestamp) (kv.Timestamp, error) {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return 0, err
 	}
-	completeTS := max(r.GetHighestCommitTS(), kv.MaxUnvalidatedCommitLead) - kv.MaxUnvalidatedCommitLead
+	completeTS := max(r.GetHighestCommitTS(), idleMarkTS, kv.MaxUnvalidatedCommitLead) - kv.MaxUnvalidatedCommitLead
 	r.ListLocks(1, func(lock *Lock) bool {
 		completeTS = min(completeTS, lock.StartTS)
 		return false

@@ -47,15 +47,18 @@ func TestReassignKeepsOnlyTheRecordsAndLocksOfItsParts(t *testing.T) {
 func TestCompleteTSPrecedesEveryLockAndTheLastSecond(t *testing.T) {
 	const lead = kv.MaxUnvalidatedCommitLead
 	f := newFixture(t)
+	var idleMarkTS kv.Timestamp
 	requireCompleteTS := func(expected kv.Timestamp) {
 		t.Helper()
-		if completeTS, err := f.GetCompleteTS(); err != nil || completeTS != expected {
+		if completeTS, err := f.GetCompleteTS(idleMarkTS); err != nil || completeTS != expected {
 			t.Fatalf("complete_ts=%d err=%v: expected %d", completeTS, err, expected)
 		}
 	}
 	requireCompleteTS(0)
 	f.write(5*lead, newPut("a", "value"))
 	requireCompleteTS(4 * lead)
+	idleMarkTS = 7 * lead
+	requireCompleteTS(6 * lead)
 	f.prewrite(newPrewrite(2*lead, newPut("b", "value")))
 	requireCompleteTS(2 * lead)
 }

@@ -57,7 +57,8 @@ type PlannedRange struct {
 	LastIndex     uint64     `json:"last_index"`
 	// CompleteTS is the timestamp up to which the source has every commit of the span. It is 0 for an empty range.
 	CompleteTS kv.Timestamp `json:"complete_ts,string"`
-	// LastCommitTS is the highest commit timestamp that the source has applied. A transaction whose lock it lacks commits later.
+	// LastCommitTS is the highest timestamp of a commit or an idle mark that the source has applied. A
+	// transaction whose lock it lacks commits later.
 	LastCommitTS kv.Timestamp `json:"last_commit_ts,string"`
 }
 

@@ -101,6 +101,7 @@ func (r *replica) applySplit(command *pb.SplitCommand) error {
 	right := make([]*pb.RangeState, len(children))
 	for i, child := range children {
 		right[i] = newInitialState(child)
+		right[i].IdleMarkTs = r.idleMarkTS
 	}
 	r.requestSizeEstimate()
 	return r.store.replicas.update(func() error {

@@ -90,6 +90,7 @@ func (s *store) startRecovery() {
 	transport.HandleFunc(s.listener, transport.MethodRebuildRanges, (&rangeRebuilder{store: s, mutex: syncutil.NewIOMutex()}).rebuildRanges)
 	transport.HandleFunc(s.listener, transport.MethodScanTransactions, s.serveScanTransactions)
 	s.runPeriodically(5*recoveryInterval, s.releaseFormerNodes)
+	s.runPeriodically(idleMarkInterval, s.markIdleRanges)
 	members := metaMembers{directory: s.directory}
 	s.runPeriodically(metaPositionsSaveInterval, func() {
 		if err := errors.Join(s.metaPositions.savePositions(), members.saveMembers(s.meta.GetCluster())); err != nil {

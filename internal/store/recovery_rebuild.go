@@ -106,7 +106,8 @@ func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange, safePoint kv.Time
 				part.RecoveryWindows = append(part.RecoveryWindows, window)
 			}
 		}
-		parts = append(parts, newInitialState(part))
+		state := newInitialState(part)
+		state.IdleMarkTs, parts = log.state.IdleMarkTs, append(parts, state)
 	}
 	return parts, nil
 }

@@ -163,8 +163,8 @@ func newReplicaInspection(response *pb.InspectStoreResponse) *replicaInspection 
 func (i *replicaInspection) addLog(stored multiraft.StoredLog, state *pb.RangeState, columns *mvcc.Range) error {
 	log, err := readInspectedLog(stored, state)
 	if err == nil && columns != nil {
-		log.completeTS, err = columns.GetCompleteTS()
-		log.lastCommitTS = columns.GetHighestCommitTS()
+		log.completeTS, err = columns.GetCompleteTS(state.IdleMarkTs)
+		log.lastCommitTS = max(columns.GetHighestCommitTS(), state.IdleMarkTs)
 	}
 	i.logs[stored.Summary.RangeId], i.response.Logs = log, append(i.response.Logs, stored.Summary)
 	return err

@@ -28,6 +28,7 @@ type replica struct {
 
 	// Owned by the group's event loop.
 	appliedIndex, appliedTerm uint64
+	idleMarkTS                kv.Timestamp
 	effects                   [][]byte
 
 	writtenBytes            atomic.Uint64 // Since sizeBytes was estimated.
@@ -54,7 +55,7 @@ func (s *store) newReplica(columns *mvcc.Range) *replica {
 	state := columns.GetLoadedState()
 	r := &replica{
 		store: s, startKey: state.Range.StartKey, columns: columns,
-		appliedIndex: state.AppliedIndex, appliedTerm: state.AppliedTerm,
+		appliedIndex: state.AppliedIndex, appliedTerm: state.AppliedTerm, idleMarkTS: state.IdleMarkTs,
 	}
 	r.requestSizeEstimate()
 	r.view.Store(&rangeView{replica: r, descriptor: state.Range, leadershipChange: time.Now()})

@@ -14,12 +14,13 @@ import (
 
 // A replicated command is a kind byte, the range version under which it was evaluated as a uvarint, and a payload.
 const (
-	commandEffects   byte = 1 // mvcc.Effects.
-	commandSplit     byte = 2 // pb.SplitCommand.
-	commandChecksum  byte = 3 // pb.ChecksumCommand.
-	commandSafePoint byte = 4 // pb.RaiseSafePointRequest.
-	commandBarrier   byte = 8 // Empty. It raises the range version.
-	commandIngest    byte = 9 // The result of mvcc.Range.EvaluateIngestion.
+	commandEffects   byte = 1  // mvcc.Effects.
+	commandSplit     byte = 2  // pb.SplitCommand.
+	commandChecksum  byte = 3  // pb.ChecksumCommand.
+	commandSafePoint byte = 4  // pb.RaiseSafePointRequest.
+	commandBarrier   byte = 8  // Empty. It raises the range version.
+	commandIngest    byte = 9  // The result of mvcc.Range.EvaluateIngestion.
+	commandIdleMark  byte = 30 // pb.IdleMarkCommand.
 )
 
 // commandAppliers applies the payload of each kind but commandEffects, whose payloads are applied together.
@@ -36,7 +37,8 @@ var commandAppliers = map[byte]func(r *replica, payload []byte) error{
 		r.applyBarrier()
 		return nil
 	},
-	commandIngest: (*replica).applyIngestion,
+	commandIngest:   (*replica).applyIngestion,
+	commandIdleMark: newMessageApplier((*replica).applyIdleMark),
 }
 
 // newMessageApplier returns a function that decodes a payload and passes it to apply.
@@ -176,7 +178,7 @@ func (r *replica) SetLeadership(leadership multiraft.Leadership) {
 }
 
 func (r *replica) getState() *pb.RangeState {
-	return &pb.RangeState{Range: r.view.Load().descriptor, AppliedIndex: r.appliedIndex, AppliedTerm: r.appliedTerm}
+	return &pb.RangeState{Range: r.view.Load().descriptor, AppliedIndex: r.appliedIndex, AppliedTerm: r.appliedTerm, IdleMarkTs: r.idleMarkTS}
 }
 
 // WriteCheckpoint implements multiraft.StateMachine.

@@ -31,7 +31,8 @@ var ChangeFeed = Feature{Version2}
 // NamedClientHold lets the hold of a read-only client end with the name of that client.
 var NamedClientHold = Feature{Version2}
 
-// MajorityRecovery covers the commands of `perkv recover`, and the summary of meta's state that the witnesses save for them.
+// MajorityRecovery covers the commands of `perkv recover`, the idle marks of ranges, and
+// the summary of meta's state that the witnesses save for them.
 var MajorityRecovery = Feature{Version2}
 
 // FenceWriter is FenceRecord.writer_nonce, with which a stop record stays valid after a fence update without a response.

@@ -29,6 +29,7 @@ type RangeState struct {
 	Range         *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	AppliedIndex  uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm   uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	IdleMarkTs    uint64                 `protobuf:"varint,250,opt,name=idle_mark_ts,json=idleMarkTs,proto3" json:"idle_mark_ts,omitempty"` // Of the last applied IdleMarkCommand, or 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +85,58 @@ func (x *RangeState) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *RangeState) GetIdleMarkTs() uint64 {
+	if x != nil {
+		return x.IdleMarkTs
+	}
+	return 0
+}
+
+// IdleMarkCommand shows which commits a replica of a range without writes cannot have missed.
+type IdleMarkCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // Issued before the command was proposed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleMarkCommand) Reset() {
+	*x = IdleMarkCommand{}
+	mi := &file_perkvpb_storage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleMarkCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleMarkCommand) ProtoMessage() {}
+
+func (x *IdleMarkCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_storage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleMarkCommand.ProtoReflect.Descriptor instead.
+func (*IdleMarkCommand) Descriptor() ([]byte, []int) {
+	return file_perkvpb_storage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IdleMarkCommand) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // SplitCommand splits a range at each key. range_ids[i] names the range that starts at keys[i].
 type SplitCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -95,7 +148,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_perkvpb_storage_proto_msgTypes[1]
+	mi := &file_perkvpb_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +160,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_storage_proto_msgTypes[1]
+	mi := &file_perkvpb_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +173,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_storage_proto_rawDescGZIP(), []int{1}
+	return file_perkvpb_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SplitCommand) GetKeys() [][]byte {
@@ -149,7 +202,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_perkvpb_storage_proto_msgTypes[2]
+	mi := &file_perkvpb_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +214,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_storage_proto_msgTypes[2]
+	mi := &file_perkvpb_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +227,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_perkvpb_storage_proto_rawDescGZIP(), []int{2}
+	return file_perkvpb_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChecksumCommand) GetCheckId() uint64 {
@@ -202,12 +255,16 @@ var File_perkvpb_storage_proto protoreflect.FileDescriptor
 
 const file_perkvpb_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x15perkvpb/storage.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\x8a\x01\n" +
+	"\x15perkvpb/storage.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xad\x01\n" +
 	"\n" +
 	"RangeState\x124\n" +
 	"\x05range\x18\x01 \x01(\v2\x1e.perkv.cluster.RangeDescriptorR\x05range\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\"?\n" +
+	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12!\n" +
+	"\fidle_mark_ts\x18\xfa\x01 \x01(\x04R\n" +
+	"idleMarkTs\"/\n" +
+	"\x0fIdleMarkCommand\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"?\n" +
 	"\fSplitCommand\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\"z\n" +
@@ -229,15 +286,16 @@ func file_perkvpb_storage_proto_rawDescGZIP() []byte {
 	return file_perkvpb_storage_proto_rawDescData
 }
 
-var file_perkvpb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_perkvpb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_perkvpb_storage_proto_goTypes = []any{
 	(*RangeState)(nil),      // 0: perkv.cluster.RangeState
-	(*SplitCommand)(nil),    // 1: perkv.cluster.SplitCommand
-	(*ChecksumCommand)(nil), // 2: perkv.cluster.ChecksumCommand
-	(*RangeDescriptor)(nil), // 3: perkv.cluster.RangeDescriptor
+	(*IdleMarkCommand)(nil), // 1: perkv.cluster.IdleMarkCommand
+	(*SplitCommand)(nil),    // 2: perkv.cluster.SplitCommand
+	(*ChecksumCommand)(nil), // 3: perkv.cluster.ChecksumCommand
+	(*RangeDescriptor)(nil), // 4: perkv.cluster.RangeDescriptor
 }
 var file_perkvpb_storage_proto_depIdxs = []int32{
-	3, // 0: perkv.cluster.RangeState.range:type_name -> perkv.cluster.RangeDescriptor
+	4, // 0: perkv.cluster.RangeState.range:type_name -> perkv.cluster.RangeDescriptor
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -257,7 +315,7 @@ func file_perkvpb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_storage_proto_rawDesc), len(file_perkvpb_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -63,6 +64,37 @@ func TestCompleteTSCoversADelayedOnePhaseCommit(t *testing.T) {
 		} else if err != nil {
 			s.RequireCode(err, pb.Code_CODE_UNAVAILABLE)
 		}
+		startNodes(s, lost...)
+	})
+}
+
+// The survivor leads no range. It has restarted since the mark, and the range of "x" is younger than the mark.
+func TestCompleteTSFollowsRangesWithoutWrites(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		s.SplitRanges("m")
+		s.SetValues("before", "a")
+		time.Sleep(time.Minute)
+		survivor, lost := s.ListStores()[0], s.ListStores()[1:]
+		moveLeaders(s, lost[0], "a", "z")
+		idleTS := s.GetTimestamp()
+		time.Sleep(time.Minute + replicationDelay)
+		s.Require(s.SplitRange(s.Context, []byte("x")))
+		time.Sleep(replicationDelay)
+		s.RestartNodes(survivor)
+		time.Sleep(replicationDelay)
+		dropRaftMessages(s, func(_, to string) bool { return to == survivor.Name })
+		lostTS := s.GetTimestamp()
+		s.SetValues("lost", "z")
+		lostIDs := destroyDisks(s, lost...)
+		s.Network.SetFilter(nil)
+		report := s.RecoverRanges(lostIDs...)
+		if requireSpans(s, report, "-m m-x x-"); report.CompleteTS < idleTS || report.CompleteTS > lostTS {
+			s.T.Fatalf("complete_ts=%d: expected %d to %d", report.CompleteTS, idleTS, lostTS)
+		}
+		s.RequireValueAt("a", report.CompleteTS, "before")
+		s.ExpectValues(scenario.Absent, "z")
 		startNodes(s, lost...)
 	})
 }

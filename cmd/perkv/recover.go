@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 	"strconv"
-	"time"
+	"strings"
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
@@ -49,7 +49,7 @@ type recoverPlanCommand struct {
 
 func (c *recoverPlanCommand) Run(ctx context.Context) error {
 	var lostIDs []kv.NodeID
-	for _, text := range c.LostStores {
+	for _, text := range strings.Fields(strings.Join(c.LostStores, " ")) {
 		nodeID, err := strconv.ParseUint(text, 10, 32)
 		if err != nil {
 			return fmt.Errorf("--lost-stores has %q: expected store ids from `perkv status`, such as 4,8", text)
@@ -77,7 +77,7 @@ func (c *recoverPlanCommand) Run(ctx context.Context) error {
 				plan.ClusterID, len(plan.Ranges))
 			printPlannedRanges(writer, plan.Ranges, plan.Warnings)
 			fmt.Fprintf(writer, "Nothing has changed yet. Later commits in these spans may be lost. Make sure that the lost stores stay "+
-				"stopped or isolated, then run:\n  perkv recover apply --input %s --accept-data-loss\n", c.Output)
+				"stopped or isolated, then run:\n  perkv recover apply --input %s --accept-data-loss\n", quoteShellWord(c.Output))
 		})
 	})
 }
@@ -170,8 +170,8 @@ func printRecoveryReport(writer io.Writer, report *recovery.Report) {
 	printTransactions(writer, "UNVERIFIED", report.UnverifiedTransactions)
 	fmt.Fprintln(writer, "\nEach rebuilt range has one replica until other stores take copies: add stores on empty directories now.")
 	if report.CompleteTS > 0 && report.CompleteTS == report.AuditedAfterTS {
-		fmt.Fprintf(writer, "To keep the last complete snapshot readable, run:\n  perkv snapshot hold recovery-%d --at %d --ttl %s\n", report.Epoch,
-			report.CompleteTS, 24*time.Hour)
+		fmt.Fprintf(writer, "The last complete snapshot stays readable for %s. To keep it longer, run:\n"+
+			"  perkv snapshot hold reconciliation --at %d --ttl 24h\n", recovery.HoldTTL, report.CompleteTS)
 	}
 }
 

@@ -45,6 +45,11 @@ func (r *Ranges) ApplyPlan(ctx context.Context, plan *Plan, onStep func(descript
 	if err != nil {
 		return nil, err
 	}
+	if len(plan.Ranges) > 0 || plan.Unfinished != nil {
+		if err := r.holdWindow(ctx, plan); err != nil {
+			return nil, fmt.Errorf("hold the timestamps in doubt: %w", err)
+		}
+	}
 	onStep(fmt.Sprintf("Rebuilding %d ranges", len(plan.Ranges)))
 	if err := r.rebuildRanges(ctx, plan, record.FirstRangeId); err != nil {
 		return nil, err

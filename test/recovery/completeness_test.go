@@ -98,3 +98,24 @@ func TestCompleteTSFollowsRangesWithoutWrites(t *testing.T) {
 		startNodes(s, lost...)
 	})
 }
+
+// Three of the five stores survive, so meta and its safe points keep running during the outage.
+func TestWindowInDoubtOutlastsAnOutageBeyondTheRetention(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	const retention = 6 * time.Second
+	config := testcluster.Config{StoreCount: 5, Settings: &pb.ClusterSettings{GcRetentionMs: uint64(retention.Milliseconds())}}
+	scenario.Run(t, config, func(s *scenario.Scenario) {
+		s.SetValues("complete", "a")
+		time.Sleep(1500 * time.Millisecond)
+		s.SetValues("in doubt", "a")
+		time.Sleep(replicationDelay)
+		lost := s.ListReplicaStores("a")[:2]
+		lostIDs := destroyDisks(s, lost...)
+		time.Sleep(2 * retention)
+		report := s.RecoverRanges(lostIDs...)
+		time.Sleep(retention)
+		s.RequireValueAt("a", report.CompleteTS, "complete")
+		startNodes(s, lost...)
+	})
+}

@@ -101,7 +101,7 @@ func (c *clusterStartCommand) Run(ctx context.Context, command *kong.Context) er
 		fmt.Fprintf(writer, "\nDashboard: %s\nThe cluster is serving. To connect:\n  export PERKV_ENDPOINTS=%s\n",
 			cluster.GetDashboardURL(), strings.Join(cluster.Endpoints, ","))
 		if cluster.CertsDirectory != "" {
-			fmt.Fprintf(writer, "  export PERKV_CERTS_DIRECTORY=%s\n", cluster.CertsDirectory)
+			fmt.Fprintf(writer, "  export PERKV_CERTS_DIRECTORY=%s\n", quoteShellWord(cluster.CertsDirectory))
 		}
 	})
 }

@@ -195,6 +195,7 @@ func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
 	if err != nil {
 		return err
 	}
+	text = strings.TrimSpace(text)
 	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
 		*f = timestampFlag{client.Timestamp(value), true}
 	} else if wallTime, err := time.Parse(time.RFC3339, text); err == nil {

@@ -49,7 +49,7 @@ type recoverPlanCommand struct {
 
 func (c *recoverPlanCommand) Run(ctx context.Context) error {
 	var lostIDs []kv.NodeID
-	for _, text := range strings.Fields(strings.Join(c.LostStores, " ")) {
+	for text := range strings.FieldsSeq(strings.Join(c.LostStores, " ")) {
 		nodeID, err := strconv.ParseUint(text, 10, 32)
 		if err != nil {
 			return fmt.Errorf("--lost-stores has %q: expected store ids from `perkv status`, such as 4,8", text)

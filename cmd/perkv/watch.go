@@ -50,10 +50,13 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	}
 	return c.runRetryingSession(ctx, c.Timeout, func(session *admin.Session) error {
 		err := c.printChanges(ctx, session.Client)
-		if ctx.Err() != nil && !c.Until.isSet {
-			return nil // A signal is the normal end of a feed without an end.
+		switch {
+		case err == nil || ctx.Err() == nil:
+			return err
+		case c.Until.isSet:
+			return errors.New("interrupted before --until: to continue, pass the last resolved timestamp as --after")
 		}
-		return err
+		return nil // A signal is the normal end of a feed without an end.
 	})
 }
 

@@ -117,14 +117,14 @@ func requireText(t *testing.T, text string, fragments ...string) {
 
 func TestRecoverRebuildsTheRangesOfTwoDestroyedStores(t *testing.T) {
 	c := startWalletCluster(t)
-	lost, planPath := c.stores[1:], filepath.Join(t.TempDir(), "plan.json")
+	lost, planPath := c.stores[1:], filepath.Join(t.TempDir(), "the plan.json")
 	var lostIDs []string
 	for _, store := range c.getStatus().Stores {
 		if store.Address != c.stores[0].Address {
 			lostIDs = append(lostIDs, fmt.Sprint(store.NodeID))
 		}
 	}
-	planArguments := []string{"recover", "plan", "--lost-stores", strings.Join(lostIDs, ","), "--output", planPath}
+	planArguments := []string{"recover", "plan", "--lost-stores", strings.Join(lostIDs, " "), "--output", planPath}
 	c.requireFailure("is not lost", planArguments...)
 	c.destroyDisks(lost...)
 	advice := fmt.Sprintf("`perkv recover plan --lost-stores %s --output FILE`", strings.Join(lostIDs, ","))
@@ -133,7 +133,7 @@ func TestRecoverRebuildsTheRangesOfTwoDestroyedStores(t *testing.T) {
 	requireText(t, c.runCommand("node", "declare-lost", lostIDs[0]), "restores no range", advice)
 	c.requireFailure(advice, "node", "remove", lostIDs[1])
 
-	requireText(t, c.runCommand(planArguments...), "Nothing has changed yet", "--accept-data-loss")
+	requireText(t, c.runCommand(planArguments...), "Nothing has changed yet", "--input '"+planPath+"' --accept-data-loss")
 	c.requireFailure("--accept-data-loss", "recover", "apply", "--input", planPath)
 	applyArguments := []string{"recover", "apply", "--input", planPath, "--accept-data-loss"}
 	requireText(t, c.runCommand(applyArguments...), "Every key is served", "Complete up to:", "In doubt:")

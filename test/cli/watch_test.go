@@ -26,7 +26,7 @@ func TestWatchPrintsChangesAndResolvedTimestamps(t *testing.T) {
 		`{"key":"b\\xff\\x0a","previous_value":"x\\x09y\\\\","is_deleted":true,"commit_ts":"DELETE"}`,
 		`{"resolved_ts":"DELETE"}`,
 	), append(arguments, "--previous-value", "--json")...)
-	s.requireOutput(formatLines("resolved DELETE"), "watch", "--after", deleteTS, "--until", deleteTS)
+	s.requireOutput(formatLines("resolved DELETE"), "watch", "--after", deleteTS+"\r\n", "--until", " "+deleteTS)
 
 	s.requireFailure("future", "watch", "--after", "2200-01-01T00:00:00Z")
 	s.requireFailure("not a Unix time", "watch", "--after", "1700000000")

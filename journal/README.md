@@ -79,4 +79,5 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [simulation](simulation.md): The simulation and the history checker.
 - [faults](faults.md): Faults on real processes, and admission control.
 - [independent-check](independent-check.md): A second recorder and checker, and its runs.
+- [recovery-check](recovery-check.md): An independent check of recovery and the change feed, and the proof of `complete_ts`.
 - [changed-tests](changed-tests.md): Released tests that changed, and their successors.

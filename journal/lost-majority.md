@@ -36,7 +36,7 @@ store gives them. Both travel in unused bits of the hello, so the wire version i
 ## What is in doubt
 
 A transaction locks its keys before it fetches its commit timestamp. One whose lock is missing from a log therefore commits after every timestamp in that
-log. A one-phase commit has no replicated lock, so two can reach the log out of order. The margin of 1 s covers that, but is the one part that is no proof.
+log. A one-phase commit has no replicated lock, so two can reach the log out of order. The margin of 1 s covers that, and the leader [now enforces it](recovery-check.md).
 An idle range has an old bound: a newer one would need a periodic entry in every idle group.
 
 The search finds a secondary's commit record without a primary's, from the flag that the outcome column had already added. The opposite case leaves no

@@ -146,7 +146,7 @@ func TestBatchTokenResolvesAnUnknownOutcome(t *testing.T) {
 
 // A batch may share a read that an earlier batch made. That stale balance must not refuse a payment.
 func TestReadFromBeforeABatchArrivedFailsNoCondition(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
+	runOnBothPaths(t, func(f *fixture) {
 		slowKey, home, payer := f.findForeignKey("a", "slow"), client.AddInt64([]byte("a"), 0), []byte("a/payer")
 		f.executeBatch(home)
 		f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {

@@ -52,12 +52,15 @@ func (f *fixture) requireInt64(key string, expected int64) {
 	}
 }
 
-// runWithBothEvaluators runs test for a batch that a store evaluates, and for one that padding makes so long that the
-// client does. The caller appends padding to its operations.
-func runWithBothEvaluators(t *testing.T, test func(f *fixture, padding []client.Operation)) {
-	for name, paddingCount := range map[string]int{"store": 0, "client": 1024} {
+// runWithEachEvaluator runs test for a batch that may take the fast path, for one that its home evaluates, and for one that padding
+// makes so long that the client does. The caller appends padding to its operations.
+func runWithEachEvaluator(t *testing.T, test func(f *fixture, padding []client.Operation)) {
+	for name, paddingCount := range map[string]int{"fast path": 0, "home": 0, "client": 1024} {
 		t.Run(name, func(t *testing.T) {
 			runWithDefaults(t, func(f *fixture) {
+				if name == "home" {
+					f.disableFastPath()
+				}
 				padding := make([]client.Operation, paddingCount)
 				for i := range padding {
 					padding[i] = client.DeleteKey([]byte("padding"))
@@ -73,7 +76,7 @@ func runWithBothEvaluators(t *testing.T, test func(f *fixture, padding []client.
 }
 
 func TestBatchAppliesOperationsInOrder(t *testing.T) {
-	runWithBothEvaluators(t, func(f *fixture, padding []client.Operation) {
+	runWithEachEvaluator(t, func(f *fixture, padding []client.Operation) {
 		f.commitWrites("old", "a", "i", "j")
 		a, i, j, q, r := []byte("a"), []byte("i"), []byte("j"), []byte("q"), []byte("r")
 		steps := []struct {
@@ -115,7 +118,7 @@ func TestBatchAppliesOperationsInOrder(t *testing.T) {
 }
 
 func TestFailedOperationLeavesNoEffect(t *testing.T) {
-	runWithBothEvaluators(t, func(f *fixture, padding []client.Operation) {
+	runWithEachEvaluator(t, func(f *fixture, padding []client.Operation) {
 		text, empty, absent, number := []byte("i/text"), []byte("i/empty"), []byte("q/absent"), []byte("q/number")
 		f.commitWrites("text", string(text))
 		f.commitWrites("", string(empty))
@@ -158,7 +161,7 @@ func TestFailedOperationLeavesNoEffect(t *testing.T) {
 }
 
 func TestBatchConditionConflictsWithAConcurrentWrite(t *testing.T) {
-	runWithDefaults(t, func(f *fixture) {
+	runOnBothPaths(t, func(f *fixture) {
 		f.commitWrites("open", "q")
 		transaction := f.beginWrites(f.observer, "closed", "q")
 		f.executeBatch(client.CompareValue([]byte("q"), []byte("open")), client.AddInt64([]byte("a"), 1))

@@ -66,3 +66,30 @@ func TestMemoryLockOfAnEarlierTermHidesNoCommittedSecondary(t *testing.T) {
 		})
 	}
 }
+
+// The range splits between the primary "a" and "b" while the commit holds memory locks on both.
+func TestOnePhaseCommitAcrossASplitIsAtomic(t *testing.T) {
+	for writerName := range onePhaseWriters {
+		t.Run(writerName, func(t *testing.T) {
+			runWithDefaults(t, func(f *fixture) {
+				f.prepareOnePhaseCommit()
+				waitForResult := f.startOnePhaseCommit(writerName, holdTimestampRequests(f.findLeader("a")))
+				f.requireSuccess(f.cluster.SplitRange(f.ctx, []byte("b")))
+				snapshot := f.openSnapshot()
+				f.requireReaderValues(snapshot, "", "b")
+				f.cluster.Network.SetFilter(nil)
+				f.cluster.Network.ReleaseHeldFrames()
+				_, err := waitForResult()
+				f.requireReaderValues(snapshot, "old", "a", "z")
+				f.requireReaderValues(snapshot, "", "b")
+				if err == nil {
+					f.requireValues("new", "a", "b", "z")
+					return
+				}
+				f.requireError(err, client.ErrConflict) // The lock on "z" has expired.
+				f.requireValues("old", "a", "z")
+				f.requireValues("", "b")
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -181,4 +182,52 @@ func TestLoadRowsRefusesASnapshotOfAnotherCluster(t *testing.T) {
 		rows := []client.KeyValue{{Key: []byte("a"), Value: []byte("1")}}
 		f.requireError(f.client.LoadRows(f.ctx, rows, client.LoadOptions{Snapshot: snapshot}), client.ErrInvalidArgument)
 	})
+}
+
+// executeUnknownFastBatch returns the token of operations, which take the fast path and lose their frames of lostKind until timeout.
+func (f *fixture) executeUnknownFastBatch(lostKind transport.FrameKind, timeout time.Duration, operations ...client.Operation) client.CommitToken {
+	f.Helper()
+	var isSent atomic.Bool
+	counts := f.countPaths(func(frame simnet.FrameInfo) simnet.Action {
+		if frame.Method == transport.MethodCommitOperations {
+			isSent.Store(true)
+			return simnet.Action{Drop: frame.Kind == lostKind}
+		}
+		return simnet.Action{Drop: frame.Method == transport.MethodCheckStatus && isSent.Load()}
+	})
+	token := f.requireUnknown(getError(f.client.ExecuteBatch(f.newDeadline(timeout), operations...)))
+	f.requirePaths(counts, 1, 1, 0)
+	f.cluster.Network.SetFilter(nil)
+	return token
+}
+
+func TestTokenOfAFastPathBatchThatOutlastsTheRetentionResolves(t *testing.T) {
+	runWithTokenRetention(t, func(f *fixture) {
+		f.prepareCounters()
+		token := f.executeUnknownFastBatch(transport.FrameRequest, 2*tokenRetention, addToBothRanges...)
+		time.Sleep(tokenRetention / 2)
+		f.requireOutcome(token, false)
+	})
+}
+
+// GC deletes the primary's commit record, which is a version, a deletion or a lock record.
+func TestTokenOfAFastPathBatchResolvesAfterGC(t *testing.T) {
+	testtier.RequireIntegration(t)
+	key := []byte("q")
+	for name, primary := range map[string]client.Operation{
+		"version": client.SetValue(key, nil), "deletion": client.DeleteKey(key), "lock record": client.RequireKey(key),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithShortRetention(t, func(f *fixture) {
+				f.prepareCounters()
+				token := f.executeUnknownFastBatch(transport.FrameReply, time.Second, client.SetValue([]byte("a"), nil), primary)
+				commitTS := f.requireOutcome(token, true)
+				f.waitUntilCollected(f.commitWrites("later", "a", "q"))
+				time.Sleep(2 * time.Second) // The stores run their passes.
+				if resolvedTS := f.requireOutcome(token, true); resolvedTS != commitTS {
+					f.Fatalf("commit_ts=%d after GC: expected %d", resolvedTS, commitTS)
+				}
+			})
+		})
+	}
 }

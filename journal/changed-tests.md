@@ -81,3 +81,11 @@ Both were expected failures that demanded service where no node can rule out a l
 | --- | --- | --- |
 | `TestPagesAreBounded` | It drops the range's [empty spans](empty-spans.md) before each scan | The reverse scan skipped the deleted keys that the forward scan had read, and needed 3 pages. Each scan still meets all of them, with the same limits. |
 | `TestLateRollbackForcesNoPass` | At most one record is read, instead of none deleted | The queue now deletes the rollback record. The test still fails on a pass over the range. With a queue it passed without the fix that it protects, so it also runs without one, where it reads no record. |
+## Coverage of both paths of a batch
+
+The batches of the first four tests could take the fast path, so they no longer had to reach the evaluator of a home.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestBatchAppliesOperationsInOrder`, `TestFailedOperationLeavesNoEffect`, `TestBatchConditionConflictsWithAConcurrentWrite`, `TestReadFromBeforeABatchArrivedFailsNoCondition` | Each also runs without the fast path | Stricter: the same assertions on both paths. |
+| `TestProxyForwardsOnlyWhatTheCallerMayRequest` | An unknown address yields `CODE_OUTCOME_UNKNOWN` instead of `CODE_NOT_SENT` | It demanded [a bug](bugs/proxy-rejects-a-request-that-its-duplicate-executes.md), and still demands one exact code. |

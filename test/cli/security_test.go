@@ -172,7 +172,7 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 		transport.MethodPrewrite, transport.MethodCommit, transport.MethodRollback, transport.MethodResolveLocks,
 		transport.MethodCheckStatus, transport.MethodKeepAlive, transport.MethodExecuteBatch, transport.MethodResolveBatch,
 		transport.MethodReserveKeys, transport.MethodSplitRange, transport.MethodScatterRanges,
-		transport.MethodLoadRows,
+		transport.MethodLoadRows, transport.MethodCommitOnePhase, transport.MethodPrewriteOperations, transport.MethodCommitOperations,
 	}
 	requireMethodsDenied(t, cluster, adminTLS, nodeMethods)
 	requireMethodsDenied(t, cluster, clientTLS, slices.Concat(nodeMethods, adminMethods))

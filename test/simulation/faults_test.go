@@ -35,6 +35,7 @@ func listFaults() []fault {
 		{"block links", (*simulation).blockLinks, false},
 		{"partition", (*simulation).partitionHosts, false},
 		{"reset connections", (*simulation).resetConnections, false},
+		{"leadership returns", (*simulation).returnLeadership, false},
 		{"slow links", (*simulation).slowLinks, false},
 		{"pause", (*simulation).pauseNode, false},
 		{"clock jump", (*simulation).jumpClock, false},

@@ -106,7 +106,8 @@ func runSimulation(t *testing.T, seed uint64, directory string) {
 	}()
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{t: t, seed: seed, network: simnet.New(seed), recorder: history.NewRecorder(historyFile, "write")}
-		startTime, random := time.Now(), s.newRandom(streamConfig)
+		startTime, random, paths := time.Now(), s.newRandom(streamConfig), new(pathCounts)
+		s.network.SetObserver(paths.countFrame)
 		s.startCluster(random, logFile)
 		defer s.cluster.Close()
 		defer testcluster.StartDeclaringLostStores(s.cluster.Admin.Meta)()
@@ -116,6 +117,9 @@ func runSimulation(t *testing.T, seed uint64, directory string) {
 		summary = fmt.Sprintf("replicas=%d members=%d virtual_time=%v ranges=%d faults=%d", s.shape.replicaCount,
 			s.shape.metaCount, time.Since(startTime).Round(time.Second), rangeCount, s.faults.injectedCount.Load())
 		summary += fmt.Sprint(" incidents=", s.incidentKinds)
+		if !s.startsUnfinalized() { // The release check has replaced the observer otherwise.
+			summary += fmt.Sprint(" ", paths)
+		}
 	})
 }
 

@@ -588,3 +588,30 @@ These precede that fix. Each had 10 rounds of 30 s with `-old-meta-majority`, on
 At 085b717, seeds 1 to 2,000 of the simulation passed. Both five-minute fault tests ran again, together on 3 vCPUs, without a violation. With 3 replicas changing to 5
 and back, they committed 44,916 transfers and 17,085 transactions of the history driver; with 5 replicas and 5 members, 45,610 and 12,705. 42,259 and 44,219 calls of
 the wallet mix failed, in runs that also stop majorities and whole clusters. They raised 3 and 1 incidents.
+
+## Check of the new request path
+
+A model-run check, by a model that had written none of memory locks, one-phase commits, the fast path, eager followers, deferred resolutions or priorities.
+
+| Promise | Evidence |
+| --- | --- |
+| A snapshot shows whole transactions, and every acknowledged one | **Broken, and fixed:** [a memory lock outlived its term](bugs/memory-lock-outlives-its-term.md). A split under memory locks was correct. |
+| A batch applies at most once, and any error but `ErrCommitUnknown` is final | **Broken with duplicated frames, and fixed:** [a starting proxy](bugs/proxy-rejects-a-request-that-its-duplicate-executes.md). |
+| A token resolves, also after GC | New tests for the fast path, with a version, a deletion and a lock record as the primary. No violation. |
+| A failed operation is the first, and was true during the call; batches are serializable | By reading, and by the audit. No violation. |
+
+The simulation had not found the first bug, so it has a new fault: a leadership leaves and returns while its store waits for the oracle. With that fault
+alone, 1 of 25 seeds failed without the fix, and 0 of 71 with it. Those of the 71 that start finalized had 15,358 one-phase commits, 1,072 fast-path commit responses
+and 17,743 batches at their homes. The simulation's keys are contended, so the fast path of batches gets the least coverage.
+
+| Run, on 3 vCPUs that the runs shared | Load | Result |
+| --- | --- | --- |
+| Simulation before the new fault, 197 seeds from 1,000 | | No failure |
+| `TestRandomFaultsLoseNoCommit`, 4 minutes | 52,180 transfers; 26,440 history records; 209,883 calls of the wallet mix failed | No violation |
+| Audit, 3 replicas, 4 minutes | 63,225 calls; 38 kills of a front end | No violation |
+| Audit, 5 replicas, 4 minutes | 78,004 calls; 34 kills of a front end; 132 pauses of the gateway, of 0.1 to 0.9 s | No violation |
+
+One sample of the stores' counters, which restart with their processes, showed 1,619 fast-path commit responses in the fault test, and 31 beside 622 one-phase
+commits in the first audit. The previous release's client did not run beside the new locks in this check.
+
+No changed test had a weaker limit than [its entry](changed-tests.md) states. Four unchanged ones no longer had to reach a home, and now run on both paths.

@@ -59,6 +59,7 @@ type healthMonitor struct {
 	applyCount      atomic.Uint64 // Batches of applied writes.
 	stall           writeStall
 	fill            memTableFill
+	yield           flushYield
 	metrics         atomic.Pointer[pebble.Metrics]
 	metricsChanged  chan struct{}
 }
@@ -154,6 +155,7 @@ func (h *healthMonitor) handleFlushBegin(pebble.FlushInfo) {
 	if h.flushingSize = h.stall.admittedSize.Load(); h.flushEnded == nil {
 		h.flushEnded = make(chan struct{})
 	}
+	h.yield.recordFlushBegin()
 }
 
 func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
@@ -161,6 +163,7 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
 	defer h.flushOutputSize.Store(0)
+	h.yield.recordFlushEnd()
 	if info.Err != nil && fsutil.IsOutOfSpace(info.Err) {
 		h.handleBackgroundError(info.Err)
 		h.isFlushDelayDue.Store(true)

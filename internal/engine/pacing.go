@@ -93,10 +93,13 @@ func normalizeBacklog(backlog, minBacklog, maxBacklog float64) float64 {
 type GarbagePacer struct {
 	pacer
 	recordCount uint64
+	flushCount  uint64 // Of flushYield, from before the pass opened its iterator.
 }
 
 // NewGarbagePacer returns the pacer of one pass.
-func (d *DB) NewGarbagePacer() *GarbagePacer { return &GarbagePacer{pacer: d.health.newPacer()} }
+func (d *DB) NewGarbagePacer() *GarbagePacer {
+	return &GarbagePacer{pacer: d.health.newPacer(), flushCount: d.health.yield.flushCount.Load()}
+}
 
 // CountAppliedBatch records foreground work, beside which background work pauses.
 func (d *DB) CountAppliedBatch() { d.health.applyCount.Add(1) }

@@ -19,6 +19,9 @@ const garbageBatchSize = 16 << 10
 // errPassInterrupted ends a pass whose captured state is obsolete. The next call starts a new one.
 var errPassInterrupted = errors.New("garbage collection was interrupted")
 
+// errYieldDue ends the visit of a section, which garbagePass.deleteSection resumes after the flush.
+var errYieldDue = errors.New("garbage collection must yield to a flush")
+
 // isRecordObsolete reports whether no request at or above safePoint needs a lock record or a rollback record.
 func isRecordObsolete(column byte, timestamp, safePoint kv.Timestamp) bool {
 	return timestamp < safePoint || timestamp == safePoint && column == columnLockRecord
@@ -39,8 +42,8 @@ func (r *Range) DeleteGarbage(ctx context.Context, safePoint kv.Timestamp) (bool
 	return pass.deletedSize > 0, err
 }
 
-// garbagePass deletes garbage in one captured state of a range. A full pass reads every record. Any other pass reads only
-// the keys that the range's garbageQueue has yielded.
+// garbagePass deletes garbage in a range, and reads each key in one captured state. A full pass reads every record. Any
+// other pass reads only the keys that the range's garbageQueue has yielded.
 type garbagePass struct {
 	rangeCapture
 	r         *Range
@@ -111,9 +114,12 @@ func (r *Range) endPass(pass *garbagePass, isComplete bool) {
 	r.statistics.oldestGarbageTS = min(g.unqueued.oldestTS, g.queue.oldestTS)
 }
 
-func (p *garbagePass) deleteGarbage(ctx context.Context) (err error) {
-	defer closeIterator(p.iterator, &err)
-	return p.deleteSections(ctx)
+func (p *garbagePass) deleteGarbage(ctx context.Context) error {
+	err := p.deleteSections(ctx)
+	if p.iterator != nil {
+		closeIterator(p.iterator, &err)
+	}
+	return err
 }
 
 func (p *garbagePass) deleteSections(ctx context.Context) error {
@@ -121,19 +127,64 @@ func (p *garbagePass) deleteSections(ctx context.Context) error {
 		return err
 	}
 	for section := range p.iterateSections {
-		visit := p.visitRecord
-		if section.lower[0] == columnWrite {
-			visit = p.visitVersion
-		}
-		if err := p.visitSection(ctx, section, visit); err != nil {
+		if err := p.deleteSection(ctx, section); err != nil {
 			return err
 		}
-		p.deletePendingMarker()
 		if p.pacer != nil {
 			p.pacer.CheckPause()
 		}
 	}
 	return p.commitBatch(0)
+}
+
+// deleteSection deletes the garbage in section. It yields to a flush between two keys.
+func (p *garbagePass) deleteSection(ctx context.Context, section keyBounds) error {
+	visit := p.visitRecord
+	if section.lower[0] == columnWrite {
+		visit = p.visitVersion
+	}
+	for {
+		err := p.visitSection(ctx, section, func(recordKey, value []byte, isNewKey bool) error {
+			if isNewKey && p.shouldYieldToFlush() {
+				section.lower = bytes.Clone(recordKey)
+				return errYieldDue
+			}
+			return visit(recordKey, value, isNewKey)
+		})
+		if err != nil && !errors.Is(err, errYieldDue) {
+			return err
+		}
+		if p.deletePendingMarker(); err == nil {
+			return nil
+		}
+		if err := p.yieldToFlush(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// shouldYieldToFlush is false on a full disk, where a flush may depend on the deletions of the pass.
+func (p *garbagePass) shouldYieldToFlush() bool {
+	return p.pacer != nil && p.pacer.ShouldYieldToFlush() && !p.r.engine.config.IsDiskFull()
+}
+
+// yieldToFlush closes the iterator, which would keep the flushed memtable in use, and opens another after the flush.
+// The new state may have more versions. If one of them is at or below the safe point, commitBatch interrupts the pass.
+func (p *garbagePass) yieldToFlush(ctx context.Context) error {
+	var err error
+	closeIterator(p.iterator, &err)
+	if p.iterator = nil; err != nil {
+		return err
+	}
+	p.pacer.YieldToFlush(ctx)
+	p.r.mutex.Lock()
+	defer p.r.mutex.Unlock()
+	if p.r.span != p.span {
+		return errPassInterrupted
+	}
+	captured, err := p.r.captureLocked()
+	p.iterator = captured.iterator
+	return err
 }
 
 // iterateSections yields the range's columns in a full pass, and otherwise each queued key from the safe point down.

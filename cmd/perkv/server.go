@@ -205,8 +205,9 @@ func (f *serverFlags) configureRuntime(memoryDivisor int64) (memoryLimit int64, 
 	if err := f.setMaxProcs(); err != nil {
 		return 0, err
 	}
-	process.AdviseHugePages(memoryLimit)
-	debug.SetMemoryLimit(process.GetRuntimeMemoryLimit(memoryLimit))
+	heapRegion, runtimeLimit := process.AdviseHugePages(memoryLimit), process.GetRuntimeMemoryLimit(memoryLimit)
+	debug.SetMemoryLimit(runtimeLimit)
+	go heapRegion.PrefaultGrowth(runtimeLimit / 4 * 3) // The runtime does not count those pages toward its limit.
 	process.SetHeapHeadroom(admission.GetHeapHeadroom(memoryLimit))
 	return memoryLimit, nil
 }

@@ -144,6 +144,9 @@ func (p *garbagePass) deleteSection(ctx context.Context, section keyBounds) erro
 		visit = p.visitVersion
 	}
 	for {
+		if err := p.yieldToFlush(ctx); err != nil {
+			return err
+		}
 		err := p.visitSection(ctx, section, func(recordKey, value []byte, isNewKey bool) error {
 			if isNewKey && p.shouldYieldToFlush() {
 				section.lower = bytes.Clone(recordKey)
@@ -157,9 +160,6 @@ func (p *garbagePass) deleteSection(ctx context.Context, section keyBounds) erro
 		if p.deletePendingMarker(); err == nil {
 			return nil
 		}
-		if err := p.yieldToFlush(ctx); err != nil {
-			return err
-		}
 	}
 }
 
@@ -171,6 +171,9 @@ func (p *garbagePass) shouldYieldToFlush() bool {
 // yieldToFlush closes the iterator, which would keep the flushed memtable in use, and opens another after the flush.
 // The new state may have more versions. If one of them is at or below the safe point, commitBatch interrupts the pass.
 func (p *garbagePass) yieldToFlush(ctx context.Context) error {
+	if !p.shouldYieldToFlush() {
+		return nil
+	}
 	var err error
 	closeIterator(p.iterator, &err)
 	if p.iterator = nil; err != nil {

@@ -55,8 +55,39 @@ still that of the release. Each build ran three times for 105 s, alternately, an
 - With cgo, the first run had two seconds above 100 ms. The others collapsed with a fifth to a third of the CPU time idle, and reads timed out for 30 s. The cause
   was not found. The two malloc arenas are a guess.
 
-Neither regime won. The release stays without cgo, and both keep their workarounds: a plain `go build` selects cgo wherever a C compiler exists.
+Neither regime won in these runs.
 
 ## The queue against the model
 The ranges of `TestEngineMatchesModel` are too small for a queue. `TestQueuedPassesMatchModel` counts them as large, which combines queued passes with crashes,
 splits, snapshots, long values and outcomes. 2,000 histories found no fault. A planted bug, in which only full passes save outcomes, fails it and passes the other.
+
+## Memtable allocation
+Pebble keeps one spare memtable, and allocates another under its commit mutex if the spare is missing. Two changes address that stall.
+
+- **A pass yields to flushes.** Its iterator kept the flushed memtable in use for seconds, while its tombstones filled the next one. It now closes the iterator
+  between two keys, waits for the flush, and resumes. It then runs for half of that wait before it waits again, so consecutive flushes cannot starve it.
+  Without the yield, `TestPassReleasesFlushedMemTablesAndResumesAtTheNextKey` finds a second flushed memtable.
+- **The heap is faulted in ahead of its growth.** Go skips the zeroing only if no page of an allocation is resident, and the page faults are the slow part.
+  A store with a heap above 512 MiB keeps up to 768 MiB above it resident.
+
+Rejected without a measurement: allocating both memtables at Open, which needs a batch of 128 MiB because Pebble starts at 256 KiB, and makes every idle store
+large; and `NewExternalIter`, which bypasses the block cache but does not see the memtables.
+
+The same machine and load with both changes, the new request path, memtables of 256 MiB and a retention of 20 s. One run each, in this order, on the same data.
+The changes were not measured separately, and the final check of the ledgers was skipped.
+
+| Run | Transfers/s | Transfer p99, read p99 | Seconds with a p99 above 100 ms | Failed calls | Longest commit to Pebble in the 20 slowest seconds | Server CPU |
+| --- | --: | --- | --: | --: | --: | --: |
+| Fresh, no pass, without cgo | 40,004 | 58 ms, 20 ms | 7 of 100 | 0 | 17 ms | 465 µs |
+| Restarted, passes, without cgo | 34,919 | 10 s, 10 s | 126 of 130 | 788,210 | 34 ms | 648 µs |
+| Restarted, passes, with cgo | 20,773 | 11 s, 4 s | 90 of 90 | 1.6 million | 1,004 ms | 966 µs |
+
+**The rate is still not held after a restart.** The idle CPU time is no sign of a blocked store: a local cluster gives each store 8 of the 32 processors, and the
+second run used 22.6 of those 24. In a profile of 15 s of one store, point reads from Pebble took 27%, reservations of contended keys 10%, compactions 8%, and
+the pass 4%. A restart empties the version cache, so these runs measure a cold cache together with passes, and overload then moves transfers to the
+slower path for contended keys. The calls that failed came with a backlog of 10 s. With 10 threads for each store, an [earlier run](garbage-collector.md#options) had a lower p99.
+
+With cgo, a dump had over 500 goroutines in the block cache's lookup, against 5 without, and calls to C took 7% of the CPU time. Pebble frees evicted blocks
+under a shard's mutex, which may be the cause. **The build without cgo is the one to run**; the other keeps its workarounds, because a plain `go build` selects it.
+
+The cgo build failed no call during passes at 9,000 transfers/s on 300,000 wallets and 8 cores, with 1 or 16 GiB for each store.

@@ -25,7 +25,7 @@ const (
 	closingRetryDelay = time.Millisecond
 	// diskFullDuration is how long after a write that found no space another is not logged.
 	diskFullDuration = 3 * RetryDelay
-	// iteratorLifetime is the usual duration of a garbage collection pass, whose iterator keeps a flushed memtable in use.
+	// iteratorLifetime is the usual duration of a scan of a whole range, whose iterator keeps a flushed memtable in use.
 	iteratorLifetime = 3 * time.Second
 	// fullMemTableSize is above the size that a checkpoint flushes, and of a memtable that is slow to allocate.
 	fullMemTableSize = maxMemTableSize / 32 * 31

@@ -82,12 +82,12 @@ The changes were not measured separately, and the final check of the ledgers was
 | Restarted, passes, without cgo | 34,919 | 10 s, 10 s | 126 of 130 | 788,210 | 34 ms | 648 µs |
 | Restarted, passes, with cgo | 20,773 | 11 s, 4 s | 90 of 90 | 1.6 million | 1,004 ms | 966 µs |
 
-**The rate is still not held after a restart.** The idle CPU time is no sign of a blocked store: a local cluster gives each store 8 of the 32 processors, and the
+**The rate is still not held after a restart.** The idle CPU time needs no blocked store to explain it: a local cluster gives each store 8 of the 32 processors, and the
 second run used 22.6 of those 24. In a profile of 15 s of one store, point reads from Pebble took 27%, reservations of contended keys 10%, compactions 8%, and
-the pass 4%. A restart empties the version cache, so these runs measure a cold cache together with passes, and overload then moves transfers to the
-slower path for contended keys. The calls that failed came with a backlog of 10 s. With 10 threads for each store, an [earlier run](garbage-collector.md#options) had a lower p99.
+the pass 4%. A restart empties the version cache, so these runs measure a cold cache together with passes, and overload probably moves transfers to the
+slower path for contended keys. Calls reached their timeout of 10 s; whether only through the backlog was not traced. With 10 threads for each store, an [earlier run](garbage-collector.md#options) had a lower p99.
 
-With cgo, a dump had over 500 goroutines in the block cache's lookup, against 5 without, and calls to C took 7% of the CPU time. Pebble frees evicted blocks
+With cgo, a dump had over 500 goroutines in the block cache's lookup, against a few without, and calls to C took 7% of the CPU time. Pebble frees evicted blocks
 under a shard's mutex, which may be the cause. **The build without cgo is the one to run**; the other keeps its workarounds, because a plain `go build` selects it.
 
 The cgo build failed no call during passes at 9,000 transfers/s on 300,000 wallets and 8 cores, with 1 or 16 GiB for each store.

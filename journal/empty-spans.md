@@ -27,3 +27,27 @@ These were rejected by reasoning, except where a count is given.
 | Spans that reach the end of the scan | Each append would cut one. A span ends at its outermost deleted key, unless tombstones lie beyond. |
 | Eviction by last use | One export over sparse data would evict a queue's large span. Eviction by record count, with aging, keeps it. |
 | Spans built by apply from deletes | Apply does not know that no live key lies between two deleted ones. So the first scan pays in full. |
+
+## Measurements
+
+The machine was shared, and its speed varied by a factor of 1.7 between runs. The engine's rows are ranges over eight alternating runs, with cached blocks.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Engine, first empty poll over 300,000 deleted rows | 62-106 ms | 63-120 ms |
+| Engine, repeated poll | 62-108 ms | 4-8 µs, no record met |
+| Engine, scan of 11 live rows | 4.0-7.1 µs | 4.4-7.3 µs |
+| Engine, 10,000 live rows, forward; reverse | 1.48-2.88; 1.87-3.51 ms | 1.54-2.97; 2.02-3.60 ms |
+| Three stores, one consumer (one run) | | p50 0.2 ms, p99 3 ms, maximum 287 ms |
+| Three stores, eight consumers and 300 transfers/s (one run) | 2 s | p50 0.6 ms, p99 7.6 ms |
+
+A poll of a queue that gains and loses 10 rows between polls meets at most 150 records, in either direction.
+
+## Planted bugs
+
+The package's tests caught all of 16: no cut by apply or by an ingestion, a bound one key short, spans used by older reads or kept across a snapshot,
+a merge with the lower timestamp or of all spans, three ways to lose a concurrent put, four ways to overlook a newer version, a span beyond the end of a
+page, and one beyond a read error. The last survived at first: the span ended at the last deleted key anyway, until the test put another span behind it.
+
+The simulation creates a span for every deleted key and rereads whatever a scan skips. Of 8 seeds, 8 failed without the cut by apply, 7 without the cut by an
+ingestion, and 6 when older reads used the spans.

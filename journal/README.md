@@ -37,6 +37,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [failure-detection](failure-detection.md): Heartbeats between nodes, and idle groups.
 - [catch-up](catch-up.md): A store that returns, and a store that stops.
 - [restart-rules](restart-rules.md): What a restarted voter must know before it counts.
+- [restart-storms](restart-storms.md): Bounds on the work that a restart causes, and the cost of six meta members.
 - [witness-committee](witness-committee.md): The stores that witness every change of meta.
 - [incidents](incidents.md): Reporting the losses that no protocol prevents.
 - [lost-majority](lost-majority.md): Rebuilding ranges and meta after a majority of their disks is lost.

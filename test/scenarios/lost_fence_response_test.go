@@ -34,7 +34,12 @@ func TestGracefulStopDuringAFenceUpdateNeedsNoAbsentStore(t *testing.T) {
 		for !isApplied.Load() {
 			s.Require(retry.Sleep(s.Context, 10*time.Millisecond))
 		}
-		stopClusterGracefully(s, absent, fencing)
+		// The members stop together. A leader that outlasts another would drop the stopped store from its witnesses, and then need both others.
+		for _, member := range s.ListMetaMembers() {
+			member.Kill()
+		}
+		s.Require(absent.Stop())
+		s.Require(fencing.Stop())
 		s.Network.SetFilter(nil)
 		s.RestartNodes(scenario.ExcludeNodes(s.ListNodes(), absent)...)
 		s.RequireDuration(8*time.Second, s.CheckValues)

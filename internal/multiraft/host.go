@@ -78,6 +78,8 @@ type Config struct {
 	IsDiskConfirmed func() bool
 	// IsBusy, if not nil, reports whether requests wait for this node's resources. Snapshots from and to it then yield.
 	IsBusy func() bool
+	// PrefersLazyFollowers makes leaders defer appends as under high load, so that fault tests with few clients cover that.
+	PrefersLazyFollowers bool
 	// IsFlushPremature, if not nil, reports that Application.Flush would cost less for each byte after more writes. A
 	// checkpoint then waits for them, up to half of MaxLogSize. It must not block.
 	IsFlushPremature func() bool
@@ -104,6 +106,8 @@ type Host struct {
 	confirmer      *confirmer
 	snapshots      *snapshotTransfers
 	openedPosition wal.Position // The position that recovery found.
+
+	inflightEntryCount atomic.Int64 // The sum of len(leaderState.inflight).
 
 	ctx            context.Context // Ends when the host closes or fails.
 	cancel         context.CancelCauseFunc

@@ -18,7 +18,7 @@ const (
 	maxDeferredSize       = catchUpChunkSize
 
 	// See isLatencyBound.
-	maxLatencyBoundEntryCount = 2
+	maxLatencyBoundEntryCount = 12
 	latencyBoundSyncDivisor   = 10
 )
 
@@ -48,11 +48,12 @@ func (f *follower) mayBeEager() bool {
 	return f.isCaughtUp() && f.sentIndex >= f.group.appliedIndex && f.peer.getStatus() == 0 && f.peer.getDiskState() < DiskCritical
 }
 
-// isLatencyBound reports whether the loop has so few entries in flight that it serves a single caller or a hot key, and syncs
+// isLatencyBound reports whether the node has so few entries in flight that it serves few callers or contended keys, and syncs
 // are a notable part of a commit. Those callers gain more from the fastest quorum of all disks than from saved messages.
 func (f *follower) isLatencyBound() bool {
-	g := f.group
-	return g.loop.inflightEntryCount <= maxLatencyBoundEntryCount && latencyBoundSyncDivisor*g.host.getSyncLatency() > f.outbox.appendLatency
+	h := f.group.host
+	return h.inflightEntryCount.Load() <= maxLatencyBoundEntryCount && !h.config.PrefersLazyFollowers &&
+		latencyBoundSyncDivisor*h.getSyncLatency() > f.outbox.appendLatency
 }
 
 // findFallbackDelay reports whether f is lazy, and if so how long a commit may take before f is sent the entry as well.

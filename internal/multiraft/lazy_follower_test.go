@@ -245,9 +245,13 @@ func TestAllFollowersAreEagerForASingleCallerIfSyncsTakeTime(t *testing.T) {
 			time.Sleep(flushInterval)
 		}
 		c.checkEagerNodes(leader, 2, 3)
-		c.inspectGroup(1, 1, func(g *Group) {
-			g.loop.inflightEntryCount += maxLatencyBoundEntryCount // As if other groups were busy.
-		})
+		entryCount := &leader.process.host.inflightEntryCount
+		if count := entryCount.Load(); count != 0 {
+			t.Errorf("inflight_entry_count=%d: expected 0 on an idle node", count)
+		}
+		entryCount.Add(8) // As if a few contended ranges were busy.
+		c.checkEagerNodes(leader, 2, 3)
+		entryCount.Add(maxLatencyBoundEntryCount)
 		c.checkEagerNodes(leader, 2)
 	})
 }

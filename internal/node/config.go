@@ -43,6 +43,8 @@ type Config struct {
 	MaxClusterVersion version.Version
 	// GetWorkTime is engine.Config.GetWorkTime. A simulation sets it, because computation takes no virtual time.
 	GetWorkTime func(startTime time.Time) time.Duration
+	// PrefersLazyFollowers is multiraft.Config.PrefersLazyFollowers.
+	PrefersLazyFollowers bool
 }
 
 // CheckClusterID returns an error if storedID, which is 0 for an empty data directory, contradicts c.ClusterID.

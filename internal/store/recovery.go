@@ -71,16 +71,17 @@ func (s *store) openHost(getReadDelay func() time.Duration) (err error) {
 		AdmitSnapshot:    s.admitSnapshot,
 		GetMinVoterCount: s.getReplicaCount,
 		LogCacheSize:     shares.LogCache, MaxQueueSize: shares.RaftQueues, Logger: s.logger, Metrics: s.metrics, OnFailure: s.stop,
-		GetCPUTime:         s.config.GetCPUTime,
-		IsFlushPremature:   s.isFlushPremature,
-		IsBusy:             s.isBusy,
-		UpdateFences:       s.updateFences,
-		Resumption:         resumption,
-		RecordDiscard:      s.recordDiscard,
-		MayNameFenceWriter: func() bool { return s.features.IsActive(version.FenceWriter) },
-		StopRecord:         s.loadStopRecord(),
-		GetServiceSilence:  s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
-		GetReadDelay:       getReadDelay, DecodeSplit: s.decodeSplit,
+		GetCPUTime:           s.config.GetCPUTime,
+		IsFlushPremature:     s.isFlushPremature,
+		IsBusy:               s.isBusy,
+		PrefersLazyFollowers: s.config.PrefersLazyFollowers,
+		UpdateFences:         s.updateFences,
+		Resumption:           resumption,
+		RecordDiscard:        s.recordDiscard,
+		MayNameFenceWriter:   func() bool { return s.features.IsActive(version.FenceWriter) },
+		StopRecord:           s.loadStopRecord(),
+		GetServiceSilence:    s.reporter.getMetaSilence, // A leader needs the oracle for commit timestamps.
+		GetReadDelay:         getReadDelay, DecodeSplit: s.decodeSplit,
 	})
 	return err
 }

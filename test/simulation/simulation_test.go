@@ -160,7 +160,9 @@ func (s *simulation) startCluster(random *rand.Rand, logFile *os.File) {
 			StoreRepairDelayMs: drawElement[uint64](random, 2000, 5000, 60_000),
 		},
 		Seed: s.seed, SyncDelay: s.syncDelay, Network: s.network, LogOutput: logFile,
-		ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.GetWorkTime = simulateWorkTime },
+		ConfigureNode: func(_ *testcluster.Node, config *node.Config) {
+			config.GetWorkTime, config.PrefersLazyFollowers = simulateWorkTime, s.seed%3 != 0
+		},
 	}
 	config.IsUnfinalized = s.startsUnfinalized()
 	s.startReleaseCheck()

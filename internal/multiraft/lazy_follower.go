@@ -102,7 +102,11 @@ func (f *follower) sendAppend(m *message) {
 		return
 	}
 	l.deferOutput(f)
-	l.commitDeadlines = append(l.commitDeadlines, commitDeadline{f, f.sentIndex, l.now.Add(fallbackDelay)})
+	deadline := commitDeadline{f, f.sentIndex, l.now.Add(fallbackDelay)}
+	if len(l.commitDeadlines) == 0 || deadline.time.Before(l.firstCommitDeadline) {
+		l.firstCommitDeadline = deadline.time
+	}
+	l.commitDeadlines = append(l.commitDeadlines, deadline)
 }
 
 // sendMessage sends an append or a commit index update.
@@ -165,13 +169,26 @@ func (f *follower) demoteOvertakenPeers() {
 
 // sendOverdueAppends sends the deferred appends whose commitDeadline has passed, and schedules a turn for the next deadline.
 func (l *loop) sendOverdueAppends() {
+	if len(l.commitDeadlines) > 0 && !l.now.Before(l.firstCommitDeadline) {
+		l.expireCommitDeadlines()
+	}
+	if len(l.commitDeadlines) > 0 {
+		l.scheduleTurn(l.firstCommitDeadline)
+	}
+}
+
+// expireCommitDeadlines removes the deadlines that are met or have passed, and updates firstCommitDeadline.
+func (l *loop) expireCommitDeadlines() {
+	l.firstCommitDeadline = time.Time{}
 	l.commitDeadlines = slices.DeleteFunc(l.commitDeadlines, func(deadline commitDeadline) bool {
 		f := deadline.follower
 		m := &f.deferred.message
 		switch {
 		case f.group.commit >= deadline.index, len(m.entries) == 0, m.index >= deadline.index:
 		case l.now.Before(deadline.time):
-			l.scheduleTurn(deadline.time)
+			if l.firstCommitDeadline.IsZero() || deadline.time.Before(l.firstCommitDeadline) {
+				l.firstCommitDeadline = deadline.time
+			}
 			return false
 		default:
 			f.sendDeferredAppend()

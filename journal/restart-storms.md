@@ -21,6 +21,9 @@ replaying. Its inbox took 44 MB, the collector took most of its CPU time, and it
 The windows also shortened the longest write after the kill from 3.4 to 0.7 s. A backoff for each group was not built: it bounds no total, since the first
 round alone has a message for each group. The 20,000 idle replicas take 150 MiB of heap, so little of that limit is left.
 
+**Open.** With a limit of 4 GiB and 300 transfers/s, a graceful stop and a return fail no call, but delayed one by 4.1 and 6.6 s on shared cores, and the store was
+healthy after 19 to 20 s. Before, about 12,500 calls failed, and it took 54 s. A kill and a return delayed one by 2.2 s.
+
 ## Many stores
 
 | Cause | Change |
@@ -44,11 +47,13 @@ The table has the time until every range served, with 201 stores, 603 ranges and
 | Without the last retry and first-query changes, 6 shared cores | No commit for 6 s | 31 s | 7.3 s | 57, and 64 |
 | The same, 6 idle cores | No commit for 10 s | 49 s | 6.2 s | 44, and 57 |
 | Now, 8 idle cores | No failed call | 13 s | 3.5 s | 42, and 70 |
+| Now, 6 idle cores | No failed call, the longest 3.4 s | Not within 70 s | Not run | 44 |
 | Now, 6 cores at a load average of 150 to 400 | Not run | Not within 4 minutes | Not run | 43 |
 
 **Open.** Once the cores are saturated, the meta leader gets the same share of them as each store, and needs ten times that. Its callers then abort their
 connections after 600 ms of silence, redial, and call through the other members, which elect another leader. A silence limit that grows for a server that
-has proved slow, and node heartbeats that cost less, are the next steps.
+has proved slow, and node heartbeats that cost less, are the next steps. These single runs do not show whether the last two changes, which slow the
+retries and spread the first queries further, help or harm a restart of all on 6 cores.
 
 ## Six meta members
 

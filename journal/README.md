@@ -45,6 +45,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 ## Meta and the network
 
 - [oracle](oracle.md): The timestamp oracle, safe points and the meta group.
+- [read-attestation](read-attestation.md): The client confirms its reads with the followers.
 - [oracle-confirmation](oracle-confirmation.md): Confirming the oracle's term, and limiting its request rate.
 - [placement](placement.md): Replicas and leaders over stores and zones.
 - [node-health](node-health.md): Finding slow nodes, and moving leaders off them.

@@ -26,14 +26,24 @@ func releasePassedPages(
 
 // chargedResponse decodes a reply only if the budget has space for it.
 type chargedResponse struct {
-	resettableMessage
+	readResponse
 	charge *admission.MemoryCharge
+	size   int // The bytes that charge holds for the decoded reply.
 	err    error
 }
 
-type resettableMessage interface {
+type readResponse interface {
 	transport.Message
 	Reset()
+	GetIsUnconfirmed() bool
+	GetVoterList() *pb.RangeVoterList
+}
+
+// Reset discards the decoded reply before another attempt, and releases its charge.
+func (r *chargedResponse) Reset() {
+	r.charge.ReleaseBytes(r.size)
+	r.size = 0
+	r.readResponse.Reset()
 }
 
 func (r *chargedResponse) UnmarshalVTUnsafe(data []byte) error {
@@ -41,20 +51,21 @@ func (r *chargedResponse) UnmarshalVTUnsafe(data []byte) error {
 		r.charge.ReleaseBytes(len(data))
 		return nil
 	}
-	return r.resettableMessage.UnmarshalVTUnsafe(data)
+	r.size = len(data)
+	return r.readResponse.UnmarshalVTUnsafe(data)
 }
 
 // chargeResponse returns response, wrapped if ctx has a charge. After a successful call, pass it to unwrapResponse.
-func chargeResponse(ctx context.Context, response resettableMessage) transport.Message {
+func chargeResponse(ctx context.Context, response readResponse) transport.Message {
 	if charge := admission.GetMemoryCharge(ctx); charge != nil {
-		return &chargedResponse{resettableMessage: response, charge: charge}
+		return &chargedResponse{readResponse: response, charge: charge}
 	}
 	return response
 }
 
 func unwrapResponse(response transport.Message) (transport.Message, error) {
 	if charged, isCharged := response.(*chargedResponse); isCharged {
-		return charged.resettableMessage, charged.err
+		return charged.readResponse, charged.err
 	}
 	return response, nil
 }

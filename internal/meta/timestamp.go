@@ -74,8 +74,8 @@ func (s *Server) attestTerm(request *pb.AttestTermRequest, responder transport.R
 	if m := s.member.Load(); m != nil {
 		group = m.machine.group.Load()
 	}
-	switch voter := (multiraft.Voter{ReplicaID: request.ReplicaId, Nonce: request.Nonce}); {
-	case group != nil && group.AttestTerm(voter, request.Term):
+	switch {
+	case group != nil && group.AttestTerm(request.ReplicaId, request.Nonce, request.Term):
 		responder.Reply(nil, nil)
 	case group != nil && group.GetTerm() > request.Term:
 		responder.Reply(nil, s.convertError(multiraft.ErrNotLeader))
@@ -115,13 +115,9 @@ func (l *leader) publishDirective(throttle *oracle.Throttle, relayAddresses []st
 	if fraction := throttle.GetRelayedFraction(); fraction > 0 && len(relayAddresses) > 0 {
 		next.message.RelayedFraction, next.message.RelayAddresses = fraction, relayAddresses
 	}
-	for index, voter := range next.voters.Voters {
-		next.message.Voters = append(next.message.Voters, &pb.OracleVoter{
-			ReplicaId: voter.ReplicaID, Nonce: voter.Nonce, Address: l.resolveAddress(kv.GetNodeID(voter.ReplicaID)),
-			IsLeader:   voter.IsLeader,
-			IsIncoming: next.voters.Quorum.IncomingMask>>index&1 != 0,
-			IsOutgoing: next.voters.Quorum.OutgoingMask>>index&1 != 0,
-		})
+	next.message.Voters = next.voters.Voters
+	for _, voter := range next.message.Voters {
+		voter.Address = l.resolveAddress(kv.GetNodeID(voter.ReplicaId))
 	}
 	if !proto.Equal(next.message, previous) {
 		next.message.Version++

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	maxVoterCount = 64 // The width of a voter mask.
 	// voterProbeInterval is how often a request asks every follower, which updates their round trips.
 	voterProbeInterval = time.Second
 	// The leader confirms if the network's round trip is below fastRoundTrip and requests are sent more often than
@@ -84,7 +83,7 @@ type follower struct {
 func (f *follower) recordRoundTrip(sample time.Duration) {
 	// The estimate follows a fall at once, because the first sample includes the dial and probes are rare.
 	f.roundTrip = min(updateAverage(f.roundTrip, sample), sample+sample/4)
-	f.minRoundTrip = min(sample, cmp.Or(f.minRoundTrip+f.minRoundTrip/64, sample))
+	f.minRoundTrip = UpdateMinRoundTrip(f.minRoundTrip, sample)
 }
 
 func (s *voterSet) getLatency(index int) time.Duration {
@@ -110,18 +109,12 @@ func isNewerDirective(directive *pb.OracleDirective, term, version uint64) bool 
 
 // newVoterSet indexes the directive's voters, and keeps the measurements of those that the current set has too.
 func (p *attemptPlanner) newVoterSet(pool *transport.Pool) *voterSet {
-	if len(p.directive.Voters) > maxVoterCount {
+	if len(p.directive.Voters) > kv.MaxVoterCount {
 		return nil
 	}
-	set := &voterSet{followers: make([]*follower, len(p.directive.Voters))}
+	set := &voterSet{quorum: kv.NewQuorum(p.directive.Voters), followers: make([]*follower, len(p.directive.Voters))}
 	for index, voter := range p.directive.Voters {
 		bit := uint64(1) << index
-		if voter.IsIncoming {
-			set.quorum.IncomingMask |= bit
-		}
-		if voter.IsOutgoing {
-			set.quorum.OutgoingMask |= bit
-		}
 		if voter.IsLeader {
 			set.leaderMask = bit
 		} else if voter.Nonce != 0 && voter.Address != "" {
@@ -135,7 +128,7 @@ func (p *attemptPlanner) newVoterSet(pool *transport.Pool) *voterSet {
 	return set
 }
 
-func (p *attemptPlanner) getFollower(pool *transport.Pool, voter *pb.OracleVoter) *follower {
+func (p *attemptPlanner) getFollower(pool *transport.Pool, voter *pb.Voter) *follower {
 	if p.voters != nil {
 		if index := slices.IndexFunc(p.voters.followers, func(f *follower) bool {
 			return f != nil && f.request.ReplicaId == voter.ReplicaId && f.request.Nonce == voter.Nonce &&
@@ -187,7 +180,22 @@ func (p *attemptPlanner) restoreRelays(pool *transport.Pool, now time.Time) {
 }
 
 func (p *attemptPlanner) recordSend(interval time.Duration) {
-	p.sendInterval += (min(interval, 4*busySendInterval) - p.sendInterval) / 8
+	p.sendInterval = UpdateSendInterval(p.sendInterval, interval)
+}
+
+// UpdateSendInterval returns the moving average of the intervals between a caller's requests, after another interval.
+func UpdateSendInterval(average, interval time.Duration) time.Duration {
+	return average + (min(interval, 4*busySendInterval)-average)/8
+}
+
+// UpdateMinRoundTrip returns a minimum that rises by 1/64 for each larger sample. A minimum of 0 is unknown.
+func UpdateMinRoundTrip(minimum, sample time.Duration) time.Duration {
+	return min(sample, cmp.Or(minimum+minimum/64, sample))
+}
+
+// IsBusyOnFastNetwork reports whether attestations would cost a caller more CPU time than the round trip that they save is worth.
+func IsBusyOnFastNetwork(sendInterval, minRoundTrip time.Duration) bool {
+	return sendInterval < busySendInterval && minRoundTrip != 0 && minRoundTrip < fastRoundTrip
 }
 
 func (p *attemptPlanner) getDirectedInterval() time.Duration {
@@ -237,7 +245,7 @@ func (p *attemptPlanner) selectFollowers(waiterCount int) uint64 {
 		}
 		mask, roundTrip, minRoundTrip = mask|1<<index, max(roundTrip, f.roundTrip), max(minRoundTrip, f.minRoundTrip)
 	}
-	isBusyAndFast := p.sendInterval < busySendInterval && waiterCount < sharedWaiterCount && minRoundTrip != 0 && minRoundTrip < fastRoundTrip
+	isBusyAndFast := waiterCount < sharedWaiterCount && IsBusyOnFastNetwork(p.sendInterval, minRoundTrip)
 	isFartherThanLeader := p.leaderLatency != 0 && roundTrip > p.leaderLatency
 	if p.confirmation == ConfirmAdaptively && (isBusyAndFast || isFartherThanLeader) {
 		return 0

@@ -86,7 +86,7 @@ func TestRolledBackReplicaAttestsNoForgottenTerm(t *testing.T) {
 			c.startNodes(nodeID)
 			time.Sleep(time.Minute)
 			group := c.findMachine(1, 2).group
-			if group.AttestTerm(Voter{ReplicaID: group.replicaID, Nonce: group.host.GetPosition().Nonce}, deposedTerm) {
+			if group.AttestTerm(group.replicaID, group.host.GetPosition().Nonce, deposedTerm) {
 				t.Errorf("node_id=2 attests term=%d after the start of node_id=%d: expected a refusal", deposedTerm, nodeID)
 			}
 		}

@@ -65,7 +65,7 @@ func (c *testCluster) isSuspended(groupID uint64, nodeID kv.NodeID) bool {
 
 func (c *testCluster) attestsTerm(nodeID kv.NodeID, term uint64) bool {
 	g := c.findMachine(1, nodeID).group
-	return g.AttestTerm(Voter{ReplicaID: g.replicaID, Nonce: g.host.GetPosition().Nonce}, term)
+	return g.AttestTerm(g.replicaID, g.host.GetPosition().Nonce, term)
 }
 
 func (c *testCluster) cutLink(firstID, secondID kv.NodeID) {

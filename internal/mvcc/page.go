@@ -43,6 +43,7 @@ func (p *ScanPage) removeRows() {
 	clear(p.Keys)
 	clear(p.Values)
 	p.Keys, p.Values, p.HasMore, p.ResumeKey = p.Keys[:0], p.Values[:0], false, nil
+	p.IsUnconfirmed, p.VoterList = false, nil
 	p.arena.reuseMemory()
 }
 

@@ -41,6 +41,8 @@ type Call struct {
 	Err            error
 	WasSent        bool // A store may have received an attempt.
 	MayHaveApplied bool // An attempt succeeded, or failed without proof that it had no effect.
+
+	confirmation readConfirmation
 }
 
 // MayHaveApplied reports whether an attempt with the result err may have had an effect.
@@ -152,7 +154,11 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 		if call.IsReverse {
 			route.hasReverseCall.Store(true)
 		}
+		r.startConfirmation(call, route)
 		err = r.callRoute(ctx, route, call.Method, call.Request, call.Response, timeoutFactor)
+		if err == nil {
+			err = r.finishConfirmation(ctx, call)
+		}
 		call.recordAttempt(err)
 		switch {
 		case err == nil:

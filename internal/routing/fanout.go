@@ -38,6 +38,12 @@ func (r *Router) SendAll(ctx context.Context, calls []Call) error {
 	}
 	attempts := r.startAttempts(ctx, calls)
 	var retries *retryGroup // Nil until an attempt fails.
+	handleFailure := func(index int, err error) {
+		if retries == nil {
+			retries = newRetryGroup(ctx, len(calls))
+		}
+		retries.handleFailure(r, calls, index, err)
+	}
 	isPending := true
 	for isPending && ctx.Err() == nil {
 		var index int
@@ -47,10 +53,17 @@ func (r *Router) SendAll(ctx context.Context, calls []Call) error {
 			continue
 		}
 		if isPending {
-			if retries == nil {
-				retries = newRetryGroup(ctx, len(calls))
-			}
-			retries.handleFailure(r, calls, index, attempts.results[index])
+			handleFailure(index, attempts.results[index])
+		}
+	}
+	for index := 0; index < len(calls) && !isPending; index++ {
+		if attempts.results[index] != nil {
+			continue
+		}
+		if err := r.finishConfirmation(ctx, &calls[index]); err != nil && ctx.Err() != nil {
+			isPending = true
+		} else if err != nil {
+			handleFailure(index, err)
 		}
 	}
 
@@ -98,6 +111,7 @@ func (r *Router) startAttempts(ctx context.Context, calls []Call) *firstAttempts
 		case call.MayRunInline && runInline == nil && route.isLocal():
 			runInline = func() { complete(r.CallRoute(ctx, route, call.Method, call.Request, call.Response)) }
 		default:
+			r.startConfirmation(call, route)
 			r.StartRoute(route, call.Method, call.Request, call.Response, complete)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 type node struct {
 	id       kv.NodeID
 	endpoint atomic.Pointer[endpoint] // Nil while the address is unknown.
+	queries  queryQueue
 }
 
 // endpoint is the address of a node with its LaneRequest connection.
@@ -34,7 +35,8 @@ type Route struct {
 	failureCount atomic.Int32         // Changes of target since the last success.
 	// hasReverseCall makes the next refresh also load the preceding ranges, which a reverse scan reads next.
 	hasReverseCall atomic.Bool
-	isRefusing     atomic.Bool // See recordPrewrite.
+	isRefusing     atomic.Bool               // See recordPrewrite.
+	voters         atomic.Pointer[voterList] // Nil until a read has returned one.
 
 	mutex       sync.Mutex
 	term        uint64    // Highest term whose leader is known.

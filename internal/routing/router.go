@@ -1,5 +1,6 @@
 // Package routing sends requests to range leaders. It caches routes, follows redirects and retries with backoff.
-// It reaches a leader to which this process has no connection through a follower.
+// It reaches a leader to which this process has no connection through a follower, and it confirms reads with the
+// followers (read_confirmation.go).
 //
 // Invariants of the cache:
 //  1. Routes are disjoint, and an older descriptor or term never replaces a newer one.
@@ -44,6 +45,7 @@ type Router struct {
 	pool              *transport.Pool
 	meta              *metaclient.Client
 	cache             *routeCache
+	attester          *attester
 	lookupSlots       chan struct{}
 	refreshQueue      chan *Route
 	overloadBudget    *retryBudget
@@ -62,6 +64,7 @@ func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 		pool:              pool,
 		meta:              meta,
 		cache:             newRouteCache(pool),
+		attester:          newAttester(),
 		lookupSlots:       make(chan struct{}, maxLookupCount),
 		refreshQueue:      make(chan *Route, refreshQueueLength),
 		overloadBudget:    newRetryBudget(),

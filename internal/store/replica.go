@@ -25,6 +25,7 @@ type replica struct {
 
 	viewMutex sync.Mutex // Serializes changes of view.
 	view      atomic.Pointer[rangeView]
+	voterList atomic.Pointer[voterList] // See getVoterList.
 
 	// Owned by the group's event loop.
 	appliedIndex, appliedTerm uint64

@@ -5,7 +5,7 @@
 //
 //  1. A serving leader has applied every write that was ever acknowledged in its range.
 //  2. An answer that replicates nothing is sent only after a quorum has confirmed, later than the request's arrival,
-//     that the replica still leads.
+//     that the replica still leads. A read may instead be marked as unconfirmed, for a caller that queries the quorum.
 //  3. An answer is discarded if the replica's view (term, bounds, data) changed while it was computed.
 //  4. No request is served between the proposal of a split and its application, or during an ingestion.
 package store

@@ -23,6 +23,9 @@ type txnState struct {
 func (s *store) startTransactions() {
 	transport.Handle(s.listener, transport.MethodRelayTimestamps,
 		transport.Handler[pb.GetTimestampsRequest, pb.GetTimestampsResponse]{ServeInline: s.meta.RelayTimestamps})
+	transport.Handle(s.listener, transport.MethodAttestRangeTerms, transport.Handler[pb.AttestRangeTermsRequest, pb.AttestRangeTermsResponse]{
+		ServeInline: s.serveAttestRangeTerms, ResetRequest: resetAttestRequest,
+	})
 	transport.HandleFunc(s.listener, transport.MethodCommit, s.serveCommit)
 	transport.HandleFunc(s.listener, transport.MethodRollback, s.serveRollback)
 	transport.Handle(s.listener, transport.MethodResolveLocks,

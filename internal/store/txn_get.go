@@ -51,13 +51,18 @@ func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Respo
 	}
 	reply := acquireCachedReply()
 	value, found, isHit := view.columns.GetCachedValue(request.Keys[0], request.ReadTs, reply.buffer[:])
+	isUnconfirmed, voterList := view.checkCallerVoters(request)
 	if !isHit || !view.isCurrent() || request.ReadTs < s.getSafePoint() {
 		cachedReplyPool.Put(reply)
 		return false
 	}
 	reply.values[0], reply.found[0], reply.view, reply.responder = value, found, view, responder
 	reply.sample = view.recordRead(request.Keys)
-	view.group.ConfirmLeadership(view.leadership.Term, reply.send)
+	if reply.response.IsUnconfirmed, reply.response.VoterList = isUnconfirmed, voterList; isUnconfirmed {
+		reply.sendReply(nil)
+	} else {
+		view.group.ConfirmLeadership(view.leadership.Term, reply.send)
+	}
 	return true
 }
 
@@ -89,7 +94,7 @@ func (s *store) serveGet(
 		}
 		response.Values, response.Found = nil, nil
 		options := mvcc.ReadOptions{ReadTS: request.ReadTs, IsBackground: request.IsBackground, SkipsPush: request.SkipsPush}
-		err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
+		read := func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
 			if isPaced {
 				locks, err = view.readPacedValues(ctx, request.Keys, options, response)
 			} else {
@@ -101,7 +106,8 @@ func (s *store) serveGet(
 				return nil, nil // The next request waits for the locks, without the memory.
 			}
 			return locks, err
-		})
+		}
+		response.IsUnconfirmed, response.VoterList, err = view.runAttestedRead(ctx, request, memory, options, read)
 		if err != errViewChanged { //nolint:errorlint // Never wrapped.
 			if !request.IsBackground {
 				view.recordValues(request.Keys[0], response.Values)

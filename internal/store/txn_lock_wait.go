@@ -107,7 +107,7 @@ func (v *rangeView) waitForReadLock(
 // settleLocksForRead makes progress on locks, which stopped a read: it waits for the first, or has their primaries
 // decide. It adds the transactions that cannot commit at or before options.ReadTS to options.IgnoredStartTS.
 // commitsLater is the result of startLookup for the first lock.
-// The caller has confirmed the view's leadership, and discards the set if the view changes.
+// The set is valid only if the view's term is confirmed after options.ReadTS was issued, and the view has not changed.
 func (v *rangeView) settleLocksForRead(
 	ctx context.Context, locks []*mvcc.Lock, commitsLater <-chan struct{}, options mvcc.ReadOptions,
 ) error {

@@ -31,18 +31,26 @@ func readWithinMemory(ctx context.Context, memory *transport.ReplyMemory, option
 func (v *rangeView) runRead(ctx context.Context, memory *transport.ReplyMemory, options mvcc.ReadOptions,
 	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error),
 ) error {
-	confirmation := v.startConfirmation()
-	var commitsLater <-chan struct{}
-	readAndLookUp := func() ([]*mvcc.Lock, error) {
-		locks, err := readWithinMemory(ctx, memory, options, read)
-		if len(locks) > 0 {
-			commitsLater = v.startLookup(locks[0], options.ReadTS)
+	return v.readPastLocks(ctx, memory, options, read, v.startConfirmation())
+}
+
+// readPastLocks is runRead with a confirmation that has started. If confirmation is nil, the result is void until a quorum confirms
+// the view's term. Settling a lock is safe without that: its primary decides, and a deposed leader cannot replicate the outcome.
+func (v *rangeView) readPastLocks(ctx context.Context, memory *transport.ReplyMemory, options mvcc.ReadOptions,
+	read func(mvcc.ReadOptions) ([]*mvcc.Lock, error), confirmation *waiter,
+) error {
+	locks, err := readWithinMemory(ctx, memory, options, read)
+	lookUpFirstLock := func() <-chan struct{} {
+		if len(locks) == 0 {
+			return nil
 		}
-		return locks, err
+		return v.startLookup(locks[0], options.ReadTS)
 	}
-	locks, err := readAndLookUp()
-	if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
-		return confirmationError
+	commitsLater := lookUpFirstLock()
+	if confirmation != nil {
+		if confirmationError := v.awaitResult(confirmation); confirmationError != nil {
+			return confirmationError
+		}
 	}
 	for {
 		if !v.isCurrent() {
@@ -60,6 +68,7 @@ func (v *rangeView) runRead(ctx context.Context, memory *transport.ReplyMemory, 
 		if err := v.settleLocksForRead(ctx, locks, commitsLater, options); err != nil {
 			return err
 		}
-		locks, err = readAndLookUp()
+		locks, err = readWithinMemory(ctx, memory, options, read)
+		commitsLater = lookUpFirstLock()
 	}
 }

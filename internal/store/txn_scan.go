@@ -52,7 +52,7 @@ func (s *store) scanRange(
 		sample = view.recordRead([][]byte{clamped.StartKey})
 	}
 	options := mvcc.ReadOptions{ReadTS: request.ReadTs}
-	err = view.runRead(ctx, memory, options, func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
+	read := func(options mvcc.ReadOptions) (locks []*mvcc.Lock, err error) {
 		if isPacedScan(request) {
 			locks, err = view.scanPacedPage(ctx, clamped, options, response)
 		} else {
@@ -64,7 +64,8 @@ func (s *store) scanRange(
 			return nil, err // The next page starts at the lock, so these rows are not read twice.
 		}
 		return locks, err
-	})
+	}
+	response.IsUnconfirmed, response.VoterList, err = view.runAttestedRead(ctx, request, memory, options, read)
 	if err == nil {
 		view.recordScanPage(clamped, &response.ScanResponse)
 	}

@@ -31,7 +31,7 @@ func getRequiredRole(method Method) security.Role {
 	switch method {
 	case MethodGet, MethodScan, MethodGetTimestamps, MethodLocateRanges, MethodGetCluster, MethodGetNodes,
 		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps,
-		MethodForward, MethodPing, MethodReadChanges:
+		MethodForward, MethodPing, MethodReadChanges, MethodAttestRangeTerms:
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodCommitOnePhase, MethodPrewriteOperations, MethodCommitOperations,

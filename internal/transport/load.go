@@ -11,7 +11,7 @@ func (s *Server) GetMaxPendingCount() int { return s.maxPendingCount }
 
 // isQueuedWork reports whether requests of method count towards the queueing delay. Reservations wait by design.
 // Keep-alives multiply under overload, so they would inflate the completion rate and hide the delay. A forwarded
-// request waits at another server.
+// request waits at another server. An attestation is answered at once, and the leader counts its read.
 func isQueuedWork(method Method) bool {
-	return method != MethodReserveKeys && method != MethodKeepAlive && method != MethodForward
+	return method != MethodReserveKeys && method != MethodKeepAlive && method != MethodForward && method != MethodAttestRangeTerms
 }

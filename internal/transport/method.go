@@ -25,6 +25,8 @@ const (
 	MethodPauseWrites       Method = 24 // PauseWritesRequest, Empty.
 	MethodReserveLockMemory Method = 27 // ReserveLockMemoryRequest, Empty.
 
+	MethodAttestRangeTerms Method = 46 // AttestRangeTermsRequest, AttestRangeTermsResponse.
+
 	MethodReadChanges Method = 53 // ReadChangesRequest, ReadChangesResponse.
 
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.

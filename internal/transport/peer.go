@@ -120,15 +120,25 @@ func (p *Peer) Send(method Method, message Message) error { return p.sendFrame(m
 
 // sendFrame queues message as the request of call, or as a one-way message if call is nil.
 func (p *Peer) sendFrame(method Method, message Message, call *pendingCall) error {
-	if refusal := p.pool.refusal.Load(); refusal != nil {
-		return refusal
-	}
-	size, err := measureMessage(method, message)
+	size, err := p.checkMessage(method, message)
 	if err != nil {
 		return err
 	}
 	p.callerMutex.Lock()
 	defer p.callerMutex.Unlock()
+	return p.queueFrame(method, message, size, call)
+}
+
+// checkMessage returns the encoded size of message, or the reason why the pool does not send it.
+func (p *Peer) checkMessage(method Method, message Message) (int, error) {
+	if refusal := p.pool.refusal.Load(); refusal != nil {
+		return 0, refusal
+	}
+	return measureMessage(method, message)
+}
+
+// queueFrame is sendFrame for a message for which checkMessage has returned size.
+func (p *Peer) queueFrame(method Method, message Message, size int, call *pendingCall) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.checkCapacityLocked(); err != nil {

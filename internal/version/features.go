@@ -37,3 +37,6 @@ var MajorityRecovery = Feature{Version2}
 
 // FenceWriter is FenceRecord.writer_nonce, with which a stop record stays valid after a fence update without a response.
 var FenceWriter = Feature{Version2}
+
+// ReadAttestations is transport.MethodAttestRangeTerms. A client uses it only with a voter list, which a leader sends once this is active.
+var ReadAttestations = Feature{Version2}

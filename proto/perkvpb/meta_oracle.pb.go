@@ -169,7 +169,7 @@ type OracleDirective struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Term            uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Voters          []*OracleVoter         `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters          []*Voter               `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	SendIntervalUs  uint32                 `protobuf:"varint,4,opt,name=send_interval_us,json=sendIntervalUs,proto3" json:"send_interval_us,omitempty"`   // The minimum time between two requests of one caller.
 	RelayedFraction float64                `protobuf:"fixed64,5,opt,name=relayed_fraction,json=relayedFraction,proto3" json:"relayed_fraction,omitempty"` // The fraction of callers that should use one of relay_addresses.
 	RelayAddresses  []string               `protobuf:"bytes,6,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
@@ -221,7 +221,7 @@ func (x *OracleDirective) GetVersion() uint64 {
 	return 0
 }
 
-func (x *OracleDirective) GetVoters() []*OracleVoter {
+func (x *OracleDirective) GetVoters() []*Voter {
 	if x != nil {
 		return x.Voters
 	}
@@ -249,90 +249,6 @@ func (x *OracleDirective) GetRelayAddresses() []string {
 	return nil
 }
 
-type OracleVoter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // Of the incarnation whose Raft frames the leader accepts. 0 if there is none.
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	IsLeader      bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	IsIncoming    bool                   `protobuf:"varint,5,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
-	IsOutgoing    bool                   `protobuf:"varint,6,opt,name=is_outgoing,json=isOutgoing,proto3" json:"is_outgoing,omitempty"` // Only during a joint change.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OracleVoter) Reset() {
-	*x = OracleVoter{}
-	mi := &file_perkvpb_meta_oracle_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OracleVoter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OracleVoter) ProtoMessage() {}
-
-func (x *OracleVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_oracle_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OracleVoter.ProtoReflect.Descriptor instead.
-func (*OracleVoter) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_oracle_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *OracleVoter) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *OracleVoter) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *OracleVoter) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *OracleVoter) GetIsLeader() bool {
-	if x != nil {
-		return x.IsLeader
-	}
-	return false
-}
-
-func (x *OracleVoter) GetIsIncoming() bool {
-	if x != nil {
-		return x.IsIncoming
-	}
-	return false
-}
-
-func (x *OracleVoter) GetIsOutgoing() bool {
-	if x != nil {
-		return x.IsOutgoing
-	}
-	return false
-}
-
 // AttestTermRequest succeeds if the receiver runs replica_id, in the incarnation nonce, and knows no term above term.
 type AttestTermRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +261,7 @@ type AttestTermRequest struct {
 
 func (x *AttestTermRequest) Reset() {
 	*x = AttestTermRequest{}
-	mi := &file_perkvpb_meta_oracle_proto_msgTypes[4]
+	mi := &file_perkvpb_meta_oracle_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +273,7 @@ func (x *AttestTermRequest) String() string {
 func (*AttestTermRequest) ProtoMessage() {}
 
 func (x *AttestTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_oracle_proto_msgTypes[4]
+	mi := &file_perkvpb_meta_oracle_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +286,7 @@ func (x *AttestTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestTermRequest.ProtoReflect.Descriptor instead.
 func (*AttestTermRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_oracle_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_meta_oracle_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AttestTermRequest) GetReplicaId() uint64 {
@@ -405,7 +321,7 @@ type AdvanceOracleRequest struct {
 
 func (x *AdvanceOracleRequest) Reset() {
 	*x = AdvanceOracleRequest{}
-	mi := &file_perkvpb_meta_oracle_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_oracle_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +333,7 @@ func (x *AdvanceOracleRequest) String() string {
 func (*AdvanceOracleRequest) ProtoMessage() {}
 
 func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_meta_oracle_proto_msgTypes[5]
+	mi := &file_perkvpb_meta_oracle_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +346,7 @@ func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceOracleRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceOracleRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_meta_oracle_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_meta_oracle_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdvanceOracleRequest) GetMinimumTs() uint64 {
@@ -451,7 +367,7 @@ var File_perkvpb_meta_oracle_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_oracle_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_oracle.proto\x12\rperkv.cluster\"\xe2\x01\n" +
+	"\x19perkvpb/meta_oracle.proto\x12\rperkv.cluster\x1a\x19perkvpb/attestation.proto\"\xe2\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12+\n" +
 	"\x11accepts_directive\x18\x02 \x01(\bR\x10acceptsDirective\x12%\n" +
@@ -461,24 +377,14 @@ const file_perkvpb_meta_oracle_proto_rawDesc = "" +
 	"\x15GetTimestampsResponse\x12\x17\n" +
 	"\alast_ts\x18\x01 \x01(\x04R\x06lastTs\x12%\n" +
 	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\x12<\n" +
-	"\tdirective\x18\x03 \x01(\v2\x1e.perkv.cluster.OracleDirectiveR\tdirective\"\xf1\x01\n" +
+	"\tdirective\x18\x03 \x01(\v2\x1e.perkv.cluster.OracleDirectiveR\tdirective\"\xeb\x01\n" +
 	"\x0fOracleDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
-	"\x06voters\x18\x03 \x03(\v2\x1a.perkv.cluster.OracleVoterR\x06voters\x12(\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
+	"\x06voters\x18\x03 \x03(\v2\x14.perkv.cluster.VoterR\x06voters\x12(\n" +
 	"\x10send_interval_us\x18\x04 \x01(\rR\x0esendIntervalUs\x12)\n" +
 	"\x10relayed_fraction\x18\x05 \x01(\x01R\x0frelayedFraction\x12'\n" +
-	"\x0frelay_addresses\x18\x06 \x03(\tR\x0erelayAddresses\"\xbb\x01\n" +
-	"\vOracleVoter\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x1f\n" +
-	"\vis_incoming\x18\x05 \x01(\bR\n" +
-	"isIncoming\x12\x1f\n" +
-	"\vis_outgoing\x18\x06 \x01(\bR\n" +
-	"isOutgoing\"\\\n" +
+	"\x0frelay_addresses\x18\x06 \x03(\tR\x0erelayAddresses\"\\\n" +
 	"\x11AttestTermRequest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x14\n" +
@@ -501,18 +407,18 @@ func file_perkvpb_meta_oracle_proto_rawDescGZIP() []byte {
 	return file_perkvpb_meta_oracle_proto_rawDescData
 }
 
-var file_perkvpb_meta_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_perkvpb_meta_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_perkvpb_meta_oracle_proto_goTypes = []any{
 	(*GetTimestampsRequest)(nil),  // 0: perkv.cluster.GetTimestampsRequest
 	(*GetTimestampsResponse)(nil), // 1: perkv.cluster.GetTimestampsResponse
 	(*OracleDirective)(nil),       // 2: perkv.cluster.OracleDirective
-	(*OracleVoter)(nil),           // 3: perkv.cluster.OracleVoter
-	(*AttestTermRequest)(nil),     // 4: perkv.cluster.AttestTermRequest
-	(*AdvanceOracleRequest)(nil),  // 5: perkv.cluster.AdvanceOracleRequest
+	(*AttestTermRequest)(nil),     // 3: perkv.cluster.AttestTermRequest
+	(*AdvanceOracleRequest)(nil),  // 4: perkv.cluster.AdvanceOracleRequest
+	(*Voter)(nil),                 // 5: perkv.cluster.Voter
 }
 var file_perkvpb_meta_oracle_proto_depIdxs = []int32{
 	2, // 0: perkv.cluster.GetTimestampsResponse.directive:type_name -> perkv.cluster.OracleDirective
-	3, // 1: perkv.cluster.OracleDirective.voters:type_name -> perkv.cluster.OracleVoter
+	5, // 1: perkv.cluster.OracleDirective.voters:type_name -> perkv.cluster.Voter
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -525,13 +431,14 @@ func file_perkvpb_meta_oracle_proto_init() {
 	if File_perkvpb_meta_oracle_proto != nil {
 		return
 	}
+	file_perkvpb_attestation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_meta_oracle_proto_rawDesc), len(file_perkvpb_meta_oracle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,10 +135,14 @@ type GetRequest struct {
 	Keys         [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	IsBackground bool                   `protobuf:"varint,3,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // Bulk read: yields to other requests and fills only the free space of the version cache.
 	// The caller of a single key needs a current value, not a repeatable one, so an undecided transaction is not pushed.
-	SkipsPush     bool `protobuf:"varint,4,opt,name=skips_push,json=skipsPush,proto3" json:"skips_push,omitempty"`
-	IsLowPriority bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkipsPush bool `protobuf:"varint,4,opt,name=skips_push,json=skipsPush,proto3" json:"skips_push,omitempty"`
+	// If not 0, the response carries the leader's RangeVoterList unless that has this id.
+	VoterListId uint64 `protobuf:"fixed64,260,opt,name=voter_list_id,json=voterListId,proto3" json:"voter_list_id,omitempty"`
+	// The caller asks a quorum of that list to attest its term, in queries that it sends after read_ts was issued.
+	IsConfirmedByCaller bool `protobuf:"varint,261,opt,name=is_confirmed_by_caller,json=isConfirmedByCaller,proto3" json:"is_confirmed_by_caller,omitempty"`
+	IsLowPriority       bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -199,6 +203,20 @@ func (x *GetRequest) GetSkipsPush() bool {
 	return false
 }
 
+func (x *GetRequest) GetVoterListId() uint64 {
+	if x != nil {
+		return x.VoterListId
+	}
+	return 0
+}
+
+func (x *GetRequest) GetIsConfirmedByCaller() bool {
+	if x != nil {
+		return x.IsConfirmedByCaller
+	}
+	return false
+}
+
 func (x *GetRequest) GetIsLowPriority() bool {
 	if x != nil {
 		return x.IsLowPriority
@@ -208,9 +226,12 @@ func (x *GetRequest) GetIsLowPriority() bool {
 
 // GetResponse answers a non-empty prefix of GetRequest.keys. It is shorter if the values exceed the page size.
 type GetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Values        [][]byte               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	Found         []bool                 `protobuf:"varint,2,rep,packed,name=found,proto3" json:"found,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Values [][]byte               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Found  []bool                 `protobuf:"varint,2,rep,packed,name=found,proto3" json:"found,omitempty"`
+	// The request's voter list was current after the read. The values are void unless a quorum of it attests its term.
+	IsUnconfirmed bool            `protobuf:"varint,260,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	VoterList     *RangeVoterList `protobuf:"bytes,261,opt,name=voter_list,json=voterList,proto3" json:"voter_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,21 +280,37 @@ func (x *GetResponse) GetFound() []bool {
 	return nil
 }
 
+func (x *GetResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *GetResponse) GetVoterList() *RangeVoterList {
+	if x != nil {
+		return x.VoterList
+	}
+	return nil
+}
+
 // ScanRequest goes to the range that holds start_key or, if is_reverse, the keys just below end_key.
 type ScanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Exclusive. Empty means unbounded.
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`                // 0 means as many rows as fit in a page.
-	IsReverse     bool                   `protobuf:"varint,5,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
-	IsKeyOnly     bool                   `protobuf:"varint,6,opt,name=is_key_only,json=isKeyOnly,proto3" json:"is_key_only,omitempty"`
-	IsBackground  bool                   `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	MaxCommitTs   uint64                 `protobuf:"varint,8,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`         // If not 0, a row is omitted if its value committed later.
-	IsLowPriority bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
-	PriorRowCount uint64                 `protobuf:"varint,271,opt,name=prior_row_count,json=priorRowCount,proto3" json:"prior_row_count,omitempty"` // The rows of the scan's earlier pages. A store serves shorter scans first.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs              uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	StartKey            []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey              []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Exclusive. Empty means unbounded.
+	Limit               uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`                // 0 means as many rows as fit in a page.
+	IsReverse           bool                   `protobuf:"varint,5,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
+	IsKeyOnly           bool                   `protobuf:"varint,6,opt,name=is_key_only,json=isKeyOnly,proto3" json:"is_key_only,omitempty"`
+	IsBackground        bool                   `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	MaxCommitTs         uint64                 `protobuf:"varint,8,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`    // If not 0, a row is omitted if its value committed later.
+	VoterListId         uint64                 `protobuf:"fixed64,260,opt,name=voter_list_id,json=voterListId,proto3" json:"voter_list_id,omitempty"` // As in GetRequest.
+	IsConfirmedByCaller bool                   `protobuf:"varint,261,opt,name=is_confirmed_by_caller,json=isConfirmedByCaller,proto3" json:"is_confirmed_by_caller,omitempty"`
+	IsLowPriority       bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	PriorRowCount       uint64                 `protobuf:"varint,271,opt,name=prior_row_count,json=priorRowCount,proto3" json:"prior_row_count,omitempty"` // The rows of the scan's earlier pages. A store serves shorter scans first.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -362,6 +399,20 @@ func (x *ScanRequest) GetMaxCommitTs() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetVoterListId() uint64 {
+	if x != nil {
+		return x.VoterListId
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetIsConfirmedByCaller() bool {
+	if x != nil {
+		return x.IsConfirmedByCaller
+	}
+	return false
+}
+
 func (x *ScanRequest) GetIsLowPriority() bool {
 	if x != nil {
 		return x.IsLowPriority
@@ -379,9 +430,11 @@ func (x *ScanRequest) GetPriorRowCount() uint64 {
 type ScanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`                        // Empty if is_key_only.
-	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`      // The page ended, possibly without rows, before the requested span did.
-	ResumeKey     []byte                 `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"` // If has_more, the next start_key or, if is_reverse, the next end_key.
+	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`                                       // Empty if is_key_only.
+	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`                     // The page ended, possibly without rows, before the requested span did.
+	ResumeKey     []byte                 `protobuf:"bytes,4,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`                // If has_more, the next start_key or, if is_reverse, the next end_key.
+	IsUnconfirmed bool                   `protobuf:"varint,260,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"` // As in GetResponse.
+	VoterList     *RangeVoterList        `protobuf:"bytes,261,opt,name=voter_list,json=voterList,proto3" json:"voter_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +493,20 @@ func (x *ScanResponse) GetHasMore() bool {
 func (x *ScanResponse) GetResumeKey() []byte {
 	if x != nil {
 		return x.ResumeKey
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *ScanResponse) GetVoterList() *RangeVoterList {
+	if x != nil {
+		return x.VoterList
 	}
 	return nil
 }
@@ -1571,18 +1638,23 @@ var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xa6\x01\n" +
+	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x19perkvpb/attestation.proto\x1a\x14perkvpb/common.proto\"\x81\x02\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12#\n" +
 	"\ris_background\x18\x03 \x01(\bR\fisBackground\x12\x1d\n" +
 	"\n" +
-	"skips_push\x18\x04 \x01(\bR\tskipsPush\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\";\n" +
+	"skips_push\x18\x04 \x01(\bR\tskipsPush\x12#\n" +
+	"\rvoter_list_id\x18\x84\x02 \x01(\x06R\vvoterListId\x124\n" +
+	"\x16is_confirmed_by_caller\x18\x85\x02 \x01(\bR\x13isConfirmedByCaller\x12'\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\xa2\x01\n" +
 	"\vGetResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x14\n" +
-	"\x05found\x18\x02 \x03(\bR\x05found\"\xcc\x02\n" +
+	"\x05found\x18\x02 \x03(\bR\x05found\x12&\n" +
+	"\x0eis_unconfirmed\x18\x84\x02 \x01(\bR\risUnconfirmed\x12=\n" +
+	"\n" +
+	"voter_list\x18\x85\x02 \x01(\v2\x1d.perkv.cluster.RangeVoterListR\tvoterList\"\xa7\x03\n" +
 	"\vScanRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1592,15 +1664,20 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"is_reverse\x18\x05 \x01(\bR\tisReverse\x12\x1e\n" +
 	"\vis_key_only\x18\x06 \x01(\bR\tisKeyOnly\x12#\n" +
 	"\ris_background\x18\a \x01(\bR\fisBackground\x12\"\n" +
-	"\rmax_commit_ts\x18\b \x01(\x04R\vmaxCommitTs\x12'\n" +
+	"\rmax_commit_ts\x18\b \x01(\x04R\vmaxCommitTs\x12#\n" +
+	"\rvoter_list_id\x18\x84\x02 \x01(\x06R\vvoterListId\x124\n" +
+	"\x16is_confirmed_by_caller\x18\x85\x02 \x01(\bR\x13isConfirmedByCaller\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12'\n" +
-	"\x0fprior_row_count\x18\x8f\x02 \x01(\x04R\rpriorRowCount\"t\n" +
+	"\x0fprior_row_count\x18\x8f\x02 \x01(\x04R\rpriorRowCount\"\xdb\x01\n" +
 	"\fScanResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x04 \x01(\fR\tresumeKey\"\xc3\x01\n" +
+	"resume_key\x18\x04 \x01(\fR\tresumeKey\x12&\n" +
+	"\x0eis_unconfirmed\x18\x84\x02 \x01(\bR\risUnconfirmed\x12=\n" +
+	"\n" +
+	"voter_list\x18\x85\x02 \x01(\v2\x1d.perkv.cluster.RangeVoterListR\tvoterList\"\xc3\x01\n" +
 	"\bMutation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.perkv.cluster.MutationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1741,20 +1818,23 @@ var file_perkvpb_store_txn_proto_goTypes = []any{
 	(*ResolveBatchRequest)(nil),      // 19: perkv.cluster.ResolveBatchRequest
 	(*ResolveBatchResponse)(nil),     // 20: perkv.cluster.ResolveBatchResponse
 	(*LoadRowsRequest)(nil),          // 21: perkv.cluster.LoadRowsRequest
-	(*KeySpan)(nil),                  // 22: perkv.cluster.KeySpan
+	(*RangeVoterList)(nil),           // 22: perkv.cluster.RangeVoterList
+	(*KeySpan)(nil),                  // 23: perkv.cluster.KeySpan
 }
 var file_perkvpb_store_txn_proto_depIdxs = []int32{
-	0,  // 0: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
-	6,  // 1: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
-	22, // 2: perkv.cluster.PauseWritesRequest.span:type_name -> perkv.cluster.KeySpan
-	14, // 3: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
-	1,  // 4: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
-	1,  // 5: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	22, // 0: perkv.cluster.GetResponse.voter_list:type_name -> perkv.cluster.RangeVoterList
+	22, // 1: perkv.cluster.ScanResponse.voter_list:type_name -> perkv.cluster.RangeVoterList
+	0,  // 2: perkv.cluster.Mutation.kind:type_name -> perkv.cluster.MutationKind
+	6,  // 3: perkv.cluster.PrewriteRequest.mutations:type_name -> perkv.cluster.Mutation
+	23, // 4: perkv.cluster.PauseWritesRequest.span:type_name -> perkv.cluster.KeySpan
+	14, // 5: perkv.cluster.ResolveLocksRequest.resolutions:type_name -> perkv.cluster.LockResolution
+	1,  // 6: perkv.cluster.CheckStatusResponse.state:type_name -> perkv.cluster.TransactionState
+	1,  // 7: perkv.cluster.CheckStatusResponse.replaced_state:type_name -> perkv.cluster.TransactionState
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_store_txn_proto_init() }
@@ -1762,6 +1842,7 @@ func file_perkvpb_store_txn_proto_init() {
 	if File_perkvpb_store_txn_proto != nil {
 		return
 	}
+	file_perkvpb_attestation_proto_init()
 	file_perkvpb_common_proto_init()
 	file_perkvpb_store_txn_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

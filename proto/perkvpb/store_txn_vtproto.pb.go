@@ -28,6 +28,8 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.ReadTs = m.ReadTs
 	r.IsBackground = m.IsBackground
 	r.SkipsPush = m.SkipsPush
+	r.VoterListId = m.VoterListId
+	r.IsConfirmedByCaller = m.IsConfirmedByCaller
 	r.IsLowPriority = m.IsLowPriority
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -54,6 +56,8 @@ func (m *GetResponse) CloneVT() *GetResponse {
 		return (*GetResponse)(nil)
 	}
 	r := new(GetResponse)
+	r.IsUnconfirmed = m.IsUnconfirmed
+	r.VoterList = m.VoterList.CloneVT()
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -90,6 +94,8 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IsKeyOnly = m.IsKeyOnly
 	r.IsBackground = m.IsBackground
 	r.MaxCommitTs = m.MaxCommitTs
+	r.VoterListId = m.VoterListId
+	r.IsConfirmedByCaller = m.IsConfirmedByCaller
 	r.IsLowPriority = m.IsLowPriority
 	r.PriorRowCount = m.PriorRowCount
 	if rhs := m.StartKey; rhs != nil {
@@ -119,6 +125,8 @@ func (m *ScanResponse) CloneVT() *ScanResponse {
 	}
 	r := new(ScanResponse)
 	r.HasMore = m.HasMore
+	r.IsUnconfirmed = m.IsUnconfirmed
+	r.VoterList = m.VoterList.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -573,6 +581,12 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 	if this.SkipsPush != that.SkipsPush {
 		return false
 	}
+	if this.VoterListId != that.VoterListId {
+		return false
+	}
+	if this.IsConfirmedByCaller != that.IsConfirmedByCaller {
+		return false
+	}
 	if this.IsLowPriority != that.IsLowPriority {
 		return false
 	}
@@ -609,6 +623,12 @@ func (this *GetResponse) EqualVT(that *GetResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
+		return false
+	}
+	if !this.VoterList.EqualVT(that.VoterList) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -648,6 +668,12 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if this.MaxCommitTs != that.MaxCommitTs {
+		return false
+	}
+	if this.VoterListId != that.VoterListId {
+		return false
+	}
+	if this.IsConfirmedByCaller != that.IsConfirmedByCaller {
 		return false
 	}
 	if this.IsLowPriority != that.IsLowPriority {
@@ -694,6 +720,12 @@ func (this *ScanResponse) EqualVT(that *ScanResponse) bool {
 		return false
 	}
 	if string(this.ResumeKey) != string(that.ResumeKey) {
+		return false
+	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
+		return false
+	}
+	if !this.VoterList.EqualVT(that.VoterList) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1251,6 +1283,26 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsConfirmedByCaller {
+		i--
+		if m.IsConfirmedByCaller {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.VoterListId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VoterListId))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.SkipsPush {
 		i--
 		if m.SkipsPush {
@@ -1317,6 +1369,30 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VoterList != nil {
+		size, err := m.VoterList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Found) > 0 {
 		for iNdEx := len(m.Found) - 1; iNdEx >= 0; iNdEx-- {
@@ -1391,6 +1467,26 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.IsConfirmedByCaller {
+		i--
+		if m.IsConfirmedByCaller {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.VoterListId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VoterListId))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.MaxCommitTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCommitTs))
@@ -1483,6 +1579,30 @@ func (m *ScanResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VoterList != nil {
+		size, err := m.VoterList.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.ResumeKey) > 0 {
 		i -= len(m.ResumeKey)
@@ -2551,6 +2671,12 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.SkipsPush {
 		n += 2
 	}
+	if m.VoterListId != 0 {
+		n += 10
+	}
+	if m.IsConfirmedByCaller {
+		n += 3
+	}
 	if m.IsLowPriority {
 		n += 3
 	}
@@ -2572,6 +2698,13 @@ func (m *GetResponse) SizeVT() (n int) {
 	}
 	if len(m.Found) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Found))) + len(m.Found)*1
+	}
+	if m.IsUnconfirmed {
+		n += 3
+	}
+	if m.VoterList != nil {
+		l = m.VoterList.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2609,6 +2742,12 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.MaxCommitTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCommitTs))
 	}
+	if m.VoterListId != 0 {
+		n += 10
+	}
+	if m.IsConfirmedByCaller {
+		n += 3
+	}
 	if m.IsLowPriority {
 		n += 3
 	}
@@ -2643,6 +2782,13 @@ func (m *ScanResponse) SizeVT() (n int) {
 	l = len(m.ResumeKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnconfirmed {
+		n += 3
+	}
+	if m.VoterList != nil {
+		l = m.VoterList.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3147,6 +3293,36 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsPush = bool(v != 0)
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterListId", wireType)
+			}
+			m.VoterListId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoterListId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmedByCaller", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmedByCaller = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
@@ -3320,6 +3496,62 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Found", wireType)
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
+		case 261:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterList == nil {
+				m.VoterList = &RangeVoterList{}
+			}
+			if err := m.VoterList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3556,6 +3788,36 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterListId", wireType)
+			}
+			m.VoterListId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoterListId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmedByCaller", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmedByCaller = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
@@ -3762,6 +4024,62 @@ func (m *ScanResponse) UnmarshalVT(dAtA []byte) error {
 			m.ResumeKey = append(m.ResumeKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.ResumeKey == nil {
 				m.ResumeKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
+		case 261:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterList == nil {
+				m.VoterList = &RangeVoterList{}
+			}
+			if err := m.VoterList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -6214,6 +6532,36 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsPush = bool(v != 0)
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterListId", wireType)
+			}
+			m.VoterListId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoterListId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmedByCaller", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmedByCaller = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
@@ -6386,6 +6734,62 @@ func (m *GetResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Found", wireType)
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
+		case 261:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterList == nil {
+				m.VoterList = &RangeVoterList{}
+			}
+			if err := m.VoterList.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6616,6 +7020,36 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterListId", wireType)
+			}
+			m.VoterListId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VoterListId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmedByCaller", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmedByCaller = bool(v != 0)
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLowPriority", wireType)
@@ -6818,6 +7252,62 @@ func (m *ScanResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ResumeKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
+		case 261:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterList", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterList == nil {
+				m.VoterList = &RangeVoterList{}
+			}
+			if err := m.VoterList.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -113,7 +113,7 @@ func TestOnlyTheNamedIncarnationAttests(t *testing.T) {
 		requireSuccess(t, c.Admin.Meta.Call(t.Context(), transport.MethodGetTimestamps,
 			&pb.GetTimestampsRequest{Count: 1, AcceptsDirective: true}, response))
 		voters, term := response.Directive.Voters, response.Directive.Term
-		voter := voters[slices.IndexFunc(voters, func(v *pb.OracleVoter) bool { return v.Address == follower.Address })]
+		voter := voters[slices.IndexFunc(voters, func(v *pb.Voter) bool { return v.Address == follower.Address })]
 		attestTerm := func(replicaID, nonce, term uint64) error {
 			return c.Admin.Pool.GetPeer(follower.Address, transport.LaneRequest).Call(t.Context(),
 				transport.MethodAttestTerm, &pb.AttestTermRequest{ReplicaId: replicaID, Nonce: nonce, Term: term}, nil, 0)

@@ -49,6 +49,6 @@ func TestCostOfInteractiveTransfer(t *testing.T) {
 			})
 			s.Require(err)
 		})
-		requireCost(s, actual, cost{roundTripCount: 8, commandCount: 3, raftMessageCount: 9})
+		requireCost(s, actual, cost{roundTripCount: 7, commandCount: 3, raftMessageCount: 9})
 	})
 }

@@ -38,6 +38,7 @@ func listFaults() []fault {
 		{"leadership returns", (*simulation).returnLeadership, false},
 		{"slow links", (*simulation).slowLinks, false},
 		{"pause", (*simulation).pauseNode, false},
+		{"hidden election", (*simulation).hideElection, false},
 		{"clock jump", (*simulation).jumpClock, false},
 		{"graceful restart", (*simulation).restartNode, false},
 		{"kill", (*simulation).killNode, false},

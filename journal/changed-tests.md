@@ -89,3 +89,9 @@ The batches of the first four tests could take the fast path, so they no longer 
 | --- | --- | --- |
 | `TestBatchAppliesOperationsInOrder`, `TestFailedOperationLeavesNoEffect`, `TestBatchConditionConflictsWithAConcurrentWrite`, `TestReadFromBeforeABatchArrivedFailsNoCondition` | Each also runs without the fast path | Stricter: the same assertions on both paths. |
 | `TestProxyForwardsOnlyWhatTheCallerMayRequest` | An unknown address yields `CODE_OUTCOME_UNKNOWN` instead of `CODE_NOT_SENT` | It demanded [a bug](bugs/proxy-rejects-a-request-that-its-duplicate-executes.md), and still demands one exact code. |
+
+## Reads that the client confirms
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestReadOfAHotWalletNeedsNoExtraRoundTrip` | The p99 is at most 4 round trips for a hot key and 3 for an absent one, instead of a difference of at most 0.25 | The workload is the same. The absent key's p99 [was 4.13](read-attestation.md#latency), so the hot key's limit was 4.38. The old difference held only because the leader's confirmation overlapped the wait for a commit. |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 )
@@ -77,6 +78,7 @@ func TestFeedThatHasDeliveredALostCommitEnds(t *testing.T) {
 		s.SplitRanges("m")
 		time.Sleep(replicationDelay)
 		s.RestartNodes(lost[1])
+		s.Require(retry.WaitUntil(s.Context, lost[1].CheckHealth))
 		s.RecoverRanges(destroyDisks(s, survivor, lost[0])...)
 		_, err := readFeed(s, "m", cursor)
 		requireRejectedFeed(s, err)

@@ -10,6 +10,7 @@ stores returned together and exited. Two meta disks were then destroyed and reco
 | One range without writes held `complete_ts` at its last commit, or at 0. | Idle marks | `TestCompleteTSFollowsRangesWithoutWrites`, 5 of 5 |
 | The safe point stops during the outage. After one beyond the GC retention, it passed `complete_ts` before the documented hold could be set. | `apply` sets a hold first. | `TestWindowInDoubtOutlastsAnOutageBeyondTheRetention`, 5 of 5 |
 | A feed continued past commits that it had delivered and the recovery had given up. | Rebuilt ranges reject it. | `TestFeedThatHasDeliveredALostCommitEnds`, 10 of 10 |
+| A survivor that lost the witnesses during its start waited for meta with its files open, so `plan` could never inspect it. | An inspection makes it close them and register again. | `TestRangesAreRecoveredFromAStoreThatWasStarting`, 3 of 3 |
 | Padded timestamps and store ids separated by spaces were rejected, and a printed command left its path unquoted. | Accepted, and quoted | `test/cli` |
 
 ## The bound on a one-phase commit

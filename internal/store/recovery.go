@@ -25,6 +25,7 @@ type recoveryState struct {
 	metaPositions *metaPositions
 	outbox        *incident.Outbox
 	epochs        *storeEpochs
+	fenceCalls    *fenceCallTracker
 }
 
 // recoverReplicas opens the engine and the log, and starts the replicas once it has compared the disk with recorded.

@@ -16,7 +16,9 @@ func (s *store) updateFences(ctx context.Context, request *pb.UpdateFencesReques
 		request.FormerNodeIds = s.directory.GetIdentity().FormerNodeIDs
 	}
 	response := new(pb.UpdateFencesResponse)
-	err := s.meta.Call(ctx, transport.MethodUpdateFences, request, response)
+	err := s.fenceCalls.runCall(ctx, func(ctx context.Context) error {
+		return s.meta.Call(ctx, transport.MethodUpdateFences, request, response)
+	})
 	if err == nil {
 		s.meta.SetCallerCount(len(response.Peers))
 	}

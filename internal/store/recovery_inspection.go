@@ -87,6 +87,7 @@ func (s *Server) inspectFiles(inspection *replicaInspection) (err error) {
 	case s.filesMutex <- struct{}{}:
 		defer s.filesMutex.Unlock()
 	default:
+		s.fenceCalls.interruptStalledCall()
 		return errors.New("it is starting, stopping or has corrupt files: see its /health and its log")
 	}
 	if err := s.directory.CheckSubdirectories("engine", "log"); err != nil {

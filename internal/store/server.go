@@ -54,6 +54,7 @@ type Server struct {
 	corruption error                 // The mvcc.ErrCorrupt that ended the last runNode, or nil.
 	stopRecord *pb.StopRecord        // Of the last host that this process has started and closed, or nil.
 	filesMutex syncutil.IOMutex      // Held while the engine or the log is open.
+	fenceCalls fenceCallTracker
 }
 
 // NewServer locks the data directory and listens, or fails at once.
@@ -181,7 +182,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	pool.SetLocalServer(s.config.AdvertiseAddress, s.listener)
 
 	current := newStore(s.config, s.directory, s.listener, pool, meta, registration.Settings, positions)
-	current.stopRecord, current.epochs = s.stopRecord, epochs
+	current.stopRecord, current.epochs, current.fenceCalls = s.stopRecord, epochs, &s.fenceCalls
 	defer func() {
 		current.closeComponents()
 		if current.host != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
 // readFeed returns the changes of the keys from startKey on, in (afterTS, now], as a list such as "a=1 b=2".
@@ -43,6 +44,7 @@ func requireRejectedFeed(s *scenario.Scenario, err error) {
 }
 
 func TestFeedThatHasDeliveredALostCommitEnds(t *testing.T) {
+	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
 		s.SetValues("before", "a")

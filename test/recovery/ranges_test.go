@@ -568,3 +568,28 @@ func TestPlanThatReplacesAnUnfinishedOneReportsItsWindow(t *testing.T) {
 		startNodes(s, lost...)
 	})
 }
+
+// The survivor has registered and opened its files when the other witnesses are lost, so meta answers none of its later requests.
+func TestRangesAreRecoveredFromAStoreThatWasStarting(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		survivor, lost := writeTwoRanges(s)
+		var hasRequestedFences atomic.Bool
+		s.Network.SetFilter(func(from, _ string, frame simnet.FrameInfo) simnet.Action {
+			isDropped := from == survivor.Name && frame.Method == transport.MethodUpdateFences
+			if isDropped {
+				hasRequestedFences.Store(true)
+			}
+			return simnet.Action{Drop: isDropped}
+		})
+		s.RestartNodes(survivor)
+		for !hasRequestedFences.Load() {
+			s.Require(retry.Sleep(s.Context, time.Millisecond))
+		}
+		lostIDs := destroyDisks(s, lost...)
+		time.Sleep(replicationDelay)
+		s.Network.SetFilter(nil)
+		s.RecoverRanges(lostIDs...)
+		startNodes(s, lost...)
+	})
+}

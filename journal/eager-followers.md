@@ -49,4 +49,4 @@ from 26 to 29 ms for no throughput. With 200 ranges on 3 stores, the messages fe
 ## Single callers
 A single caller's median was 1.24 ms with a lazy follower, and 1.10 ms with all followers eager. Its reads slowed by the same ratio, so the cause may be
 vCPUs that sleep more deeply, and not only the wait for the slower of two syncs. A loop with at most two entries in flight therefore sends to every follower.
-Where syncs are a negligible part of a commit, as on a slow network, it still defers.
+Where syncs are a negligible part of a commit, as on a slow network, it still defers. [Contended keys](side-workloads.md) later raised the limit to 12 entries on a node.

@@ -1,0 +1,84 @@
+# Side workloads after the new request path
+
+## Problem
+
+No workload may fall below 90% of the previous release. After the [fast path](fast-path.md) and [eager followers](eager-followers.md), runs on a
+busy machine gave 84 to 95% for ten wallets that pay each other, 80 to 93% for 1,000 contended wallets, and 77 to 86% for batches of 1,000 keys.
+
+## Method
+
+Whole runs in alternation could not resolve 10%: on a 32-core machine whose host withheld CPU time, the release itself ran ten wallets at 1,858,
+2,874 and 5,748 transfers/s. Two methods could.
+
+- **Paired slices.** Both clusters stay up, and their clients take turns of 0.4 s. The figure is the median of the ratios of adjacent turns.
+- **Virtual time**, with round trips of about 1 ms and syncs of 0.5 to 1.5 ms. It shows the cost of the protocol without that of the CPU.
+
+## Cause
+
+Transfers/s in virtual time, with one feature disabled at a time:
+
+| Build | 1,000 wallets, 128 callers | 100 wallets, 64 callers | 10,000 wallets, 128 callers |
+| --- | --- | --- | --- |
+| The release | 8,447, 8,689, 8,210 | 2,488, 2,592 | 9,028, 9,248 |
+| Before | 7,852, 7,961, 7,901 | 2,328, 2,316 | 8,506, 8,430 |
+| No fast path | 7,833, 8,093, 7,802 | 2,317, 2,329 | 8,553, 8,502 |
+| No deferred resolutions | 8,009, 7,866, 8,045 | 2,271, 2,242 | 8,232, 8,486 |
+| No lazy followers | 8,810, 9,181, 8,510 | 2,553, 2,429 | 9,217, 9,454 |
+| After | 8,808, 8,677, 8,847 | 2,552 | 9,085 |
+
+With a lazy follower, a commit waits for the slower of two syncs instead of the second of three. The throughput of contended keys follows that
+latency, and they have more than the two entries in flight up to which all followers were eager.
+
+## Options
+
+A leader needs a signal that tells contended keys from saturated CPUs, where the saved messages matter. These are medians on real processes.
+
+| Signal | Contended keys | Saturated, 200 ranges | Result |
+| --- | --- | --- | --- |
+| The wait of a loop's input for its turn | 8 to 22 us | 50 to 140 us | Built first, against a quarter of a sync. The wait for a CPU occurs before the socket is read, and syncs slow down as well, so saturated stores sent up to a third more messages. |
+| Acknowledgement latency over sync latency | 3 to 11 | 3 to 10 | No difference. |
+| The overshoot of a timer | 0.2 to 1 ms | 1 to 3 ms | An idle process rounds timers up to 1 ms. |
+| Entries in flight on a loop | 1 to 6 | 15 to 63 | Chosen, with a limit of 12. It counts for the node, so that it does not depend on the number of loops. |
+
+Two thirds of the simulation's seeds ignore that limit, because their few clients would rarely exceed it.
+
+## Results
+
+Paired slices against the release, with three stores and the client on 8 cores that ran nothing else. The disk was shared. Each figure is the median
+of 5 to 8 pairs, with their range.
+
+| Workload | Share of the release's rate, % |
+| --- | --- |
+| Ten wallets, 256 callers | 101 (93 to 119) |
+| 100 wallets, 64 callers | 94 (82 to 127) |
+| 1,000 wallets, 128 callers | 95 (90 to 98); 93 (89 to 102) before |
+| 10,000 wallets, 128 callers | 94 (87 to 111) |
+| A hot payer, 512 callers | 107 (83 to 114) |
+| A single caller on the same two wallets | 102 (100 to 108) |
+| Batches of 1,000 keys, in three series | 84 (57 to 107), 93 (77 to 103), 96 (79 to 102); 106 and 102 on 3 busy cores |
+
+The gain on real processes is within the noise. Syncs there often take 0.1 ms, under a tenth of an acknowledgement, and followers then stay lazy.
+With the rejected first signal, repeated transfers ran at 106%, a single caller on new wallets at 114%, interactive transfers at 99% for one caller and
+105% for 16, and transactions of 500 and 5,000 keys at 96% and 99%.
+
+On 12 saturated stores with 200 ranges, a limit of 12 sends 6.6 Raft messages for a transfer, and a limit of 3 sends 6.4. Whichever cluster was started
+first was about 4% faster, in both orders. One of those 16 runs fell to a fifth of the rate, as did one run of the build before; the cause is unknown.
+
+Batches of 1,000 keys cost 6 to 12% more server CPU than in the release. Load is now counted by cost, so their ranges split, and a batch takes 10 to 13
+commands instead of 8. Without those splits the CPU time equals the release's, but the rate was 89 and 93%, so they do not explain the lower rate.
+
+Four alternating runs of 0.8 s gave these shares for the front ends, with 256 callers: 98 to 109% for gRPC, 99 to 116% for JSON, and 100 to 128% for
+TiKV's client. With 16 TiKV callers they were 116, 144, 149 and 55%.
+
+## Orphaned locks
+
+In virtual time at 500 transfers/s, with 1% of the batch coordinators crashing, the read p99 was 3.9 to 4.0 ms against 3.8 to 4.0 ms without
+crashes, and the slowest read took 8.8 ms. `test/requestcost/orphan_test.go` asserts the limits, also for each crash point that leaves locks. It
+failed in 3 of 3 runs with a sweep that starts after 6 s, and in its one run with readers that wait 110 ms for a lock.
+
+## The Raft loops
+
+With 200 ranges the loops take 33% of a store's CPU time: 11% in the state machine, 12% in package raft, of which allocation is the largest part, and
+1.6% for the log's appends. The largest item of their own was a scan of all commit deadlines in each turn, at 1%. It now runs only when the first
+deadline has passed; the gain is below the noise. Package raft clones each proposal, sizes each entry through reflection, and builds an empty append
+for each follower after each commit, which the loop drops. No option disables these.

@@ -602,16 +602,19 @@ A model-run check, by a model that had written none of memory locks, one-phase c
 
 The simulation had not found the first bug, so it has a new fault: a leadership leaves and returns while its store waits for the oracle. With that fault
 alone, 1 of 25 seeds failed without the fix, and 0 of 71 with it. Those of the 71 that start finalized had 15,358 one-phase commits, 1,072 fast-path commit responses
-and 17,743 batches at their homes. The simulation's keys are contended, so the fast path of batches gets the least coverage.
+and 17,743 batches at their homes. Hot keys kept the batches off the fast path, so every tenth seed now has none. 188 seeds with that workload passed,
+with 18,332 fast-path commit responses beside 128,398 at homes.
 
 | Run, on 3 vCPUs that the runs shared | Load | Result |
 | --- | --- | --- |
 | Simulation before the new fault, 197 seeds from 1,000 | | No failure |
+| Simulation with it, 67 seeds from 1,300 | | No failure |
 | `TestRandomFaultsLoseNoCommit`, 4 minutes | 52,180 transfers; 26,440 history records; 209,883 calls of the wallet mix failed | No violation |
 | Audit, 3 replicas, 4 minutes | 63,225 calls; 38 kills of a front end | No violation |
 | Audit, 5 replicas, 4 minutes | 78,004 calls; 34 kills of a front end; 132 pauses of the gateway, of 0.1 to 0.9 s | No violation |
 
 One sample of the stores' counters, which restart with their processes, showed 1,619 fast-path commit responses in the fault test, and 31 beside 622 one-phase
-commits in the first audit. The previous release's client did not run beside the new locks in this check.
+commits in the first audit. The previous release's client ran 600 transfers/s for 25 s on the same 2,000 wallets as a new client that abandoned 1,543
+batches: neither had an error or a violation. These runs precede reads that the client confirms, which this check only read.
 
 No changed test had a weaker limit than [its entry](changed-tests.md) states. Four unchanged ones no longer had to reach a home, and now run on both paths.

@@ -37,6 +37,9 @@ const (
 	clientCount          = 3
 )
 
+// The last seed of each coldSeedPeriod spreads its batches evenly over coldKeyCount keys, so that more take the fast path.
+const coldSeedPeriod, coldKeyCount = 10, 1000
+
 // clusterShape is the initial number of voters in each Raft group.
 type clusterShape struct{ replicaCount, metaCount int }
 
@@ -201,6 +204,10 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		MaxSnapshotAge:   drawElement(random, time.Second, 6*time.Second),
 		BatchRate:        drawElement(random, 0, 0.3, 0.7),
 		LoadRate:         drawElement(s.newRandom(streamLoads), 0, 0.02, 0.1),
+	}
+	if s.seed%coldSeedPeriod == coldSeedPeriod-1 { // Hot keys would send most batches to their homes.
+		s.keyCount = coldKeyCount
+		config.KeyCount, config.HotKeyCount, config.BatchRate = coldKeyCount, coldKeyCount, 0.9
 	}
 	config.LateResolutionDelay, config.KeepsOutcomes = s.getLateResolutionDelay(), s.isFinalized
 	// A dense workload finds races between requests, and a long one finds sequences of faults, at the same cost.

@@ -82,3 +82,14 @@ With 200 ranges the loops take 33% of a store's CPU time: 11% in the state machi
 1.6% for the log's appends. The largest item of their own was a scan of all commit deadlines in each turn, at 1%. It now runs only when the first
 deadline has passed; the gain is below the noise. Package raft clones each proposal, sizes each entry through reflection, and builds an empty append
 for each follower after each commit, which the loop drops. No option disables these.
+
+## The wallet mix against the release
+
+An idle 32-core machine, alternately, before client-confirmed reads. The host withheld a third of the CPU time in each build's first run.
+
+| Load | a125263 | 07af7b0 | The same, 10 threads a store |
+| --- | --- | --- | --- |
+| Saturated, transfers/s | 27,240, 73,824, 70,995 | 62,759, 73,604, 74,229 | 36,400, 72,235, 74,467 |
+| 400 ranges, transfers/s | 30,819, 49,494, 51,305 | 30,078, 58,087, 60,512 | |
+| 30,000/s, transfer p99 in ms | 619, 23.8, 20.4 | 291, 20.9, 18.5 | 392, 21.9, 18.0 |
+| The same, read p99 in ms | 198, 8.2, 7.1 | 66, 7.1, 6.2 | 142, 8.3, 6.3 |

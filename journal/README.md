@@ -74,6 +74,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [baseline](baseline.md): The first version that ran the wallet mix.
 - [single-machine](single-machine.md): The wallet mix on one machine, against the roofline.
 - [scale](scale.md): The wallet mix on many machines.
+- [separate-machines](separate-machines.md): The new request path with real round trips.
 - [cost-of-fixes](cost-of-fixes.md): What the bug fixes cost under load.
 
 ## Code and tests

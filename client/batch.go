@@ -10,6 +10,7 @@ import (
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -98,6 +99,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	exchange := &struct {
 		request  pb.ExecuteBatchRequest
 		response pb.ExecuteBatchResponse
+		trace    event.Trace
 	}{}
 	request, response := &exchange.request, &exchange.response
 	request.Operations = encodeOperations(operations)
@@ -114,13 +116,13 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if crashPoint := coordinator.GetCrashPoint(ctx); crashPoint != 0 {
 		return c.executeCrashingBatch(ctx, request.Operations, crashPoint)
 	}
-	ticket, err := c.startCall(ctx, true)
+	tracedCtx, ticket, err := c.startTracedCall(ctx, &exchange.trace, event.CallBatch, true)
 	if err != nil {
 		return BatchResult{}, err
 	}
 	response.Values = make([][]byte, 0, len(operations))
-	err = c.batchSender.SendBatch(ctx, request, response)
-	ticket.finishCall()
+	err = c.batchSender.SendBatch(tracedCtx, request, response)
+	ticket.finishCall(err)
 	if err == nil {
 		return decodeBatchResponse(request.Operations, response)
 	}

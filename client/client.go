@@ -11,7 +11,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -41,11 +42,16 @@ type Config struct {
 	// ClusterID is the id that `perkv status` prints. If it is set, the client ignores every endpoint of another cluster.
 	// If it is empty, the client uses the cluster that most of the answering endpoints belong to.
 	ClusterID string
-	// Name identifies the application to operators: `perkv status` shows it in the hold of the client's open snapshots.
-	// It is optional, and has at most 64 bytes of printable text.
+	// Name identifies the application to operators: `perkv status` shows it in the hold of the client's open snapshots,
+	// and `perkv events`, the dashboard and the metrics with its slow calls and its load. It is optional, and has at most 64 bytes of
+	// printable text.
 	Name string
 	// Priority applies to the calls whose context has none. See WithPriority.
 	Priority Priority
+	// Logger, if not nil, receives a rate-limited log of slow calls, with their stages. The cluster receives them in any case.
+	Logger *slog.Logger
+	// SlowCallThreshold is the duration from which a call is slow, beside eight round trips of the network. Zero selects 100 ms.
+	SlowCallThreshold time.Duration
 }
 
 const maxNameSize = 64
@@ -53,6 +59,9 @@ const maxNameSize = 64
 func (c *Config) validateOptions() error {
 	if c.Priority > PriorityLow {
 		return newError(ErrInvalidArgument, "Config.Priority=%d: expected PriorityNormal or PriorityLow", c.Priority)
+	}
+	if c.SlowCallThreshold < 0 {
+		return newError(ErrInvalidArgument, "Config.SlowCallThreshold=%s: expected 0 (the default) or more", c.SlowCallThreshold)
 	}
 	isUnprintable := func(character rune) bool { return !unicode.IsGraphic(character) }
 	if len(c.Name) > maxNameSize || !utf8.ValidString(c.Name) || strings.ContainsFunc(c.Name, isUnprintable) {
@@ -91,6 +100,10 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
+	if isOwned {
+		opened.Meta.SetName(config.Name)
+		opened.Pool.Events.SetConfig(event.Config{Logger: config.Logger, Threshold: config.SlowCallThreshold})
+	}
 	holder, batchSender := newSnapshotHolder(opened.Meta, config.Name), batch.NewSender(ctx, opened)
 	batchSender.HoldBatchID = holder.holdTimestamp
 	return &Client{
@@ -128,35 +141,6 @@ func (c *Client) checkClusterID(argumentName string, clusterID uint64) error {
 			argumentName, clusterID, c.getClusterID())
 	}
 	return nil
-}
-
-// errRejected is allocated once, because an overloaded client returns it for most calls.
-var errRejected = convertError(admission.ErrRejected)
-
-// callTicket is a call in flight. Its zero value is a call that the limiter does not count.
-type callTicket struct{ limiter *admission.Limiter }
-
-func (t callTicket) finishCall() {
-	if t.limiter != nil {
-		t.limiter.FinishCall()
-	}
-}
-
-// startCall counts a call as in flight. New work may first wait or be rejected. A low-priority call is not counted once it
-// has started, because it mostly waits for its share of a store.
-func (c *Client) startCall(ctx context.Context, isNewWork bool) (callTicket, error) {
-	if !isNewWork {
-		c.limiter.StartCall()
-	} else if err := c.limiter.AdmitCall(ctx); errors.Is(err, admission.ErrRejected) {
-		return callTicket{}, errRejected
-	} else if err != nil {
-		return callTicket{}, convertError(err)
-	}
-	if admission.IsLowPriority(ctx) {
-		c.limiter.FinishCall()
-		return callTicket{}, nil
-	}
-	return callTicket{c.limiter}, nil
 }
 
 // SplitRanges makes each key the start of a range and spreads the new ranges over the stores, so that a bulk load uses

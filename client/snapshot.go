@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -56,12 +57,12 @@ func (c *Client) fetchStartTimestamp(ctx context.Context, isNewWork bool) (kv.Ti
 	if err := c.checkOpen(); err != nil {
 		return 0, err
 	}
-	ticket, err := c.startCall(c.priority.applyTo(ctx), isNewWork)
+	ticket, err := c.startCall(c.priority.applyTo(ctx), event.CallBegin, isNewWork)
 	if err != nil {
 		return 0, err
 	}
-	defer ticket.finishCall()
 	ts, err := c.connection.Meta.GetTimestamp(ctx)
+	ticket.finishCall(err)
 	return ts, convertError(err)
 }
 
@@ -115,9 +116,9 @@ func (s *Snapshot) checkOpen() error {
 
 // startRead is startCall for a read. A snapshot was admitted together with its first read, and a transaction with all
 // of its reads. A bulk read is never new work, because the stores already throttle it.
-func (s *Snapshot) startRead(ctx context.Context, isBulk bool) (callTicket, error) {
+func (s *Snapshot) startRead(ctx context.Context, kind event.Call) (callTicket, error) {
 	isFirst := !s.hasRead.Load() && !s.hasRead.Swap(true)
-	return s.client.startCall(ctx, !isFirst && !s.isTransaction && !isBulk)
+	return s.client.startCall(ctx, kind, !isFirst && !s.isTransaction && kind != event.CallBulk)
 }
 
 // GetValue implements Reader.
@@ -129,11 +130,11 @@ func (s *Snapshot) GetValue(ctx context.Context, key []byte) (value []byte, foun
 		return nil, false, convertError(err)
 	}
 	ctx = s.priority.applyTo(ctx)
-	ticket, err := s.startRead(ctx, false)
+	ticket, err := s.startRead(ctx, event.CallRead)
 	if err != nil {
 		return nil, false, err
 	}
-	defer ticket.finishCall()
+	defer func() { ticket.finishCall(err) }()
 	value, found, err = s.client.connection.Coordinator.GetValue(ctx, s.hold.ts, key)
 	return value, found, convertError(err)
 }
@@ -147,11 +148,15 @@ func (s *Snapshot) GetValues(ctx context.Context, keys [][]byte) (map[string][]b
 		return nil, err
 	}
 	ctx = s.priority.applyTo(ctx)
-	ticket, err := s.startRead(ctx, coordinator.IsBulkRead(len(keys)))
+	kind := event.CallRead
+	if coordinator.IsBulkRead(len(keys)) {
+		kind = event.CallBulk
+	}
+	ticket, err := s.startRead(ctx, kind)
 	if err != nil {
 		return nil, err
 	}
-	defer ticket.finishCall()
+	defer func() { ticket.finishCall(err) }()
 	values := make(map[string][]byte, len(keys))
 	err = s.client.connection.Coordinator.GetValues(ctx, s.hold.ts, keys, func(key, value []byte) {
 		values[string(key)] = value
@@ -199,18 +204,18 @@ func (s *Snapshot) scanRows(
 		ReadTS: s.hold.ts, StartKey: start, EndKey: end, Limit: options.Limit, IsReverse: options.Reverse,
 	}
 	ctx = s.priority.applyTo(ctx)
-	ticket, err := s.startRead(ctx, false)
+	ticket, err := s.startRead(ctx, event.CallScan)
 	if err != nil {
 		yield(KeyValue{}, err)
 		return
 	}
-	finishRead := func() { // The call ends with its first page, because yield runs the application's code.
-		ticket.finishCall()
+	finishRead := func(err error) { // The call ends with its first page, because yield runs the application's code.
+		ticket.finishCall(err)
 		ticket = callTicket{}
 	}
-	defer finishRead()
+	defer finishRead(nil)
 	for page, err := range s.client.connection.Coordinator.ScanPages(ctx, scan) {
-		finishRead()
+		finishRead(err)
 		if err = convertError(err); err == nil {
 			err = s.checkOpen()
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -32,6 +33,7 @@ type Transaction struct {
 	commitTime  time.Time // When Commit was first called.
 	commitTS    Timestamp
 	commitError error
+	commitTrace event.Trace
 }
 
 // BeginTransaction starts a transaction that sees every transaction that was acknowledged before this call.
@@ -140,7 +142,7 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	return t.commitTS, t.commitError
 }
 
-func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
+func (t *Transaction) commitWrites(ctx context.Context) (_ Timestamp, err error) {
 	if err := t.snapshot.checkOpen(); err != nil {
 		return 0, err
 	}
@@ -158,8 +160,12 @@ func (t *Transaction) commitWrites(ctx context.Context) (Timestamp, error) {
 		outageTimeout = unrepeatableOutageTimeout
 	}
 	ctx = t.snapshot.priority.applyTo(ctx)
-	ticket, _ := t.snapshot.client.startCall(ctx, false) // Only new work can fail.
-	defer ticket.finishCall()
+	kind := event.CallCommit
+	if len(t.buffer.mutations) >= minBulkMutationCount {
+		kind = event.CallBulk
+	}
+	ctx, ticket, _ := t.snapshot.client.startTracedCall(ctx, &t.commitTrace, kind, false) // Only new work can fail.
+	defer func() { ticket.finishCall(err) }()
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,
 		ReservationOwner: t.reservationOwner, IsFirstStep: !t.snapshot.hasRead.Load() && t.attemptCount == 0,

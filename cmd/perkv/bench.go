@@ -39,6 +39,7 @@ type benchWalletCommand struct {
 	ResultFile           string        `type:"path" placeholder:"FILE" help:"Save the result for 'perkv bench merge'."`
 	Quiet                bool          `help:"Print no progress."`
 	connectionFlags
+	slowCallFlags
 	outputFlags
 }
 
@@ -62,7 +63,7 @@ func (c *benchWalletCommand) Run(ctx context.Context) error {
 		}
 	}
 	var result *workload.Result
-	err := runBenchSession(ctx, &c.connectionFlags, c.ProcessCount, func(session *benchSession) (err error) {
+	err := runBenchSession(ctx, &c.connectionFlags, c.slowCallFlags, c.ProcessCount, func(session *benchSession) (err error) {
 		search.RunStep = session.runMix
 		if c.ProcessCount > 1 {
 			pool, err := startWorkerPool(ctx, session, c.ProcessCount)

@@ -50,7 +50,7 @@ func startWorkerPool(ctx context.Context, session *benchSession, processCount in
 	ctx, cancel := context.WithCancel(ctx)
 	pool := &workerPool{session: session, events: make(chan workerEvent), cancel: cancel}
 	for index := range processCount {
-		if err := pool.startWorker(ctx, path, workerSetup{*session.flags, processCount}); err != nil {
+		if err := pool.startWorker(ctx, path, workerSetup{*session.flags, session.slowCalls, processCount}); err != nil {
 			pool.stopWorkers()
 			return nil, fmt.Errorf("start benchmark process %d: %w", index, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/transport"
@@ -25,12 +26,15 @@ const (
 type benchSession struct {
 	*admin.Session
 	flags          *connectionFlags
+	slowCalls      slowCallFlags
 	httpClient     *nodehttp.Client
 	availableProcs int // GOMAXPROCS at the start of the process.
 }
 
 // runBenchSession connects one of processCount processes, which share the memory of this machine, and calls run.
-func runBenchSession(ctx context.Context, flags *connectionFlags, processCount int, run func(*benchSession) error) error {
+func runBenchSession(
+	ctx context.Context, flags *connectionFlags, slowCalls slowCallFlags, processCount int, run func(*benchSession) error,
+) error {
 	tlsConfig, err := flags.loadTLS()
 	if err != nil {
 		return err
@@ -41,7 +45,9 @@ func runBenchSession(ctx context.Context, flags *connectionFlags, processCount i
 		process.SetHeapHeadroom(headroom)
 	}
 	err = flags.runSession(ctx, func(session *admin.Session) error {
-		return run(&benchSession{session, flags, nodehttp.NewClient(tlsConfig), runtime.GOMAXPROCS(0)})
+		session.Meta.SetName("bench")
+		session.Pool.Events.SetConfig(event.Config{Threshold: time.Duration(slowCalls.SlowCallThreshold)})
+		return run(&benchSession{session, flags, slowCalls, nodehttp.NewClient(tlsConfig), runtime.GOMAXPROCS(0)})
 	})
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -18,6 +18,7 @@ import (
 // workerSetup holds the parent's parsed flags, so a worker parses neither flags nor PERKV_ variables.
 type workerSetup struct {
 	Connection   connectionFlags
+	SlowCalls    slowCallFlags
 	ProcessCount int
 }
 
@@ -59,7 +60,7 @@ func (benchWorkerCommand) Run(ctx context.Context) error {
 			worker.inputs <- input
 		}
 	}()
-	err := runBenchSession(ctx, &setup.Connection, setup.ProcessCount, func(session *benchSession) error {
+	err := runBenchSession(ctx, &setup.Connection, setup.SlowCalls, setup.ProcessCount, func(session *benchSession) error {
 		for {
 			if err := worker.serveRun(ctx, session); err != nil {
 				return err

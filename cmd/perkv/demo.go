@@ -110,7 +110,7 @@ func (d *demoRun) runWorkloadWithFault(ctx context.Context, config workload.Conf
 	var result *workload.Result
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return runBenchSession(ctx, &d.connection, 1, func(session *benchSession) (err error) {
+		return runBenchSession(ctx, &d.connection, slowCallFlags{}, 1, func(session *benchSession) (err error) {
 			result, err = session.runMix(ctx, config)
 			return err
 		})

@@ -55,3 +55,19 @@ func parseDuration(text string) (time.Duration, error) {
 	}
 	return duration, nil
 }
+
+// positiveDuration is a flag in the format of parseDuration that rejects zero and negative values.
+type positiveDuration time.Duration
+
+// Decode implements kong.MapperValue.
+func (d *positiveDuration) Decode(ctx *kong.DecodeContext) error {
+	text, err := popName(ctx, "duration")
+	if err != nil {
+		return err
+	}
+	duration, err := parseDuration(text)
+	if *d = positiveDuration(duration); err == nil && duration <= 0 {
+		return fmt.Errorf("got %q: expected a positive duration, such as 100ms or 1h", text)
+	}
+	return err
+}

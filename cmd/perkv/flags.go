@@ -251,3 +251,8 @@ func (f *threadFlags) setMaxProcs() error {
 	runtime.GOMAXPROCS(f.MaxProcs) // 0 changes nothing.
 	return nil
 }
+
+// slowCallFlags is embedded in every command that reports slow calls.
+type slowCallFlags struct {
+	SlowCallThreshold positiveDuration `default:"100ms" help:"Duration from which a call or a stall is an event."`
+}

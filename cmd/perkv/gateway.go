@@ -26,7 +26,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return gateway.Serve(ctx, environment.listener, gateway.Config{
 			Connect: func(ctx context.Context) (*client.Client, error) {
 				return client.NewClient(ctx, client.Config{
-					Endpoints: c.Endpoints, TLS: environment.clientTLS, ClusterID: c.ClusterID.formatID(),
+					Endpoints: c.Endpoints, TLS: environment.clientTLS, ClusterID: c.ClusterID.formatID(), Name: "gateway",
+					Logger: environment.logger, SlowCallThreshold: time.Duration(c.SlowCallThreshold),
 				})
 			},
 			TLS: environment.serverTLS, Logger: environment.logger, RequestTimeout: c.Timeout, IdleTimeout: c.IdleTimeout,

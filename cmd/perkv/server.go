@@ -67,6 +67,7 @@ type serverFlags struct {
 	Insecure       bool          `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
 	PIDFile        string        `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the node runs."`
 	LogLevel       slog.Level    `default:"info" help:"debug, info, warn or error."`
+	slowCallFlags
 	threadFlags
 }
 
@@ -119,6 +120,7 @@ func runServer[Server server](
 	config.FS, config.Network, config.GetWallTime = registerIOMetrics(registry), transport.TCPNetwork{}, time.Now
 	config.DataDirectory, config.Zone, config.Metrics = flags.DataDirectory, flags.Zone, registry
 	config.Logger, config.GetCPUTime = startServerLog(flags.LogLevel), process.GetCPUTime
+	config.SlowCallThreshold, config.DetectsPauses = time.Duration(flags.SlowCallThreshold), true
 	if config.ServerTLS != nil {
 		defer startExpiryWarnings(config.ServerTLS, flags.CertsDirectory, config.Logger)()
 	}

@@ -24,6 +24,7 @@ const (
 type serviceFlags struct {
 	connectionFlags
 	threadFlags
+	slowCallFlags
 	Insecure bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
 	PIDFile  string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the port is open."`
 	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`

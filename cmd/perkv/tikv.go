@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/tikvcompat"
 )
 
@@ -21,6 +23,8 @@ func (c *tikvCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer cluster.Close()
+		cluster.Meta.SetName("tikv")
+		cluster.Pool.Events.SetConfig(event.Config{Logger: environment.logger, Threshold: time.Duration(c.SlowCallThreshold)})
 		return tikvcompat.Serve(ctx, environment.listener, tikvcompat.Config{
 			Cluster: cluster, TLS: environment.serverTLS, Logger: environment.logger, RequestTimeout: c.Timeout,
 		})

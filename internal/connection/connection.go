@@ -32,15 +32,15 @@ func Open(
 func OpenCluster(
 	ctx context.Context, network transport.Network, tlsConfig *tls.Config, endpoints []string, clusterID uint64,
 ) (*Connection, error) {
-	if network == nil {
-		network = transport.TCPNetwork{}
-	}
 	poolConfig := transport.PoolConfig{Network: network, TLS: tlsConfig}
 	pool := transport.NewPool(poolConfig)
 	meta, err := metaclient.Connect(ctx, pool, endpoints, clusterID)
 	if err != nil {
 		pool.Close()
 		return nil, err
+	}
+	if network == nil { // An injected network belongs to a simulation.
+		pool.Events.StartPauseDetection()
 	}
 	if clusterID == 0 {
 		meta.StartClusterCheck(poolConfig)
@@ -53,6 +53,7 @@ func OpenCluster(
 func (c *Connection) Close() {
 	c.Coordinator.Close()
 	c.Router.Close()
+	c.Meta.SendFinalReport()
 	c.Meta.Close()
 	c.Pool.Close()
 }

@@ -30,14 +30,14 @@ type leaderProbe struct {
 }
 
 // startLeaderProbe returns nil if the coordinator is busy. The caller has counted its attempt in c.onePhaseCount.
-func (c *Coordinator) startLeaderProbe(route *routing.Route, primaryKey []byte, startTS kv.Timestamp) *leaderProbe {
+func (c *Coordinator) startLeaderProbe(ctx context.Context, route *routing.Route, primaryKey []byte, startTS kv.Timestamp) *leaderProbe {
 	if c.onePhaseCount.Load() >= minBusyCommitCount {
 		return nil
 	}
 	p := &leaderProbe{
 		request: pb.CheckStatusRequest{PrimaryKey: primaryKey, StartTs: startTS, ReadTs: startTS}, result: make(chan error, 1),
 	}
-	c.router.StartRoute(route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) { p.result <- err })
+	c.router.StartTracedRoute(ctx, route, transport.MethodCheckStatus, &p.request, &p.response, func(err error) { p.result <- err })
 	return p
 }
 

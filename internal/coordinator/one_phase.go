@@ -73,7 +73,7 @@ func (c *Coordinator) tryOnePhaseCommit(ctx context.Context, state *commitState)
 	defer c.onePhaseCount.Add(-1)
 	var probe *leaderProbe
 	if len(secondaries) > 0 {
-		probe = c.startLeaderProbe(route, state.PrimaryKey, state.StartTS)
+		probe = c.startLeaderProbe(ctx, route, state.PrimaryKey, state.StartTS)
 		if isLocked, err := c.prewriteSecondaries(ctx, state, secondaries); !isLocked {
 			return 0, err
 		}

@@ -52,7 +52,7 @@ func (c *Coordinator) CommitOperations(ctx context.Context, t *OperationsTransac
 	defer c.onePhaseCount.Add(-1)
 	var probe *leaderProbe
 	if len(secondaries) > 0 {
-		probe = c.startLeaderProbe(primary.Route, t.PrimaryKey, t.StartTS)
+		probe = c.startLeaderProbe(ctx, primary.Route, t.PrimaryKey, t.StartTS)
 	}
 	lockedKeys, isLocked, err := c.prewriteOperations(ctx, t.StartTS, secondaries)
 	if isLocked && !probe.isLeaderConfirmed(ctx) {
@@ -126,7 +126,7 @@ func (c *Coordinator) sendOperations(ctx context.Context, ranges []RangeOperatio
 	for index := range pending {
 		r, result := &ranges[index+1], make(chan error, 1)
 		pending[index] = result
-		c.router.StartRoute(r.Route, method, &r.Request, &r.Response, func(err error) { result <- err })
+		c.router.StartTracedRoute(ctx, r.Route, method, &r.Request, &r.Response, func(err error) { result <- err })
 	}
 	results = append(results, c.router.CallRoute(ctx, ranges[0].Route, method, &ranges[0].Request, &ranges[0].Response))
 	for _, result := range pending {

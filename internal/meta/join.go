@@ -19,7 +19,7 @@ func (s *Server) registerWithLeader(
 	ctx context.Context, member probe, probes []probe, registration *pb.NodeRegistration,
 ) (*pb.JoinClusterResponse, error) {
 	// The connections present the cluster id, because another cluster may have taken the address of the leader.
-	pool := s.newPool()
+	pool := s.config.NewPool(s.logger)
 	defer pool.Close()
 	pool.SetClusterID(member.Genesis.ClusterId)
 	leader := pool.GetPeer(member.Cluster.GetLeaderAddress(), transport.LaneRequest)

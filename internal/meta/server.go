@@ -75,7 +75,7 @@ func NewServer(config node.Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.directory.Close())
 	}
-	s.pool = s.newPool()
+	s.pool = s.config.NewPool(s.logger)
 	s.setClusterID(s.getExpectedClusterID())
 	s.metrics = newMetrics(s)
 	s.registerHandlers()
@@ -154,10 +154,6 @@ func (s *Server) setIdleReason(reason string) {
 	if previous := s.idleReason.Swap(&reason); previous != nil && *previous != reason {
 		s.logger.Info(reason)
 	}
-}
-
-func (s *Server) newPool() *transport.Pool {
-	return transport.NewPool(transport.PoolConfig{Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.logger, IsNode: true})
 }
 
 // getExpectedClusterID returns the id of the only cluster that the node may join, or 0 if it may join any.

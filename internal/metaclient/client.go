@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
@@ -42,6 +43,10 @@ var ErrClosed error = kv.NewError(pb.Code_CODE_UNAVAILABLE, "the client is close
 
 // Client is safe for concurrent use.
 type Client struct {
+	// Load counts the calls of the application, which the refresh of the members reports.
+	Load event.LoadMeter
+	name atomic.Pointer[string]
+
 	pool      *transport.Pool
 	endpoints []string
 	cluster   atomic.Pointer[pb.GetClusterResponse]

@@ -99,7 +99,7 @@ func (c *Client) runRefreshLoop() {
 func (c *Client) refreshMembers() {
 	if address := c.GetCluster().LeaderAddress; address != "" {
 		cluster := &pb.GetClusterResponse{}
-		err := c.newMember(address).peer.Call(c.lifetime, transport.MethodGetCluster, NewClusterRequest(), cluster, probeTimeout)
+		err := c.queryWithReport(c.lifetime, address, c.takeReport(), cluster)
 		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && cluster.LeaderAddress == address {
 			c.storeCluster(cluster)
 			return

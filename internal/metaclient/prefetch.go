@@ -52,11 +52,13 @@ func (c *Client) StartPrefetch() {
 func (c *Client) getPrefetched(ctx context.Context, afterTS kv.Timestamp, maxAge time.Duration) (kv.Timestamp, error) {
 	ts, refill := c.takePrefetched(afterTS, maxAge)
 	if refill != nil {
+		leader, start := c.leader.Load(), c.pool.Events.ReadClock()
 		select {
 		case <-refill.done:
 			ts, _ = c.takePrefetched(afterTS, maxAge)
 		case <-ctx.Done():
 		}
+		c.recordOracleWait(ctx, leader, start)
 	}
 	if ts != 0 {
 		return ts, nil

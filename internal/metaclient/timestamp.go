@@ -74,6 +74,7 @@ func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, er
 	if ctx.Err() != nil {
 		return 0, retry.NewError(ctx, "get a timestamp", nil)
 	}
+	defer c.recordOracleWait(ctx, c.leader.Load(), c.pool.Events.ReadClock())
 	b := &c.batcher
 	b.mutex.Lock()
 	if b.isClosed {

@@ -2,9 +2,11 @@ package multiraft
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 )
 
@@ -34,6 +36,10 @@ type election struct {
 
 	ignoredPreVote     *message // The last one that arrived while the leader seemed healthy, or nil.
 	ignoredPreVoteTick int
+
+	// The leader that forgetLeader has given up, and when. lostNodeID is 0 while a leader is known.
+	lostNodeID kv.NodeID
+	lostTime   time.Time
 }
 
 // getRankDelay orders the reachable voters differently for each group, which avoids split votes and spreads leaders.
@@ -60,6 +66,11 @@ func (g *Group) resetElectionTimer() {
 	e := &g.election
 	switch {
 	case g.leaderID != 0:
+		if e.lostNodeID != 0 && g.isLeader() {
+			g.host.config.Pool.Events.RecordEvent(
+				event.NewEvent(event.KindElection, event.Node{ID: e.lostNodeID}, "", time.Now(), time.Since(e.lostTime)))
+		}
+		e.lostNodeID = 0
 		if e.attemptCount > 0 {
 			g.loop.campaignWindow.recordResponse()
 		}
@@ -97,6 +108,7 @@ func (g *Group) isLeaderHealthy(silentTickLimit int32) bool {
 // forgetLeader schedules a campaign after the rank delay.
 func (g *Group) forgetLeader() {
 	g.election.remainingTicks, g.election.isLeaderLost = g.getRankDelay(), true
+	g.election.lostNodeID, g.election.lostTime = kv.GetNodeID(g.leaderID), time.Now()
 	_ = g.raft.ForgetLeader()
 	g.markDirty()
 	g.requestTicks()

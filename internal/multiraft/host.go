@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
 	"github.com/perkv/perkv/internal/wal"
@@ -168,6 +169,7 @@ func OpenHost(config Config) (*Host, error) {
 		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,
 		SegmentSize: config.LogSegmentSize, CacheSize: config.LogCacheSize, OnFailure: h.stopWithError,
 	}
+	logConfig.OnSync = func(latency time.Duration) { config.Pool.Events.RecordDiskDelay(event.CauseLogSync, latency) }
 	log, err := wal.Open(logConfig)
 	if errors.Is(err, wal.ErrCorrupt) {
 		h.logger.Error("salvaging the readable frames of the log", "cause", err)

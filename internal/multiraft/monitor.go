@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
 )
@@ -115,6 +116,8 @@ func (m *monitor) checkLocalHealth() bool {
 	if h.config.GetReadDelay != nil {
 		readDelay = h.config.GetReadDelay()
 	}
+	h.config.Pool.Events.RecordDiskDelay(event.CauseLogSync, syncDelay)
+	h.config.Pool.Events.RecordDiskDelay(event.CauseTableRead, readDelay)
 	if max(syncDelay, readDelay, m.sampleLoops()) >= slowSyncDelay {
 		m.diskScore = min(m.diskScore+slowSyncScore, slowDiskScore)
 	} else {

@@ -43,6 +43,10 @@ type Config struct {
 	MaxClusterVersion version.Version
 	// GetWorkTime is engine.Config.GetWorkTime. A simulation sets it, because computation takes no virtual time.
 	GetWorkTime func(startTime time.Time) time.Duration
+	// SlowCallThreshold is event.Config.Threshold.
+	SlowCallThreshold time.Duration
+	// DetectsPauses makes the node report when its process has not run. It is for a node that has a process of its own.
+	DetectsPauses bool
 	// PrefersLazyFollowers is multiraft.Config.PrefersLazyFollowers.
 	PrefersLazyFollowers bool
 }

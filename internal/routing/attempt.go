@@ -61,6 +61,7 @@ func (r *Router) callRoute(
 	ctx context.Context, route *Route, method transport.Method, request, response transport.Message, timeoutFactor int,
 ) error {
 	target := route.target.Load()
+	wait := r.startWait(target, method, request)
 	peer, timeout, err := r.selectPeer(target, method, request)
 	if err == nil {
 		err = peer.CheckReachable()
@@ -68,6 +69,7 @@ func (r *Router) callRoute(
 	if err == nil {
 		err = peer.Call(ctx, method, request, response, timeout*time.Duration(timeoutFactor))
 	}
+	r.recordWait(ctx, wait, err)
 	route.recordPrewrite(request, err)
 	return r.recordResult(route, target, err)
 }
@@ -77,8 +79,17 @@ func (r *Router) callRoute(
 func (r *Router) StartRoute(
 	route *Route, method transport.Method, request, response transport.Message, done func(error),
 ) {
+	r.StartTracedRoute(context.Background(), route, method, request, response, done)
+}
+
+// StartTracedRoute is StartRoute for an attempt that is a stage of the call under ctx. The end of ctx does not affect it.
+func (r *Router) StartTracedRoute(
+	ctx context.Context, route *Route, method transport.Method, request, response transport.Message, done func(error),
+) {
 	target := route.target.Load()
+	wait := r.startWait(target, method, request)
 	complete := func(err error) {
+		r.recordWait(ctx, wait, err)
 		route.recordPrewrite(request, err)
 		if err != nil || method != transport.MethodReleaseKeys { // A follower also accepts a release.
 			err = r.recordResult(route, target, err)

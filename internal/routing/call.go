@@ -108,8 +108,14 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 	retryCount, internalCount, overloadCount, timeoutFactor := 0, 0, 0, 1
 	hasWaited := false // One redirect after each wait is followed at once.
 	var outage outageTimer
+	var lastTarget *node
+	finishTrace := func() {}
+	defer func() { finishTrace() }()
 	for {
 		if cause != nil {
+			if retryCount == 0 {
+				ctx, finishTrace = r.startRetryTrace(ctx, call, lastTarget)
+			}
 			if err := outage.recordFailure(ctx, call.Key, cause); err != nil {
 				return err
 			}
@@ -155,6 +161,7 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 			route.hasReverseCall.Store(true)
 		}
 		r.startConfirmation(call, route)
+		lastTarget = route.target.Load()
 		err = r.callRoute(ctx, route, call.Method, call.Request, call.Response, timeoutFactor)
 		if err == nil {
 			err = r.finishConfirmation(ctx, call)

@@ -112,7 +112,7 @@ func (r *Router) startAttempts(ctx context.Context, calls []Call) *firstAttempts
 			runInline = func() { complete(r.CallRoute(ctx, route, call.Method, call.Request, call.Response)) }
 		default:
 			r.startConfirmation(call, route)
-			r.StartRoute(route, call.Method, call.Request, call.Response, complete)
+			r.StartTracedRoute(ctx, route, call.Method, call.Request, call.Response, complete)
 		}
 	}
 	if runInline != nil {

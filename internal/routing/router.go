@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/admission"
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/retry"
@@ -107,6 +108,8 @@ func (r *Router) locateRange(ctx context.Context, key []byte, isReverse bool) (*
 	if route := r.cache.findRoute(key, isReverse); route != nil {
 		return route, nil
 	}
+	defer r.pool.Events.RecordWait(ctx, event.StageDirectory, event.Node{Address: r.meta.GetCluster().LeaderAddress},
+		r.pool.Events.ReadClock(), false)
 	backoff := NewBackoff()
 	var cause error
 	for {

@@ -147,7 +147,7 @@ func (s *store) sendHeartbeat() error {
 		FormerNodeIds: s.directory.GetIdentity().FormerNodeIDs,
 		MetaPositions: s.metaPositions.listPositions(), PeerPositions: s.host.ListPeerPositions(),
 		HeardPeerIds: s.host.ListHeardPeers(), HighestIssuedTs: s.meta.GetHighestTimestamp(),
-		HealthReport: s.host.CreateHealthReport(),
+		HealthReport: s.host.CreateHealthReport(), EventReport: s.pool.Events.TakeReport(),
 	}
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
@@ -160,6 +160,7 @@ func (s *store) sendHeartbeat() error {
 	}
 	if err != nil {
 		s.reporter.markMeasured(reported...)
+		s.pool.Events.RestoreReport(request.EventReport)
 		return nil
 	}
 	s.reporter.isLagging.Store(response.IsLagging) // Before the silence ends, so that no health check passes in between.

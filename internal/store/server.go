@@ -145,9 +145,7 @@ func (s *Server) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pool := transport.NewPool(transport.PoolConfig{
-		Network: s.config.Network, TLS: s.config.ClientTLS, Logger: s.config.Logger, IsNode: true,
-	})
+	pool := s.config.NewPool(s.config.Logger)
 	defer pool.Close()
 	epochs, err := loadEpochs(s.directory, s.listener, pool, positions)
 	if err != nil {

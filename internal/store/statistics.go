@@ -25,6 +25,7 @@ const (
 type statistics struct {
 	reads, commits  requestMeter
 	statusLookups   prometheus.Counter
+	waits           waitMetrics
 	replicationTime atomic.Int64 // Moving average of the time from a proposal to its application.
 
 	intervalStart, summaryStart time.Time // Owned by finishInterval.
@@ -41,6 +42,7 @@ func newStatistics(registerer prometheus.Registerer) *statistics {
 		Name: "perkv_store_status_lookups_total", Help: "Requests sent to primaries to settle locks.",
 	})
 	registerer.MustRegister(s.statusLookups)
+	s.waits = newWaitMetrics(registerer)
 	s.reads.registerMetrics(registerer, "read")
 	s.commits.registerMetrics(registerer, "commit")
 	return s
@@ -60,11 +62,9 @@ func (s *store) registerDiskMetrics() {
 }
 
 func (s *statistics) recordReplication(duration time.Duration) {
-	if isSampled() {
-		const maxDuration = 50 * time.Millisecond // An election must not lengthen later waits.
-		average := s.replicationTime.Load()
-		s.replicationTime.Store(average + (int64(min(duration, maxDuration))-average)/8)
-	}
+	const maxDuration = 50 * time.Millisecond // An election must not lengthen later waits.
+	average := s.replicationTime.Load()
+	s.replicationTime.Store(average + (int64(min(duration, maxDuration))-average)/8)
 }
 
 // getExpectedLockTime returns a generous estimate of how long a healthy transaction holds a lock: its other

@@ -88,6 +88,7 @@ func (s *store) AddQueuedBatches(delta int) { s.load.AddExemptRequests(delta) }
 
 // RecordGroup implements groupcommit.Host. The group's prewrite and commit have already accounted for one batch.
 func (s *store) RecordGroup(homeKey []byte, batchCount int) {
+	s.statistics.waits.groupSize.Observe(float64(batchCount))
 	if batchCount == 1 {
 		return
 	}

@@ -111,6 +111,7 @@ func (v *rangeView) waitForReadLock(
 func (v *rangeView) settleLocksForRead(
 	ctx context.Context, locks []*mvcc.Lock, commitsLater <-chan struct{}, options mvcc.ReadOptions,
 ) error {
+	defer v.store.recordLockWait(ctx, v.store.statistics.waits.readLock, v.store.pool.Events.ReadClock())
 	first := locks[0]
 	if !v.waitForReadLock(ctx, first, commitsLater, options) {
 		if ctx.Err() != nil {
@@ -173,6 +174,7 @@ func (v *rangeView) settleOverdueLocks(locks []*mvcc.Lock, options mvcc.ReadOpti
 func (v *rangeView) settleLockForWrite(ctx context.Context, lock *mvcc.Lock, keys [][]byte, startTS kv.Timestamp,
 	deadline time.Time,
 ) error {
+	defer v.store.recordLockWait(ctx, v.store.statistics.waits.writeLock, v.store.pool.Events.ReadClock())
 	if v.preemptLock(ctx, lock, keys) {
 		return nil
 	}

@@ -69,6 +69,7 @@ func (s *store) executeOperations(
 	defer func() {
 		*c = operationsCall{}
 		operationsCallPool.Put(c)
+		s.statistics.waits.recordFastPath(err)
 	}()
 	c.store, c.request, c.response, c.isPrimary = s, request, response, isPrimary
 	if !batch.IsSmall(request.Operations) {

@@ -3,6 +3,8 @@ package store
 import (
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -10,6 +12,9 @@ import (
 const oracleProbeInterval = 200 * time.Millisecond
 
 func (s *store) fetchTimestamp() (kv.Timestamp, error) {
+	if isSampled() {
+		defer prometheus.NewTimer(s.statistics.waits.oracle).ObserveDuration()
+	}
 	ts, err := s.meta.GetTimestamp(s.getCallContext())
 	return ts, s.recordOracleResult(err)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
@@ -45,7 +44,10 @@ func (s *store) executeWrite(ctx context.Context, keys [][]byte, evaluate evalua
 }
 
 func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
+	events := v.store.pool.Events
+	start := events.ReadClock()
 	guard := v.latches.acquireLatches(keys)
+	latched := events.ReadClock()
 	effects := effectsPool.Get()
 	defer releaseEffects(effects) // Propose retains the data only until it has reported the result.
 	effects.Data = v.appendCommandHeader(effects.Data[:0], commandEffects)
@@ -58,11 +60,11 @@ func (v *rangeView) executeLatched(keys [][]byte, evaluate evaluator) error {
 		err = errViewChanged
 	}
 	if err == nil && len(effects.Data) > headerSize {
-		startTime := time.Now()
+		evaluated := events.ReadClock()
 		err = v.proposeEffects(effects)
 		v.columns.ReleaseMemoryLocks(effects)
 		v.latches.releaseLatches(guard)
-		v.store.statistics.recordReplication(time.Since(startTime))
+		v.store.recordWrite(start, latched, evaluated)
 		return err
 	}
 	v.columns.ReleaseMemoryLocks(effects)

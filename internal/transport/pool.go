@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/perkv/perkv/internal/event"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -33,6 +34,9 @@ type localServer struct {
 
 // Pool holds the outgoing connections of a process. It is safe for concurrent use.
 type Pool struct {
+	// Events records the slow calls and stalls of the process, for every layer that shares the pool. Close closes it.
+	Events *event.Recorder
+
 	config     PoolConfig
 	ctx        context.Context // Ends at Close.
 	cancel     context.CancelFunc
@@ -51,7 +55,7 @@ type Pool struct {
 func NewPool(config PoolConfig) *Pool {
 	config.Network = cmp.Or[Network](config.Network, TCPNetwork{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	pool := &Pool{config: config}
+	pool := &Pool{Events: event.NewRecorder(event.Config{}), config: config}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
 	pool.waiters.New = func() any { return make(chan callResult, 1) }
 	pool.peers.Store(&map[peerKey]*Peer{})
@@ -105,4 +109,5 @@ func (p *Pool) Close() {
 		peer.close()
 	}
 	p.goroutines.Wait()
+	p.Events.Close()
 }

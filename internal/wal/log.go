@@ -58,6 +58,8 @@ type Config struct {
 	// OnFailure is called once if a write, a sync or the read of an entry fails. No Sync callback runs afterwards.
 	// It runs on the goroutine of the Sync callbacks, so it must not block or call Close.
 	OnFailure func(error)
+	// OnSync, if not nil, receives the latency of each write and sync, on the same goroutine.
+	OnSync func(latency time.Duration)
 }
 
 // Position identifies how much of the log is synced.

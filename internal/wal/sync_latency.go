@@ -10,6 +10,9 @@ const expectedWriteRate = 32 << 20
 func (l *Log) recordSyncLatency(duration time.Duration, size int) {
 	duration -= time.Duration(size) * time.Second / expectedWriteRate
 	l.syncLatency.Store(int64(max(duration, 1)))
+	if l.config.OnSync != nil {
+		l.config.OnSync(duration)
+	}
 }
 
 // TakeSyncLatency returns the latency of the last write and sync, and whether there was one since the previous call.

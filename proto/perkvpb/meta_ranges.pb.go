@@ -476,6 +476,7 @@ type StoreHeartbeatRequest struct {
 	MetaPositions     []*LogPosition         `protobuf:"bytes,10,rep,name=meta_positions,json=metaPositions,proto3" json:"meta_positions,omitempty"`          // The highest position that the store has seen of each meta member.
 	Address           string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`
 	HealthReport      *HealthReport          `protobuf:"bytes,280,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
+	EventReport       *EventReport           `protobuf:"bytes,290,opt,name=event_report,json=eventReport,proto3" json:"event_report,omitempty"`
 	HighestIssuedTs   uint64                 `protobuf:"varint,140,opt,name=highest_issued_ts,json=highestIssuedTs,proto3" json:"highest_issued_ts,omitempty"`       // The highest timestamp that the oracle has given to the store's process.
 	PeerPositions     []*LogPosition         `protobuf:"bytes,12,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`                 // Of the store's peers, which may acknowledge writes without reaching meta.
 	RemovalCheckId    uint64                 `protobuf:"varint,13,opt,name=removal_check_id,json=removalCheckId,proto3" json:"removal_check_id,omitempty"`           // The RemovalCheck that vacated_spans answer.
@@ -599,6 +600,13 @@ func (x *StoreHeartbeatRequest) GetAddress() string {
 func (x *StoreHeartbeatRequest) GetHealthReport() *HealthReport {
 	if x != nil {
 		return x.HealthReport
+	}
+	return nil
+}
+
+func (x *StoreHeartbeatRequest) GetEventReport() *EventReport {
+	if x != nil {
+		return x.EventReport
 	}
 	return nil
 }
@@ -1065,7 +1073,7 @@ var File_perkvpb_meta_ranges_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_ranges.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\\\n" +
+	"\x19perkvpb/meta_ranges.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/events.proto\x1a\x14perkvpb/health.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x15perkvpb/version.proto\"\\\n" +
 	"\x13LocateRangesRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -1111,7 +1119,7 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x1e \x01(\bR\tisStalled\x12%\n" +
 	"\x0ereserved_bytes\x18( \x01(\x04R\rreservedBytes\x124\n" +
-	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversionJ\x04\b\x14\x10\x15\"\x9d\b\n" +
+	"\aversion\x18d \x01(\v2\x1a.perkv.cluster.NodeVersionR\aversionJ\x04\b\x14\x10\x15\"\xdd\b\n" +
 	"\x15StoreHeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.perkv.cluster.LogPositionR\bposition\x12>\n" +
@@ -1128,7 +1136,8 @@ const file_perkvpb_meta_ranges_proto_rawDesc = "" +
 	"\x0emeta_positions\x18\n" +
 	" \x03(\v2\x1a.perkv.cluster.LogPositionR\rmetaPositions\x12\x18\n" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12A\n" +
-	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12+\n" +
+	"\rhealth_report\x18\x98\x02 \x01(\v2\x1b.perkv.cluster.HealthReportR\fhealthReport\x12>\n" +
+	"\fevent_report\x18\xa2\x02 \x01(\v2\x1a.perkv.cluster.EventReportR\veventReport\x12+\n" +
 	"\x11highest_issued_ts\x18\x8c\x01 \x01(\x04R\x0fhighestIssuedTs\x12A\n" +
 	"\x0epeer_positions\x18\f \x03(\v2\x1a.perkv.cluster.LogPositionR\rpeerPositions\x12(\n" +
 	"\x10removal_check_id\x18\r \x01(\x04R\x0eremovalCheckId\x12;\n" +
@@ -1201,8 +1210,9 @@ var file_perkvpb_meta_ranges_proto_goTypes = []any{
 	(*LogPosition)(nil),              // 15: perkv.cluster.LogPosition
 	(*KeySpan)(nil),                  // 16: perkv.cluster.KeySpan
 	(*HealthReport)(nil),             // 17: perkv.cluster.HealthReport
-	(*GetClusterResponse)(nil),       // 18: perkv.cluster.GetClusterResponse
-	(*RecoveryEpochs)(nil),           // 19: perkv.cluster.RecoveryEpochs
+	(*EventReport)(nil),              // 18: perkv.cluster.EventReport
+	(*GetClusterResponse)(nil),       // 19: perkv.cluster.GetClusterResponse
+	(*RecoveryEpochs)(nil),           // 20: perkv.cluster.RecoveryEpochs
 }
 var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	12, // 0: perkv.cluster.LocateRangesResponse.routes:type_name -> perkv.cluster.RangeRoute
@@ -1216,20 +1226,21 @@ var file_perkvpb_meta_ranges_proto_depIdxs = []int32{
 	16, // 8: perkv.cluster.StoreHeartbeatRequest.settled_spans:type_name -> perkv.cluster.KeySpan
 	15, // 9: perkv.cluster.StoreHeartbeatRequest.meta_positions:type_name -> perkv.cluster.LogPosition
 	17, // 10: perkv.cluster.StoreHeartbeatRequest.health_report:type_name -> perkv.cluster.HealthReport
-	15, // 11: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
-	16, // 12: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
-	13, // 13: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
-	13, // 14: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
-	15, // 15: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
-	18, // 16: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	7,  // 17: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
-	19, // 18: perkv.cluster.StoreHeartbeatResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
-	16, // 19: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 11: perkv.cluster.StoreHeartbeatRequest.event_report:type_name -> perkv.cluster.EventReport
+	15, // 12: perkv.cluster.StoreHeartbeatRequest.peer_positions:type_name -> perkv.cluster.LogPosition
+	16, // 13: perkv.cluster.StoreHeartbeatRequest.vacated_spans:type_name -> perkv.cluster.KeySpan
+	13, // 14: perkv.cluster.StoreHeartbeatResponse.first_range:type_name -> perkv.cluster.RangeDescriptor
+	13, // 15: perkv.cluster.StoreHeartbeatResponse.newer_ranges:type_name -> perkv.cluster.RangeDescriptor
+	15, // 16: perkv.cluster.StoreHeartbeatResponse.meta_positions:type_name -> perkv.cluster.LogPosition
+	19, // 17: perkv.cluster.StoreHeartbeatResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	7,  // 18: perkv.cluster.StoreHeartbeatResponse.removal_check:type_name -> perkv.cluster.RemovalCheck
+	20, // 19: perkv.cluster.StoreHeartbeatResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
+	16, // 20: perkv.cluster.ScatterRangesRequest.span:type_name -> perkv.cluster.KeySpan
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_ranges_proto_init() }
@@ -1238,6 +1249,7 @@ func file_perkvpb_meta_ranges_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_events_proto_init()
 	file_perkvpb_health_proto_init()
 	file_perkvpb_meta_cluster_proto_init()
 	file_perkvpb_version_proto_init()

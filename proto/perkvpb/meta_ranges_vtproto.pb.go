@@ -170,6 +170,7 @@ func (m *StoreHeartbeatRequest) CloneVT() *StoreHeartbeatRequest {
 	r.SettledTs = m.SettledTs
 	r.Address = m.Address
 	r.HealthReport = m.HealthReport.CloneVT()
+	r.EventReport = m.EventReport.CloneVT()
 	r.HighestIssuedTs = m.HighestIssuedTs
 	r.RemovalCheckId = m.RemovalCheckId
 	r.ServingIntervalMs = m.ServingIntervalMs
@@ -788,6 +789,9 @@ func (this *StoreHeartbeatRequest) EqualVT(that *StoreHeartbeatRequest) bool {
 		return false
 	}
 	if !this.HealthReport.EqualVT(that.HealthReport) {
+		return false
+	}
+	if !this.EventReport.EqualVT(that.EventReport) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1461,6 +1465,18 @@ func (m *StoreHeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EventReport != nil {
+		size, err := m.EventReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.HealthReport != nil {
 		size, err := m.HealthReport.MarshalToSizedBufferVT(dAtA[:i])
@@ -2417,6 +2433,10 @@ func (m *StoreHeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.HealthReport != nil {
 		l = m.HealthReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EventReport != nil {
+		l = m.EventReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4413,6 +4433,42 @@ func (m *StoreHeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				m.HealthReport = &HealthReport{}
 			}
 			if err := m.HealthReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EventReport == nil {
+				m.EventReport = &EventReport{}
+			}
+			if err := m.EventReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7353,6 +7409,42 @@ func (m *StoreHeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.HealthReport = &HealthReport{}
 			}
 			if err := m.HealthReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EventReport == nil {
+				m.EventReport = &EventReport{}
+			}
+			if err := m.EventReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

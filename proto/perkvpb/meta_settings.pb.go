@@ -27,6 +27,7 @@ const (
 type GetClusterRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FollowsSettings bool                   `protobuf:"varint,110,opt,name=follows_settings,json=followsSettings,proto3" json:"follows_settings,omitempty"` // The caller adapts its automatic hold to the GC retention of each response.
+	EventReport     *EventReport           `protobuf:"bytes,290,opt,name=event_report,json=eventReport,proto3" json:"event_report,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -66,6 +67,13 @@ func (x *GetClusterRequest) GetFollowsSettings() bool {
 		return x.FollowsSettings
 	}
 	return false
+}
+
+func (x *GetClusterRequest) GetEventReport() *EventReport {
+	if x != nil {
+		return x.EventReport
+	}
+	return nil
 }
 
 // ChangeSettingRequest has no effect after a request for the same setting with the same or a later request_ts.
@@ -437,9 +445,10 @@ var File_perkvpb_meta_settings_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_settings_proto_rawDesc = "" +
 	"\n" +
-	"\x1bperkvpb/meta_settings.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\">\n" +
+	"\x1bperkvpb/meta_settings.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/events.proto\"~\n" +
 	"\x11GetClusterRequest\x12)\n" +
-	"\x10follows_settings\x18n \x01(\bR\x0ffollowsSettings\"m\n" +
+	"\x10follows_settings\x18n \x01(\bR\x0ffollowsSettings\x12>\n" +
+	"\fevent_report\x18\xa2\x02 \x01(\v2\x1a.perkv.cluster.EventReportR\veventReport\"m\n" +
 	"\x14ChangeSettingRequest\x126\n" +
 	"\x06change\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\x06change\x12\x1d\n" +
 	"\n" +
@@ -493,20 +502,22 @@ var file_perkvpb_meta_settings_proto_goTypes = []any{
 	(*Administration)(nil),       // 5: perkv.cluster.Administration
 	(*AdministrationChange)(nil), // 6: perkv.cluster.AdministrationChange
 	nil,                          // 7: perkv.cluster.Administration.SettingRequestTsEntry
-	(*ClusterSettings)(nil),      // 8: perkv.cluster.ClusterSettings
+	(*EventReport)(nil),          // 8: perkv.cluster.EventReport
+	(*ClusterSettings)(nil),      // 9: perkv.cluster.ClusterSettings
 }
 var file_perkvpb_meta_settings_proto_depIdxs = []int32{
-	8, // 0: perkv.cluster.ChangeSettingRequest.change:type_name -> perkv.cluster.ClusterSettings
-	8, // 1: perkv.cluster.Administration.settings:type_name -> perkv.cluster.ClusterSettings
-	7, // 2: perkv.cluster.Administration.setting_request_ts:type_name -> perkv.cluster.Administration.SettingRequestTsEntry
-	4, // 3: perkv.cluster.Administration.maintenance:type_name -> perkv.cluster.MaintenanceRecord
-	1, // 4: perkv.cluster.AdministrationChange.setting:type_name -> perkv.cluster.ChangeSettingRequest
-	4, // 5: perkv.cluster.AdministrationChange.maintenance:type_name -> perkv.cluster.MaintenanceRecord
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 0: perkv.cluster.GetClusterRequest.event_report:type_name -> perkv.cluster.EventReport
+	9, // 1: perkv.cluster.ChangeSettingRequest.change:type_name -> perkv.cluster.ClusterSettings
+	9, // 2: perkv.cluster.Administration.settings:type_name -> perkv.cluster.ClusterSettings
+	7, // 3: perkv.cluster.Administration.setting_request_ts:type_name -> perkv.cluster.Administration.SettingRequestTsEntry
+	4, // 4: perkv.cluster.Administration.maintenance:type_name -> perkv.cluster.MaintenanceRecord
+	1, // 5: perkv.cluster.AdministrationChange.setting:type_name -> perkv.cluster.ChangeSettingRequest
+	4, // 6: perkv.cluster.AdministrationChange.maintenance:type_name -> perkv.cluster.MaintenanceRecord
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_settings_proto_init() }
@@ -515,6 +526,7 @@ func file_perkvpb_meta_settings_proto_init() {
 		return
 	}
 	file_perkvpb_common_proto_init()
+	file_perkvpb_events_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -26,6 +26,7 @@ func (m *GetClusterRequest) CloneVT() *GetClusterRequest {
 	}
 	r := new(GetClusterRequest)
 	r.FollowsSettings = m.FollowsSettings
+	r.EventReport = m.EventReport.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -170,6 +171,9 @@ func (this *GetClusterRequest) EqualVT(that *GetClusterRequest) bool {
 		return false
 	}
 	if this.FollowsSettings != that.FollowsSettings {
+		return false
+	}
+	if !this.EventReport.EqualVT(that.EventReport) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -384,6 +388,18 @@ func (m *GetClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EventReport != nil {
+		size, err := m.EventReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.FollowsSettings {
 		i--
@@ -738,6 +754,10 @@ func (m *GetClusterRequest) SizeVT() (n int) {
 	if m.FollowsSettings {
 		n += 3
 	}
+	if m.EventReport != nil {
+		l = m.EventReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -918,6 +938,42 @@ func (m *GetClusterRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsSettings = bool(v != 0)
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EventReport == nil {
+				m.EventReport = &EventReport{}
+			}
+			if err := m.EventReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1827,6 +1883,42 @@ func (m *GetClusterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FollowsSettings = bool(v != 0)
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EventReport == nil {
+				m.EventReport = &EventReport{}
+			}
+			if err := m.EventReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

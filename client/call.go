@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/perkv/perkv/internal/admission"
+	"github.com/perkv/perkv/internal/event"
+)
+
+// minBulkMutationCount is the number of mutations from which a commit is slow by design.
+const minBulkMutationCount = 256
+
+// errRejected is allocated once, because an overloaded client returns it for most calls.
+var errRejected = convertError(admission.ErrRejected)
+
+// callTicket is a call in flight. Its zero value is a call that has finished.
+type callTicket struct {
+	client    *Client
+	trace     *event.Trace // Nil unless the call has several stages.
+	start     event.Instant
+	kind      event.Call
+	isLimited bool // The limiter counts the call.
+}
+
+// startCall counts a call as in flight. New work may first wait or be rejected. A low-priority call is not counted once it
+// has started, because it mostly waits for its share of a store.
+func (c *Client) startCall(ctx context.Context, kind event.Call, isNewWork bool) (callTicket, error) {
+	events := c.connection.Pool.Events
+	ticket := callTicket{client: c, start: events.ReadClock(), kind: kind, isLimited: !admission.IsLowPriority(ctx)}
+	if !ticket.isLimited {
+		ticket.kind = event.CallBulk
+	}
+	if !isNewWork {
+		c.limiter.StartCall()
+	} else if err := c.admitCall(ctx, ticket); err != nil {
+		ticket.isLimited = false
+		ticket.finishCall(err)
+		return callTicket{}, err
+	}
+	if !ticket.isLimited {
+		c.limiter.FinishCall()
+	}
+	return ticket, nil
+}
+
+func (c *Client) admitCall(ctx context.Context, ticket callTicket) error {
+	err := c.limiter.AdmitCall(ctx)
+	if ticket.isLimited {
+		c.connection.Pool.Events.RecordWait(ctx, event.StageAdmission, event.Node{}, ticket.start, false)
+	}
+	if errors.Is(err, admission.ErrRejected) {
+		return errRejected
+	}
+	return convertError(err)
+}
+
+// startTracedCall is startCall for a call with several stages, which trace collects under the returned context.
+func (c *Client) startTracedCall(
+	ctx context.Context, trace *event.Trace, kind event.Call, isNewWork bool,
+) (context.Context, callTicket, error) {
+	ctx = trace.Start(ctx, c.connection.Pool.Events.ReadClock())
+	ticket, err := c.startCall(ctx, kind, isNewWork)
+	ticket.trace = trace
+	return ctx, ticket, err
+}
+
+// finishCall ends the call with the result err.
+func (t callTicket) finishCall(err error) {
+	if t.client == nil {
+		return
+	}
+	if t.isLimited {
+		t.client.limiter.FinishCall()
+	}
+	events := t.client.connection.Pool.Events
+	duration := time.Duration(events.ReadClock() - t.start)
+	t.client.connection.Meta.Load.RecordCall(t.kind, duration, err != nil)
+	if t.trace != nil && t.kind != event.CallBulk {
+		events.FinishTrace(t.trace, t.kind.String())
+	}
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/perkv/perkv/internal/event"
+)
+
+// waitMetrics measures the stages of requests. See package event for the calls that are slow.
+type waitMetrics struct {
+	readLock, writeLock                    prometheus.Observer // Of every wait.
+	latch, evaluation, replication, oracle prometheus.Observer // Of a sample.
+	groupSize                              prometheus.Histogram
+	fastPathAccepted, fastPathContended    prometheus.Counter
+}
+
+func newWaitMetrics(registerer prometheus.Registerer) waitMetrics {
+	factory, buckets := promauto.With(registerer), prometheus.ExponentialBuckets(100e-6, 2, 16)
+	locks := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "perkv_store_lock_wait_seconds", Help: "Waits of requests for the lock of another transaction.", Buckets: buckets,
+	}, []string{"kind"})
+	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "perkv_store_write_stage_seconds", Help: "Time in each stage, for a sample of the writes. The evaluation includes the oracle.",
+		Buckets: buckets,
+	}, []string{"stage"})
+	fastPath := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "perkv_store_fast_path_requests_total", Help: "Requests of batches that their clients coordinate. A contended one falls back.",
+	}, []string{"result"})
+	return waitMetrics{
+		readLock: locks.WithLabelValues("read"), writeLock: locks.WithLabelValues("write"),
+		latch: stages.WithLabelValues(event.StageLatch), evaluation: stages.WithLabelValues(event.StageEvaluation),
+		replication: stages.WithLabelValues(event.StageReplication), oracle: stages.WithLabelValues(event.StageOracle),
+		fastPathAccepted: fastPath.WithLabelValues("accepted"), fastPathContended: fastPath.WithLabelValues("contended"),
+		groupSize: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "perkv_store_batch_group_size", Help: "Batches that a home has committed as one transaction.",
+			Buckets: prometheus.ExponentialBuckets(1, 2, 12),
+		}),
+	}
+}
+
+// recordFastPath counts a request of the fast path with the result err.
+func (m *waitMetrics) recordFastPath(err error) {
+	if err == nil {
+		m.fastPathAccepted.Inc()
+	} else if err == errKeyContended { //nolint:errorlint // Never wrapped.
+		m.fastPathContended.Inc()
+	}
+}
+
+// recordWrite ends a write that has waited for its latches from start, was evaluated from latched and was proposed at evaluated.
+func (s *store) recordWrite(start, latched, evaluated event.Instant) {
+	now := s.pool.Events.ReadClock()
+	if isSampled() {
+		s.statistics.recordReplication(time.Duration(now - evaluated))
+		s.statistics.waits.latch.Observe(time.Duration(latched - start).Seconds())
+		s.statistics.waits.evaluation.Observe(time.Duration(evaluated - latched).Seconds())
+		s.statistics.waits.replication.Observe(time.Duration(now - evaluated).Seconds())
+	}
+	s.pool.Events.RecordStages("write", []string{event.StageLatch, event.StageEvaluation, event.StageReplication},
+		[]event.Instant{start, latched, evaluated, now})
+}
+
+// recordLockWait ends a wait for a conflicting lock that has begun at start.
+func (s *store) recordLockWait(ctx context.Context, histogram prometheus.Observer, start event.Instant) {
+	events := s.pool.Events
+	histogram.Observe(time.Duration(events.ReadClock() - start).Seconds())
+	events.RecordWait(ctx, event.StageLock, events.GetNode(), start, false)
+}

@@ -30,7 +30,7 @@ type checkpointHeader struct {
 	state      *pb.RangeState
 	statistics rangeStatistics
 	safePoint  kv.Timestamp // The range's records may have been collected at it.
-	// outcomeSafePoint is 0, and is not encoded, if the engine kept no outcomes.
+	// outcomeSafePoint is 0 if the engine kept no outcomes. Neither it nor statistics.unwrittenCount is encoded then.
 	outcomeSafePoint kv.Timestamp
 }
 
@@ -56,7 +56,7 @@ func (h *checkpointHeader) appendTo(buffer []byte) []byte {
 	state, _ := h.state.MarshalVT() // The message has no field that can fail.
 	buffer = appendBytes(buffer, state)
 	if h.outcomeSafePoint != 0 {
-		buffer = appendUint64s(buffer, h.outcomeSafePoint)
+		buffer = appendUint64s(buffer, h.outcomeSafePoint, uint64(s.unwrittenCount))
 	}
 	return buffer
 }
@@ -71,6 +71,9 @@ func (d *decoder) readCheckpointHeader() checkpointHeader {
 	}
 	if len(d.data) > 0 {
 		header.outcomeSafePoint = d.readUint64()
+	}
+	if len(d.data) > 0 {
+		header.statistics.unwrittenCount = int64(d.readUint64())
 	}
 	return header
 }
@@ -165,7 +168,7 @@ func (r *Range) commitCheckpoint(state *pb.RangeState) error {
 
 // addCheckpoint needs the mutex, unless the range is not shared yet.
 func (r *Range) addCheckpoint(batch *pebble.Batch, state *pb.RangeState) {
-	header := r.engine.newCheckpointHeader(state, r.statistics)
+	header := r.engine.newCheckpointHeader(state, r.exportStatistics())
 	setKey(batch, getCheckpointKey(r.getRangeID(), 0), header.appendTo(nil))
 	if !r.locks.isModified {
 		return

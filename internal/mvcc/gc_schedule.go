@@ -54,12 +54,12 @@ type writeInterval struct {
 	weight int64
 }
 
-// newGarbageSchedule returns the schedule of a range whose earlier writes are unknown, so every version counts as written.
+// newGarbageSchedule returns the schedule of a range whose earlier writes all count as written at its newest timestamp.
 func newGarbageSchedule(s *rangeStatistics, budget *queueBudget) garbageSchedule {
 	newestTS := max(s.maxCommitTS, s.maxRollbackTS)
 	g := garbageSchedule{
 		queue: garbageQueue{budget: budget, oldestTS: maxTimestamp}, unqueued: emptyInterval,
-		intervals: []writeInterval{{newestTS, s.versions.count}},
+		intervals: []writeInterval{{newestTS, s.versions.count - s.unwrittenCount}},
 	}
 	g.unqueued.addInterval(timestampInterval{s.oldestGarbageTS, newestTS})
 	return g
@@ -92,6 +92,15 @@ func (g *garbageSchedule) recordWrites(a *applier, s *rangeStatistics) {
 func (g *garbageSchedule) dropQueue(s *rangeStatistics) {
 	g.unqueued.addInterval(timestampInterval{g.queue.oldestTS, max(s.maxCommitTS, s.maxRollbackTS)})
 	g.queue.clearRecords()
+}
+
+// getTotalWeight returns the weight of the writes that no full pass has covered.
+func (g *garbageSchedule) getTotalWeight() int64 {
+	weight := g.writtenWeight
+	for _, interval := range g.intervals {
+		weight += interval.weight
+	}
+	return weight
 }
 
 // divideWrites scales the weights to one of the partCount parts of a split.

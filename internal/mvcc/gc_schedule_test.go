@@ -114,6 +114,19 @@ func TestFullPassFindsTheGarbageOfALostQueue(t *testing.T) {
 	}
 }
 
+func TestRestartKeepsTheWeightOfTheWrites(t *testing.T) {
+	for writeCount, isDue := range map[int]bool{largeRowCount / 8: false, largeRowCount / 2: true} {
+		f, puts := newLargeFixture(t)
+		f.write(20, puts[:writeCount]...)
+		f.flushCheckpoint()
+		f = f.crashAndReplay()
+		f.write(40, newPut("recent", "1"))
+		if visitedCount := f.countPassRecords(30); visitedCount > 0 != isDue {
+			t.Errorf("write_count=%d visited_count=%d: expected is_due=%v", writeCount, visitedCount, isDue)
+		}
+	}
+}
+
 func TestQueuesReturnTheirMemory(t *testing.T) {
 	f, puts := newLargeFixture(t)
 	budget := f.engine.config.MemoryLimit / queueMemoryDivisor

@@ -53,6 +53,16 @@ type rangeStatistics struct {
 	versions                   versionTotals
 	isEstimate                 bool // versions is a share of the totals before a split.
 	measurementCount           int  // Detects concurrent measurements. It is not stored.
+	// unwrittenCount is versions.count less the weight of the writes that no full pass has covered, or 0 if that is
+	// unknown. Only Range.exportStatistics updates it.
+	unwrittenCount int64
+}
+
+// exportStatistics returns the statistics for a checkpoint or a snapshot. The caller holds the mutex.
+func (r *Range) exportStatistics() rangeStatistics {
+	statistics := r.statistics
+	statistics.unwrittenCount = max(statistics.versions.count-r.garbage.getTotalWeight(), 0)
+	return statistics
 }
 
 // versionTotals counts versions, and their uncompressed bytes with long values included.

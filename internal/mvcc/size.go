@@ -110,7 +110,7 @@ func (r *Range) captureLocked() (rangeCapture, error) {
 	}
 	lower, upper := getColumnBounds(columnWrite, r.span.StartKey, r.span.EndKey)
 	iterator, err := r.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	return rangeCapture{iterator, r.span, r.statistics}, engine.ClassifyError(err)
+	return rangeCapture{iterator, r.span, r.exportStatistics()}, engine.ClassifyError(err)
 }
 
 // selectSection positions the iterator at the first record in bounds.

@@ -21,6 +21,8 @@ type Operation struct {
 	kind           pb.OperationKind
 	key, value     []byte
 	delta, minimum int64
+	keyPrefix      []byte
+	resultIndexes  []int64
 }
 
 // SetValue writes value to key.
@@ -107,6 +109,9 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if err != nil {
 		return BatchResult{}, convertError(err)
 	}
+	if err := c.checkSequenceSupport(request.Operations); err != nil {
+		return BatchResult{}, err
+	}
 	ctx = c.priority.applyTo(ctx)
 	request.IsLowPriority = admission.IsLowPriority(ctx)
 	if len(operations) == 0 || len(operations) > batch.MaxOperationCount || size > batch.MaxSize ||
@@ -129,7 +134,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
 		return BatchResult{}, c.convertUnknownBatch(unknown)
 	}
-	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch reads large values, or many contended keys.
+	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch needs large values, many contended keys, or an existing row.
 		return c.executeBatchLocally(ctx, request.Operations)
 	}
 	return BatchResult{}, convertError(err)
@@ -152,6 +157,7 @@ func encodeOperations(operations []Operation) []*pb.BatchOperation {
 		message := &messages[i]
 		message.Kind, message.Key, message.Value = operation.kind, operation.key, operation.value
 		message.Delta, message.Minimum = operation.delta, operation.minimum
+		message.KeyPrefix, message.ResultIndexes = operation.keyPrefix, operation.resultIndexes
 		encoded[i] = message
 	}
 	return encoded
@@ -162,10 +168,16 @@ func decodeBatchResponse(operations []*pb.BatchOperation, response *pb.ExecuteBa
 		err := &OperationError{
 			Index: int(failed.Index), Key: bytes.Clone(operations[failed.Index].Key), cause: convertError(response.Failure),
 		}
+		if len(failed.SequencedKey) > 0 {
+			err.Key = bytes.Clone(failed.SequencedKey)
+		}
 		if failed.Found {
 			err.Value = append([]byte{}, failed.Value...)
 		}
 		return BatchResult{}, err
+	}
+	if response.Failure != nil {
+		return BatchResult{}, convertError(response.Failure)
 	}
 	for i, value := range response.Values {
 		switch kind := operations[i].Kind; {
@@ -191,25 +203,16 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 	if err != nil {
 		return BatchResult{}, convertError(err)
 	}
-	var readKeys [][]byte
-	for _, key := range plan.Keys {
-		if key.IsRead {
-			readKeys = append(readKeys, key.Key)
-		}
-	}
+	plan.MaxAppendedSize, plan.Charge = kv.MaxTransactionSize, admission.GetMemoryCharge(ctx)
 	var result BatchResult
 	commitTS, err := c.RunTransaction(ctx, func(transaction *Transaction) error {
 		result = BatchResult{}
 		admission.DiscardReads(ctx) // Of an earlier attempt.
-		stored, err := transaction.GetValues(ctx, readKeys)
+		response := new(pb.ExecuteBatchResponse)
+		values, err := evaluateOnSnapshot(ctx, transaction, &plan, response)
 		if err != nil {
 			return err
 		}
-		values, response := make([]batch.Value, len(plan.Keys)), new(pb.ExecuteBatchResponse)
-		for i, key := range plan.Keys {
-			values[i].Bytes, values[i].Found = stored[string(key.Key)]
-		}
-		plan.Evaluate(values, response)
 		if result, err = decodeBatchResponse(operations, response); err != nil {
 			return err
 		}
@@ -220,6 +223,11 @@ func (c *Client) executeBatchLocally(ctx context.Context, operations []*pb.Batch
 			}
 			kind := batch.GetMutationKind(key.IsWritten, values[i])
 			if err := transaction.addWrite(kind, key.Key, value, false); err != nil {
+				return err
+			}
+		}
+		for _, row := range plan.Rows { // They follow plan.Keys, so none of them is the primary.
+			if err := transaction.SetValue(row.Key, row.Value); err != nil {
 				return err
 			}
 		}

@@ -33,16 +33,19 @@ const (
 // ErrFallback reports that the fast path was not tried or had no effect.
 var ErrFallback = errors.New("the batch cannot take the fast path")
 
-// IsSmall reports whether operations are within MaxFastOperationCount and MaxFastSize.
+// IsSmall reports whether operations are within MaxFastOperationCount and MaxFastSize. A sequenced insert has two keys, and so
+// counts twice.
 func IsSmall(operations []*pb.BatchOperation) bool {
 	if len(operations) > MaxFastOperationCount {
 		return false
 	}
-	size := 0
+	count, size := len(operations), 0
 	for _, operation := range operations {
-		size += len(operation.Key) + len(operation.Value)
+		if size += measureOperation(operation); isSequenced(operation) {
+			count++
+		}
 	}
-	return size <= MaxFastSize
+	return count <= MaxFastOperationCount && size <= MaxFastSize
 }
 
 // wasteMeter measures the share of attempts that fall back, or that lock keys for a batch that fails. Each costs more than its
@@ -85,7 +88,8 @@ func selectPrimary(operations []*pb.BatchOperation) int {
 	return len(operations) - 1
 }
 
-// newFastAttempt groups operations by range. It returns nil if a range is not cached or has just failed.
+// newFastAttempt groups operations by range. It returns nil if a range is not cached or has just failed, or if an operation
+// needs several ranges.
 func (s *Sender) newFastAttempt(operations []*pb.BatchOperation) *fastAttempt {
 	primaryKey := operations[selectPrimary(operations)].Key
 	routes := append(make([]*routing.Route, 0, MaxFastOperationCount), s.connection.Router.GetCachedRoute(primaryKey))
@@ -104,15 +108,24 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation) *fastAttempt {
 			routeIndexes[index], routes = len(routes), append(routes, route)
 		}
 	}
+	if !areSequencesLocal(operations, routeIndexes[:], routes) {
+		return nil
+	}
 	a := &fastAttempt{operations: operations}
 	a.PrimaryKey, a.HoldStartTS, a.Ranges = primaryKey, s.HoldBatchID, make([]coordinator.RangeOperations, len(routes))
 	grouped, values := make([]*pb.BatchOperation, 0, len(operations)), make([][]byte, len(operations))
 	for routeIndex, route := range routes {
 		rangeIndex, start := len(routes)-1-routeIndex, len(grouped)
 		for index, operation := range operations {
-			if routeIndexes[index] == routeIndex {
-				grouped, a.rangeIndexes[index] = append(grouped, operation), uint8(rangeIndex)
+			if routeIndexes[index] != routeIndex {
+				continue
 			}
+			if len(operation.ResultIndexes) > 0 {
+				if operation = renumberResults(operations, index, routeIndexes[:]); operation == nil {
+					return nil
+				}
+			}
+			grouped, a.rangeIndexes[index] = append(grouped, operation), uint8(rangeIndex)
 		}
 		r := &a.Ranges[rangeIndex]
 		r.Route, r.Request.Operations, r.Response.Values = route, grouped[start:], values[start:start:len(grouped)]

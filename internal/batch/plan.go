@@ -5,8 +5,10 @@ package batch
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
+	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -47,25 +49,50 @@ type Plan struct {
 	Keys       []PlanKey // In the order of their first operations.
 	Size       int       // Bytes of the keys and values of all operations.
 	KeyIndexes []int     // For each operation, its index in Keys.
+	// MaxAppendedSize bounds AppendedSize. Its default is MaxSize.
+	MaxAppendedSize int
+	// Charge, if not nil, accounts for AppendedSize in the memory budget of a front end.
+	Charge *admission.MemoryCharge
 
-	operations []*pb.BatchOperation
+	// Evaluate sets these.
+	Rows         []SequencedRow // In the order of the calls of RowReader.
+	AppendedSize int            // Bytes of the results that operations append to their values.
+
+	operations  []*pb.BatchOperation
+	sequences   sequenceState
+	chargedSize int // The part of AppendedSize that Charge has.
 }
 
 // ValidateOperations checks each operation against the limits, and returns the bytes of their keys and values.
 func ValidateOperations(operations []*pb.BatchOperation) (size int, err error) {
 	for index, operation := range operations {
-		if kind := operation.Kind; kind < 0 || kind > pb.OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM {
+		if kind := operation.Kind; kind < 0 || kind > pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED {
 			return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "operation %d has the unknown kind %d", index, kind)
 		}
 		if err = kv.ValidateKey(operation.Key); err == nil {
 			err = kv.ValidateValue(operation.Value)
 		}
+		if err == nil && isSequenced(operation) {
+			err = validateKeyPrefix(operation.KeyPrefix)
+		}
+		if err == nil && len(operation.ResultIndexes) > 0 {
+			err = validateResultIndexes(operation, index)
+		}
 		if err != nil {
 			return 0, kv.NewError(kv.ConvertError(err).Code, "operation %d: %v", index, err)
 		}
-		size += len(operation.Key) + len(operation.Value)
+		size += measureOperation(operation)
 	}
 	return size, nil
+}
+
+// measureOperation returns the bytes of the keys and the value of operation, without the results that it appends.
+func measureOperation(operation *pb.BatchOperation) int {
+	size := len(operation.Key) + len(operation.Value)
+	if isSequenced(operation) {
+		size += len(operation.KeyPrefix) + 2*int64Size
+	}
+	return size
 }
 
 // NewPlan validates operations and lists their keys.
@@ -82,6 +109,7 @@ func BuildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int
 	count := len(operations)
 	plan := Plan{
 		Keys: slices.Grow(keys, count), Size: size, operations: operations, KeyIndexes: slices.Grow(keyIndexes, count)[:count],
+		MaxAppendedSize: MaxSize,
 	}
 	var indexByKey map[string]int
 	if len(operations) > maxUnindexedCount {
@@ -102,6 +130,12 @@ func BuildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int
 		}
 		plan.KeyIndexes[i] = index
 		plan.Keys[index].IsWritten = plan.Keys[index].IsWritten || !isCondition(operation.Kind)
+		if isSequenced(operation) {
+			plan.sequences.insertCount++
+		}
+	}
+	if plan.sequences.insertCount > 0 {
+		plan.findOverlappingKeys()
 	}
 	return plan, nil
 }
@@ -120,28 +154,51 @@ func isAddition(kind pb.OperationKind) bool {
 }
 
 // Evaluate applies the operations to values, which has an element for each of p.Keys, and reports whether all of them
-// succeeded. It sets response.Values if so. Otherwise it sets response.Failure and response.FailedOperation, and the
-// caller discards values.
-func (p *Plan) Evaluate(values []Value, response *pb.ExecuteBatchResponse) bool {
+// succeeded. It sets response.Values and p.Rows if so. Otherwise it sets response.Failure, with response.FailedOperation unless the
+// appended results are too large, and the caller discards values.
+func (p *Plan) Evaluate(values []Value, reader RowReader, response *pb.ExecuteBatchResponse) bool {
+	p.AppendedSize, p.chargedSize = 0, 0
+	if p.sequences.insertCount > 0 {
+		p.resetRows()
+	}
 	results := make([][]byte, len(p.operations))
 	for index, operation := range p.operations {
-		value := &values[p.KeyIndexes[index]]
-		if failure := applyOperation(operation, value); failure != nil {
+		value, operand := &values[p.KeyIndexes[index]], operation.Value
+		if len(operation.ResultIndexes) > 0 {
+			if operand, response.Failure = p.buildValue(index, results); response.Failure != nil {
+				return false
+			}
+		}
+		if failure := applyOperation(operation, operand, value); failure != nil {
 			response.Failure = failure
 			response.FailedOperation = &pb.FailedOperation{Index: uint32(index), Value: value.Bytes, Found: value.Found}
 			return false
 		}
-		results[index] = value.Bytes
+		if results[index] = value.Bytes; !isSequenced(operation) {
+			continue
+		}
+		key := slices.Concat(operation.KeyPrefix, value.Bytes)
+		if existing := p.insertRow(key, operand, values, reader); existing.Found {
+			response.Failure = kv.NewError(pb.Code_CODE_KEY_EXISTS,
+				"the key has a value: expected none: raise the counter at key=%.64q to the number of its last row", operation.Key)
+			response.FailedOperation = &pb.FailedOperation{Index: uint32(index), Value: existing.Bytes, Found: true, SequencedKey: key}
+			return false
+		}
 	}
 	response.Values = results
 	return true
 }
 
-// CountKeysThrough returns the number of keys that the operations up to index use. They are a prefix of p.Keys.
-func (p *Plan) CountKeysThrough(index int) int { return slices.Max(p.KeyIndexes[:index+1]) + 1 }
+// CountKeysThrough returns the length of the prefix of p.Keys that the operations up to index may use.
+func (p *Plan) CountKeysThrough(index int) int {
+	if len(p.sequences.overlaps) > 0 {
+		return len(p.Keys)
+	}
+	return slices.Max(p.KeyIndexes[:index+1]) + 1
+}
 
-// applyOperation changes value, or returns the reason why operation fails.
-func applyOperation(operation *pb.BatchOperation, value *Value) *pb.Error {
+// applyOperation changes value, or returns the reason why operation fails. operand is the value that operation writes.
+func applyOperation(operation *pb.BatchOperation, operand []byte, value *Value) *pb.Error {
 	switch operation.Kind {
 	case pb.OperationKind_OPERATION_KIND_INSERT:
 		if value.Found {
@@ -149,7 +206,7 @@ func applyOperation(operation *pb.BatchOperation, value *Value) *pb.Error {
 		}
 		fallthrough
 	case pb.OperationKind_OPERATION_KIND_SET:
-		*value = Value{operation.Value, true}
+		*value = Value{operand, true}
 	case pb.OperationKind_OPERATION_KIND_DELETE:
 		*value = Value{}
 	case pb.OperationKind_OPERATION_KIND_REQUIRE_ABSENT:
@@ -165,13 +222,17 @@ func applyOperation(operation *pb.BatchOperation, value *Value) *pb.Error {
 		if !value.Found {
 			return newConditionError("the key is absent: expected a value")
 		}
+	case pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED:
+		return applyAddition(value, 1, math.MinInt64)
+	case pb.OperationKind_OPERATION_KIND_ADD:
+		return applyAddition(value, operation.Delta, math.MinInt64)
 	default:
-		return applyAddition(operation, value)
+		return applyAddition(value, operation.Delta, operation.Minimum)
 	}
 	return nil
 }
 
-func applyAddition(operation *pb.BatchOperation, value *Value) *pb.Error {
+func applyAddition(value *Value, delta, minimum int64) *pb.Error {
 	var current int64
 	if value.Found {
 		if len(value.Bytes) != int64Size {
@@ -179,15 +240,19 @@ func applyAddition(operation *pb.BatchOperation, value *Value) *pb.Error {
 		}
 		current = int64(binary.BigEndian.Uint64(value.Bytes))
 	}
-	sum := current + operation.Delta
-	if (sum < current) != (operation.Delta < 0) {
-		return newConditionError("value=%d plus delta=%d overflows int64", current, operation.Delta)
+	sum := current + delta
+	if (sum < current) != (delta < 0) {
+		return newConditionError("value=%d plus delta=%d overflows int64", current, delta)
 	}
-	if operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM && sum < operation.Minimum {
-		return newConditionError("value=%d plus delta=%d is below minimum=%d", current, operation.Delta, operation.Minimum)
+	if sum < minimum {
+		return newConditionError("value=%d plus delta=%d is below minimum=%d", current, delta, minimum)
 	}
-	*value = Value{binary.BigEndian.AppendUint64(nil, uint64(sum)), true}
+	*value = Value{appendInt64(nil, sum), true}
 	return nil
+}
+
+func appendInt64(buffer []byte, value int64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(value))
 }
 
 func newConditionError(format string, arguments ...any) *pb.Error {
@@ -208,10 +273,10 @@ func GetMutationKind(isWritten bool, value Value) pb.MutationKind {
 
 // CheckTransactionLimits returns CODE_TOO_LARGE if the batch exceeds the limits of a transaction.
 func (p *Plan) CheckTransactionLimits() error {
-	switch {
-	case len(p.Keys) > kv.MaxTransactionKeyCount:
+	switch keyCount := len(p.Keys) + p.sequences.insertCount; {
+	case keyCount > kv.MaxTransactionKeyCount:
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch has %d keys: the limit is %d keys",
-			len(p.Keys), kv.MaxTransactionKeyCount)
+			keyCount, kv.MaxTransactionKeyCount)
 	case p.Size > kv.MaxTransactionSize:
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch has %d bytes: the limit is %d bytes (100 MiB)",
 			p.Size, kv.MaxTransactionSize)
@@ -219,7 +284,7 @@ func (p *Plan) CheckTransactionLimits() error {
 	return nil
 }
 
-// ListDryRunMutations returns, for each of p.Keys, a mutation with the kind and the size that a successful batch has.
+// ListDryRunMutations returns, for each of p.Keys and each expected row, a mutation with the kind and the size that a successful batch has.
 func (p *Plan) ListDryRunMutations() []*pb.Mutation {
 	mutations := make([]*pb.Mutation, len(p.Keys))
 	for index, key := range p.Keys {
@@ -227,12 +292,15 @@ func (p *Plan) ListDryRunMutations() []*pb.Mutation {
 	}
 	for index, operation := range p.operations {
 		value := Value{operation.Value, operation.Kind != pb.OperationKind_OPERATION_KIND_DELETE}
-		if isAddition(operation.Kind) {
-			value.Bytes = binary.BigEndian.AppendUint64(nil, 0)
+		if isAddition(operation.Kind) || isSequenced(operation) {
+			value.Bytes = appendInt64(nil, 0)
 		}
 		if mutation := mutations[p.KeyIndexes[index]]; !isCondition(operation.Kind) {
 			mutation.Kind, mutation.Value = GetMutationKind(true, value), value.Bytes
 		}
+	}
+	for _, row := range p.ListExpectedRows() {
+		mutations = append(mutations, &pb.Mutation{Key: row.Key, Kind: pb.MutationKind_MUTATION_KIND_PUT, Value: row.Value})
 	}
 	return mutations
 }

@@ -63,6 +63,23 @@ func decodeOperation(operation *pb.Operation) (decoded client.Operation, isValid
 			return client.AddInt64WithMinimum(key, addition.Delta, *addition.Minimum), true
 		}
 		return client.AddInt64(key, action.AddInt64.GetDelta()), true
+	case *pb.Operation_InsertSequencedValue:
+		insert := action.InsertSequencedValue
+		return appendResults(client.InsertSequencedValue(key, insert.GetKeyPrefix(), insert.GetValue()), insert.GetAppendResults()), true
+	case *pb.Operation_SetValueWithResults:
+		written := action.SetValueWithResults
+		return appendResults(client.SetValue(key, written.GetValue()), written.GetAppendResults()), true
+	case *pb.Operation_InsertValueWithResults:
+		written := action.InsertValueWithResults
+		return appendResults(client.InsertValue(key, written.GetValue()), written.GetAppendResults()), true
 	}
 	return client.Operation{}, false
+}
+
+// appendResults stops one index beyond the limit, which suffices for the client to reject operation.
+func appendResults(operation client.Operation, indexes []uint32) client.Operation {
+	for _, index := range indexes[:min(len(indexes), batch.MaxResultIndexCount+1)] {
+		operation = operation.AppendResult(int(index))
+	}
+	return operation
 }

@@ -29,6 +29,7 @@ type operationsCall struct {
 	plan      batch.Plan
 	keys      [][]byte
 	prewrite  pb.PrewriteRequest
+	rows      sequencedRows
 
 	planKeyArray  [batch.MaxFastOperationCount]batch.PlanKey
 	keyIndexArray [batch.MaxFastOperationCount]int
@@ -67,6 +68,7 @@ func (s *store) executeOperations(
 ) (err error) {
 	c := operationsCallPool.Get()
 	defer func() {
+		c.rows.releaseLatches()
 		*c = operationsCall{}
 		operationsCallPool.Put(c)
 		s.statistics.waits.recordFastPath(err)
@@ -79,7 +81,7 @@ func (s *store) executeOperations(
 	if c.plan, err = batch.BuildPlan(request.Operations, c.planKeyArray[:0], c.keyIndexArray[:0]); err != nil {
 		return err
 	}
-	c.keys = c.keyArray[:len(c.plan.Keys)]
+	c.plan.MaxAppendedSize, c.keys = batch.MaxFastSize, c.keyArray[:len(c.plan.Keys)]
 	for index, key := range c.plan.Keys {
 		c.keys[index] = key.Key
 	}
@@ -119,14 +121,20 @@ func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effec
 	if err := c.readValues(view, values); err != nil {
 		return err
 	}
-	if !c.plan.Evaluate(values, c.response) {
+	c.rows.startEvaluation(view, c.request.StartTs)
+	switch isSuccess := c.plan.Evaluate(values, &c.rows, c.response); {
+	case c.rows.err != nil:
+		return c.rows.err
+	case !isSuccess && c.response.FailedOperation == nil:
+		return c.response.Failure
+	case !isSuccess:
 		return c.checkSafePoint(c.request.StartTs)
 	}
-	size := c.buildPrewrite(values)
+	keys, size := c.buildPrewrite(values)
 	if err := c.admitPrewrite(view, &c.prewrite, size); err != nil {
 		return err
 	}
-	view.recordWrite(c.keys)
+	view.recordWrite(keys)
 	view.recordWrittenSize(c.keys[0], size)
 	minCommitTS := c.meta.GetHighestTimestamp() + 1
 	commitTS, lock, err := view.columns.EvaluatePrewrite(effects, &c.prewrite, minCommitTS)
@@ -145,7 +153,7 @@ func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effec
 	if err := c.checkSafePoint(c.request.StartTs); err != nil {
 		return err
 	}
-	if reserved := c.findForeignReservation(c.keys, 0); reserved.key != nil {
+	if reserved := c.findForeignReservation(keys, 0); reserved.key != nil {
 		return c.rejectKey(reserved.key)
 	}
 	if c.isPrimary {
@@ -178,8 +186,9 @@ func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error
 	return nil
 }
 
-// buildPrewrite sets c.prewrite to the mutations that leave the keys with values, and returns their size.
-func (c *operationsCall) buildPrewrite(values []batch.Value) (size int) {
+// buildPrewrite sets c.prewrite to the mutations that leave c.keys with values and insert the sequenced rows. It returns their keys
+// and their size.
+func (c *operationsCall) buildPrewrite(values []batch.Value) (keys [][]byte, size int) {
 	prewrite := &c.prewrite
 	prewrite.StartTs, prewrite.PrimaryKey, prewrite.LockTtlMs = c.request.StartTs, c.request.PrimaryKey, c.request.LockTtlMs
 	prewrite.IsLeaderTimed, prewrite.Mutations = true, c.pointerArray[:len(values)]
@@ -192,5 +201,12 @@ func (c *operationsCall) buildPrewrite(values []batch.Value) (size int) {
 		prewrite.Mutations[index] = mutation
 		size += len(mutation.Key) + len(mutation.Value)
 	}
-	return size
+	keys = c.keys
+	for _, row := range c.plan.Rows {
+		mutation := &c.mutationArray[len(keys)]
+		mutation.Key, mutation.Kind, mutation.Value = row.Key, pb.MutationKind_MUTATION_KIND_PUT, row.Value
+		keys, prewrite.Mutations = append(keys, row.Key), append(prewrite.Mutations, mutation)
+		size += len(row.Key) + len(row.Value)
+	}
+	return keys, size
 }

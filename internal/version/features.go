@@ -40,3 +40,6 @@ var FenceWriter = Feature{Version2}
 
 // ReadAttestations is transport.MethodAttestRangeTerms. A client uses it only with a voter list, which a leader sends once this is active.
 var ReadAttestations = Feature{Version2}
+
+// SequencedValues covers sequenced inserts and appended results in batches.
+var SequencedValues = Feature{Version2}

@@ -584,6 +584,9 @@ type Operation struct {
 	//	*Operation_RequireAbsent
 	//	*Operation_RequirePresent
 	//	*Operation_AddInt64
+	//	*Operation_InsertSequencedValue
+	//	*Operation_SetValueWithResults
+	//	*Operation_InsertValueWithResults
 	Action        isOperation_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -696,6 +699,33 @@ func (x *Operation) GetAddInt64() *AddInt64 {
 	return nil
 }
 
+func (x *Operation) GetInsertSequencedValue() *InsertSequencedValue {
+	if x != nil {
+		if x, ok := x.Action.(*Operation_InsertSequencedValue); ok {
+			return x.InsertSequencedValue
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetValueWithResults() *ValueWithResults {
+	if x != nil {
+		if x, ok := x.Action.(*Operation_SetValueWithResults); ok {
+			return x.SetValueWithResults
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetInsertValueWithResults() *ValueWithResults {
+	if x != nil {
+		if x, ok := x.Action.(*Operation_InsertValueWithResults); ok {
+			return x.InsertValueWithResults
+		}
+	}
+	return nil
+}
+
 type isOperation_Action interface {
 	isOperation_Action()
 }
@@ -728,6 +758,18 @@ type Operation_AddInt64 struct {
 	AddInt64 *AddInt64 `protobuf:"bytes,8,opt,name=add_int64,json=addInt64,proto3,oneof"`
 }
 
+type Operation_InsertSequencedValue struct {
+	InsertSequencedValue *InsertSequencedValue `protobuf:"bytes,9,opt,name=insert_sequenced_value,json=insertSequencedValue,proto3,oneof"`
+}
+
+type Operation_SetValueWithResults struct {
+	SetValueWithResults *ValueWithResults `protobuf:"bytes,10,opt,name=set_value_with_results,json=setValueWithResults,proto3,oneof"`
+}
+
+type Operation_InsertValueWithResults struct {
+	InsertValueWithResults *ValueWithResults `protobuf:"bytes,11,opt,name=insert_value_with_results,json=insertValueWithResults,proto3,oneof"` // Fails as insert_value does.
+}
+
 func (*Operation_SetValue) isOperation_Action() {}
 
 func (*Operation_InsertValue) isOperation_Action() {}
@@ -742,6 +784,127 @@ func (*Operation_RequirePresent) isOperation_Action() {}
 
 func (*Operation_AddInt64) isOperation_Action() {}
 
+func (*Operation_InsertSequencedValue) isOperation_Action() {}
+
+func (*Operation_SetValueWithResults) isOperation_Action() {}
+
+func (*Operation_InsertValueWithResults) isOperation_Action() {}
+
+// ValueWithResults is value, followed by the resulting values of earlier operations, such as a new balance.
+type ValueWithResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	AppendResults []uint32               `protobuf:"varint,2,rep,packed,name=append_results,json=appendResults,proto3" json:"append_results,omitempty"` // Up to 16 indexes of operations. The result for an absent key is empty.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValueWithResults) Reset() {
+	*x = ValueWithResults{}
+	mi := &file_gateway_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValueWithResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValueWithResults) ProtoMessage() {}
+
+func (x *ValueWithResults) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValueWithResults.ProtoReflect.Descriptor instead.
+func (*ValueWithResults) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ValueWithResults) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ValueWithResults) GetAppendResults() []uint32 {
+	if x != nil {
+		return x.AppendResults
+	}
+	return nil
+}
+
+// InsertSequencedValue adds 1 to the counter at the operation's key, as AddInt64 does, and inserts value at key_prefix followed by
+// the 8 big-endian bytes of the sum. That sum is the operation's result. An existing row fails with REASON_KEY_EXISTS.
+type InsertSequencedValue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyPrefix     []byte                 `protobuf:"bytes,1,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	AppendResults []uint32               `protobuf:"varint,3,rep,packed,name=append_results,json=appendResults,proto3" json:"append_results,omitempty"` // As in ValueWithResults.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InsertSequencedValue) Reset() {
+	*x = InsertSequencedValue{}
+	mi := &file_gateway_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InsertSequencedValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InsertSequencedValue) ProtoMessage() {}
+
+func (x *InsertSequencedValue) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InsertSequencedValue.ProtoReflect.Descriptor instead.
+func (*InsertSequencedValue) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *InsertSequencedValue) GetKeyPrefix() []byte {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return nil
+}
+
+func (x *InsertSequencedValue) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *InsertSequencedValue) GetAppendResults() []uint32 {
+	if x != nil {
+		return x.AppendResults
+	}
+	return nil
+}
+
 // AddInt64 changes a value of 8 big-endian bytes. An absent key counts as 0. An overflow, a value of another length or
 // a sum below minimum fails with REASON_CONDITION_FAILED.
 type AddInt64 struct {
@@ -754,7 +917,7 @@ type AddInt64 struct {
 
 func (x *AddInt64) Reset() {
 	*x = AddInt64{}
-	mi := &file_gateway_gateway_proto_msgTypes[8]
+	mi := &file_gateway_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +929,7 @@ func (x *AddInt64) String() string {
 func (*AddInt64) ProtoMessage() {}
 
 func (x *AddInt64) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[8]
+	mi := &file_gateway_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +942,7 @@ func (x *AddInt64) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddInt64.ProtoReflect.Descriptor instead.
 func (*AddInt64) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{8}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddInt64) GetDelta() int64 {
@@ -805,7 +968,7 @@ type ExecuteBatchRequest struct {
 
 func (x *ExecuteBatchRequest) Reset() {
 	*x = ExecuteBatchRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[9]
+	mi := &file_gateway_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +980,7 @@ func (x *ExecuteBatchRequest) String() string {
 func (*ExecuteBatchRequest) ProtoMessage() {}
 
 func (x *ExecuteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[9]
+	mi := &file_gateway_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +993,7 @@ func (x *ExecuteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExecuteBatchRequest) GetOperations() []*Operation {
@@ -852,7 +1015,7 @@ type ExecuteBatchResponse struct {
 
 func (x *ExecuteBatchResponse) Reset() {
 	*x = ExecuteBatchResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[10]
+	mi := &file_gateway_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1027,7 @@ func (x *ExecuteBatchResponse) String() string {
 func (*ExecuteBatchResponse) ProtoMessage() {}
 
 func (x *ExecuteBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[10]
+	mi := &file_gateway_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1040,7 @@ func (x *ExecuteBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteBatchResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteBatchResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExecuteBatchResponse) GetCommitTs() uint64 {
@@ -917,7 +1080,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_gateway_gateway_proto_msgTypes[11]
+	mi := &file_gateway_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1092,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[11]
+	mi := &file_gateway_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1105,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -1033,7 +1196,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[12]
+	mi := &file_gateway_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1208,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[12]
+	mi := &file_gateway_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1221,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginTransactionRequest) GetMutations() []*Mutation {
@@ -1087,7 +1250,7 @@ type BeginTransactionResponse struct {
 
 func (x *BeginTransactionResponse) Reset() {
 	*x = BeginTransactionResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[13]
+	mi := &file_gateway_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1262,7 @@ func (x *BeginTransactionResponse) String() string {
 func (*BeginTransactionResponse) ProtoMessage() {}
 
 func (x *BeginTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[13]
+	mi := &file_gateway_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1275,7 @@ func (x *BeginTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionResponse.ProtoReflect.Descriptor instead.
 func (*BeginTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginTransactionResponse) GetTransactionId() string {
@@ -1157,7 +1320,7 @@ type BufferMutationsRequest struct {
 
 func (x *BufferMutationsRequest) Reset() {
 	*x = BufferMutationsRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[14]
+	mi := &file_gateway_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1332,7 @@ func (x *BufferMutationsRequest) String() string {
 func (*BufferMutationsRequest) ProtoMessage() {}
 
 func (x *BufferMutationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[14]
+	mi := &file_gateway_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1345,7 @@ func (x *BufferMutationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferMutationsRequest.ProtoReflect.Descriptor instead.
 func (*BufferMutationsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BufferMutationsRequest) GetTransactionId() string {
@@ -1215,7 +1378,7 @@ type BufferMutationsResponse struct {
 
 func (x *BufferMutationsResponse) Reset() {
 	*x = BufferMutationsResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[15]
+	mi := &file_gateway_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1390,7 @@ func (x *BufferMutationsResponse) String() string {
 func (*BufferMutationsResponse) ProtoMessage() {}
 
 func (x *BufferMutationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[15]
+	mi := &file_gateway_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1403,7 @@ func (x *BufferMutationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferMutationsResponse.ProtoReflect.Descriptor instead.
 func (*BufferMutationsResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BufferMutationsResponse) GetCommitToken() string {
@@ -1263,7 +1426,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[16]
+	mi := &file_gateway_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1438,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[16]
+	mi := &file_gateway_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1451,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitTransactionRequest) GetTransactionId() string {
@@ -1321,7 +1484,7 @@ type CommitTransactionResponse struct {
 
 func (x *CommitTransactionResponse) Reset() {
 	*x = CommitTransactionResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[17]
+	mi := &file_gateway_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1496,7 @@ func (x *CommitTransactionResponse) String() string {
 func (*CommitTransactionResponse) ProtoMessage() {}
 
 func (x *CommitTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[17]
+	mi := &file_gateway_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1509,7 @@ func (x *CommitTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionResponse.ProtoReflect.Descriptor instead.
 func (*CommitTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitTransactionResponse) GetCommitTs() uint64 {
@@ -1365,7 +1528,7 @@ type RollbackTransactionRequest struct {
 
 func (x *RollbackTransactionRequest) Reset() {
 	*x = RollbackTransactionRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[18]
+	mi := &file_gateway_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1540,7 @@ func (x *RollbackTransactionRequest) String() string {
 func (*RollbackTransactionRequest) ProtoMessage() {}
 
 func (x *RollbackTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[18]
+	mi := &file_gateway_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1553,7 @@ func (x *RollbackTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackTransactionRequest.ProtoReflect.Descriptor instead.
 func (*RollbackTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RollbackTransactionRequest) GetTransactionId() string {
@@ -1408,7 +1571,7 @@ type RollbackTransactionResponse struct {
 
 func (x *RollbackTransactionResponse) Reset() {
 	*x = RollbackTransactionResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[19]
+	mi := &file_gateway_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1583,7 @@ func (x *RollbackTransactionResponse) String() string {
 func (*RollbackTransactionResponse) ProtoMessage() {}
 
 func (x *RollbackTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[19]
+	mi := &file_gateway_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1596,7 @@ func (x *RollbackTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackTransactionResponse.ProtoReflect.Descriptor instead.
 func (*RollbackTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 type ResolveCommitRequest struct {
@@ -1445,7 +1608,7 @@ type ResolveCommitRequest struct {
 
 func (x *ResolveCommitRequest) Reset() {
 	*x = ResolveCommitRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[20]
+	mi := &file_gateway_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1620,7 @@ func (x *ResolveCommitRequest) String() string {
 func (*ResolveCommitRequest) ProtoMessage() {}
 
 func (x *ResolveCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[20]
+	mi := &file_gateway_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1633,7 @@ func (x *ResolveCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCommitRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCommitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResolveCommitRequest) GetCommitToken() string {
@@ -1490,7 +1653,7 @@ type ResolveCommitResponse struct {
 
 func (x *ResolveCommitResponse) Reset() {
 	*x = ResolveCommitResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[21]
+	mi := &file_gateway_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1665,7 @@ func (x *ResolveCommitResponse) String() string {
 func (*ResolveCommitResponse) ProtoMessage() {}
 
 func (x *ResolveCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[21]
+	mi := &file_gateway_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1678,7 @@ func (x *ResolveCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCommitResponse.ProtoReflect.Descriptor instead.
 func (*ResolveCommitResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{21}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResolveCommitResponse) GetCommitted() bool {
@@ -1549,7 +1712,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1724,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[22]
+	mi := &file_gateway_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1737,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRequest) GetStartKey() []byte {
@@ -1646,7 +1809,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1821,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[23]
+	mi := &file_gateway_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1834,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Change) GetKey() []byte {
@@ -1722,7 +1885,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[24]
+	mi := &file_gateway_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1897,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[24]
+	mi := &file_gateway_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1910,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -1790,7 +1953,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_gateway_gateway_proto_msgTypes[25]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1965,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[25]
+	mi := &file_gateway_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1978,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{25}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -1969,7 +2132,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_gateway_gateway_proto_msgTypes[26]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2144,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[26]
+	mi := &file_gateway_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2157,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{26}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CallResult) GetResponse() isCallResult_Response {
@@ -2154,7 +2317,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2329,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2342,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallError) GetMessage() string {
@@ -2205,7 +2368,7 @@ type ExecuteCallsRequest struct {
 
 func (x *ExecuteCallsRequest) Reset() {
 	*x = ExecuteCallsRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2380,7 @@ func (x *ExecuteCallsRequest) String() string {
 func (*ExecuteCallsRequest) ProtoMessage() {}
 
 func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2393,7 @@ func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteCallsRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteCallsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExecuteCallsRequest) GetCalls() []*Call {
@@ -2249,7 +2412,7 @@ type ExecuteCallsResponse struct {
 
 func (x *ExecuteCallsResponse) Reset() {
 	*x = ExecuteCallsResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2424,7 @@ func (x *ExecuteCallsResponse) String() string {
 func (*ExecuteCallsResponse) ProtoMessage() {}
 
 func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2437,7 @@ func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteCallsResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteCallsResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExecuteCallsResponse) GetResults() []*CallResult {
@@ -2295,7 +2458,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2470,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2483,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ErrorDetail) GetReason() Reason {
@@ -2355,7 +2518,7 @@ type FailedOperation struct {
 
 func (x *FailedOperation) Reset() {
 	*x = FailedOperation{}
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2530,7 @@ func (x *FailedOperation) String() string {
 func (*FailedOperation) ProtoMessage() {}
 
 func (x *FailedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2543,7 @@ func (x *FailedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedOperation.ProtoReflect.Descriptor instead.
 func (*FailedOperation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FailedOperation) GetIndex() uint32 {
@@ -2436,7 +2599,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12&\n" +
 	"\x04rows\x18\x02 \x03(\v2\x12.perkv.v1.KeyValueR\x04rows\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x03 \x01(\fR\tresumeKey\"\xed\x02\n" +
+	"resume_key\x18\x03 \x01(\fR\tresumeKey\"\xf1\x04\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\tset_value\x18\x02 \x01(\fH\x00R\bsetValue\x12#\n" +
@@ -2446,8 +2609,20 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\rcompare_value\x18\x05 \x01(\fH\x00R\fcompareValue\x128\n" +
 	"\x0erequire_absent\x18\x06 \x01(\v2\x0f.perkv.v1.EmptyH\x00R\rrequireAbsent\x12:\n" +
 	"\x0frequire_present\x18\a \x01(\v2\x0f.perkv.v1.EmptyH\x00R\x0erequirePresent\x121\n" +
-	"\tadd_int64\x18\b \x01(\v2\x12.perkv.v1.AddInt64H\x00R\baddInt64B\b\n" +
-	"\x06action\"K\n" +
+	"\tadd_int64\x18\b \x01(\v2\x12.perkv.v1.AddInt64H\x00R\baddInt64\x12V\n" +
+	"\x16insert_sequenced_value\x18\t \x01(\v2\x1e.perkv.v1.InsertSequencedValueH\x00R\x14insertSequencedValue\x12Q\n" +
+	"\x16set_value_with_results\x18\n" +
+	" \x01(\v2\x1a.perkv.v1.ValueWithResultsH\x00R\x13setValueWithResults\x12W\n" +
+	"\x19insert_value_with_results\x18\v \x01(\v2\x1a.perkv.v1.ValueWithResultsH\x00R\x16insertValueWithResultsB\b\n" +
+	"\x06action\"O\n" +
+	"\x10ValueWithResults\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12%\n" +
+	"\x0eappend_results\x18\x02 \x03(\rR\rappendResults\"r\n" +
+	"\x14InsertSequencedValue\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x01 \x01(\fR\tkeyPrefix\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12%\n" +
+	"\x0eappend_results\x18\x03 \x03(\rR\rappendResults\"K\n" +
 	"\bAddInt64\x12\x14\n" +
 	"\x05delta\x18\x01 \x01(\x12R\x05delta\x12\x1d\n" +
 	"\aminimum\x18\x02 \x01(\x12H\x00R\aminimum\x88\x01\x01B\n" +
@@ -2606,7 +2781,7 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Reason)(0),                         // 0: perkv.v1.Reason
 	(*Empty)(nil),                       // 1: perkv.v1.Empty
@@ -2617,30 +2792,32 @@ var file_gateway_gateway_proto_goTypes = []any{
 	(*ScanRequest)(nil),                 // 6: perkv.v1.ScanRequest
 	(*ScanResponse)(nil),                // 7: perkv.v1.ScanResponse
 	(*Operation)(nil),                   // 8: perkv.v1.Operation
-	(*AddInt64)(nil),                    // 9: perkv.v1.AddInt64
-	(*ExecuteBatchRequest)(nil),         // 10: perkv.v1.ExecuteBatchRequest
-	(*ExecuteBatchResponse)(nil),        // 11: perkv.v1.ExecuteBatchResponse
-	(*Mutation)(nil),                    // 12: perkv.v1.Mutation
-	(*BeginTransactionRequest)(nil),     // 13: perkv.v1.BeginTransactionRequest
-	(*BeginTransactionResponse)(nil),    // 14: perkv.v1.BeginTransactionResponse
-	(*BufferMutationsRequest)(nil),      // 15: perkv.v1.BufferMutationsRequest
-	(*BufferMutationsResponse)(nil),     // 16: perkv.v1.BufferMutationsResponse
-	(*CommitTransactionRequest)(nil),    // 17: perkv.v1.CommitTransactionRequest
-	(*CommitTransactionResponse)(nil),   // 18: perkv.v1.CommitTransactionResponse
-	(*RollbackTransactionRequest)(nil),  // 19: perkv.v1.RollbackTransactionRequest
-	(*RollbackTransactionResponse)(nil), // 20: perkv.v1.RollbackTransactionResponse
-	(*ResolveCommitRequest)(nil),        // 21: perkv.v1.ResolveCommitRequest
-	(*ResolveCommitResponse)(nil),       // 22: perkv.v1.ResolveCommitResponse
-	(*WatchRequest)(nil),                // 23: perkv.v1.WatchRequest
-	(*Change)(nil),                      // 24: perkv.v1.Change
-	(*WatchResponse)(nil),               // 25: perkv.v1.WatchResponse
-	(*Call)(nil),                        // 26: perkv.v1.Call
-	(*CallResult)(nil),                  // 27: perkv.v1.CallResult
-	(*CallError)(nil),                   // 28: perkv.v1.CallError
-	(*ExecuteCallsRequest)(nil),         // 29: perkv.v1.ExecuteCallsRequest
-	(*ExecuteCallsResponse)(nil),        // 30: perkv.v1.ExecuteCallsResponse
-	(*ErrorDetail)(nil),                 // 31: perkv.v1.ErrorDetail
-	(*FailedOperation)(nil),             // 32: perkv.v1.FailedOperation
+	(*ValueWithResults)(nil),            // 9: perkv.v1.ValueWithResults
+	(*InsertSequencedValue)(nil),        // 10: perkv.v1.InsertSequencedValue
+	(*AddInt64)(nil),                    // 11: perkv.v1.AddInt64
+	(*ExecuteBatchRequest)(nil),         // 12: perkv.v1.ExecuteBatchRequest
+	(*ExecuteBatchResponse)(nil),        // 13: perkv.v1.ExecuteBatchResponse
+	(*Mutation)(nil),                    // 14: perkv.v1.Mutation
+	(*BeginTransactionRequest)(nil),     // 15: perkv.v1.BeginTransactionRequest
+	(*BeginTransactionResponse)(nil),    // 16: perkv.v1.BeginTransactionResponse
+	(*BufferMutationsRequest)(nil),      // 17: perkv.v1.BufferMutationsRequest
+	(*BufferMutationsResponse)(nil),     // 18: perkv.v1.BufferMutationsResponse
+	(*CommitTransactionRequest)(nil),    // 19: perkv.v1.CommitTransactionRequest
+	(*CommitTransactionResponse)(nil),   // 20: perkv.v1.CommitTransactionResponse
+	(*RollbackTransactionRequest)(nil),  // 21: perkv.v1.RollbackTransactionRequest
+	(*RollbackTransactionResponse)(nil), // 22: perkv.v1.RollbackTransactionResponse
+	(*ResolveCommitRequest)(nil),        // 23: perkv.v1.ResolveCommitRequest
+	(*ResolveCommitResponse)(nil),       // 24: perkv.v1.ResolveCommitResponse
+	(*WatchRequest)(nil),                // 25: perkv.v1.WatchRequest
+	(*Change)(nil),                      // 26: perkv.v1.Change
+	(*WatchResponse)(nil),               // 27: perkv.v1.WatchResponse
+	(*Call)(nil),                        // 28: perkv.v1.Call
+	(*CallResult)(nil),                  // 29: perkv.v1.CallResult
+	(*CallError)(nil),                   // 30: perkv.v1.CallError
+	(*ExecuteCallsRequest)(nil),         // 31: perkv.v1.ExecuteCallsRequest
+	(*ExecuteCallsResponse)(nil),        // 32: perkv.v1.ExecuteCallsResponse
+	(*ErrorDetail)(nil),                 // 33: perkv.v1.ErrorDetail
+	(*FailedOperation)(nil),             // 34: perkv.v1.FailedOperation
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
 	2,  // 0: perkv.v1.GetValuesResponse.values:type_name -> perkv.v1.Value
@@ -2648,68 +2825,71 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	1,  // 2: perkv.v1.Operation.delete_key:type_name -> perkv.v1.Empty
 	1,  // 3: perkv.v1.Operation.require_absent:type_name -> perkv.v1.Empty
 	1,  // 4: perkv.v1.Operation.require_present:type_name -> perkv.v1.Empty
-	9,  // 5: perkv.v1.Operation.add_int64:type_name -> perkv.v1.AddInt64
-	8,  // 6: perkv.v1.ExecuteBatchRequest.operations:type_name -> perkv.v1.Operation
-	2,  // 7: perkv.v1.ExecuteBatchResponse.values:type_name -> perkv.v1.Value
-	1,  // 8: perkv.v1.Mutation.delete_key:type_name -> perkv.v1.Empty
-	1,  // 9: perkv.v1.Mutation.lock_key:type_name -> perkv.v1.Empty
-	12, // 10: perkv.v1.BeginTransactionRequest.mutations:type_name -> perkv.v1.Mutation
-	2,  // 11: perkv.v1.BeginTransactionResponse.values:type_name -> perkv.v1.Value
-	12, // 12: perkv.v1.BufferMutationsRequest.mutations:type_name -> perkv.v1.Mutation
-	12, // 13: perkv.v1.CommitTransactionRequest.mutations:type_name -> perkv.v1.Mutation
-	24, // 14: perkv.v1.WatchResponse.changes:type_name -> perkv.v1.Change
-	4,  // 15: perkv.v1.Call.get_values:type_name -> perkv.v1.GetValuesRequest
-	6,  // 16: perkv.v1.Call.scan_page:type_name -> perkv.v1.ScanRequest
-	10, // 17: perkv.v1.Call.execute_batch:type_name -> perkv.v1.ExecuteBatchRequest
-	13, // 18: perkv.v1.Call.begin_transaction:type_name -> perkv.v1.BeginTransactionRequest
-	15, // 19: perkv.v1.Call.buffer_mutations:type_name -> perkv.v1.BufferMutationsRequest
-	17, // 20: perkv.v1.Call.commit_transaction:type_name -> perkv.v1.CommitTransactionRequest
-	19, // 21: perkv.v1.Call.rollback_transaction:type_name -> perkv.v1.RollbackTransactionRequest
-	21, // 22: perkv.v1.Call.resolve_commit:type_name -> perkv.v1.ResolveCommitRequest
-	5,  // 23: perkv.v1.CallResult.get_values:type_name -> perkv.v1.GetValuesResponse
-	7,  // 24: perkv.v1.CallResult.scan_page:type_name -> perkv.v1.ScanResponse
-	11, // 25: perkv.v1.CallResult.execute_batch:type_name -> perkv.v1.ExecuteBatchResponse
-	14, // 26: perkv.v1.CallResult.begin_transaction:type_name -> perkv.v1.BeginTransactionResponse
-	16, // 27: perkv.v1.CallResult.buffer_mutations:type_name -> perkv.v1.BufferMutationsResponse
-	18, // 28: perkv.v1.CallResult.commit_transaction:type_name -> perkv.v1.CommitTransactionResponse
-	20, // 29: perkv.v1.CallResult.rollback_transaction:type_name -> perkv.v1.RollbackTransactionResponse
-	22, // 30: perkv.v1.CallResult.resolve_commit:type_name -> perkv.v1.ResolveCommitResponse
-	28, // 31: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
-	31, // 32: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
-	26, // 33: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
-	27, // 34: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
-	0,  // 35: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
-	32, // 36: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
-	2,  // 37: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
-	4,  // 38: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
-	6,  // 39: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
-	6,  // 40: perkv.v1.Gateway.ScanPage:input_type -> perkv.v1.ScanRequest
-	10, // 41: perkv.v1.Gateway.ExecuteBatch:input_type -> perkv.v1.ExecuteBatchRequest
-	13, // 42: perkv.v1.Gateway.BeginTransaction:input_type -> perkv.v1.BeginTransactionRequest
-	15, // 43: perkv.v1.Gateway.BufferMutations:input_type -> perkv.v1.BufferMutationsRequest
-	17, // 44: perkv.v1.Gateway.CommitTransaction:input_type -> perkv.v1.CommitTransactionRequest
-	19, // 45: perkv.v1.Gateway.RollbackTransaction:input_type -> perkv.v1.RollbackTransactionRequest
-	21, // 46: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
-	23, // 47: perkv.v1.Gateway.WatchChanges:input_type -> perkv.v1.WatchRequest
-	23, // 48: perkv.v1.Gateway.WatchPage:input_type -> perkv.v1.WatchRequest
-	29, // 49: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
-	5,  // 50: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
-	7,  // 51: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
-	7,  // 52: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
-	11, // 53: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
-	14, // 54: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
-	16, // 55: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
-	18, // 56: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
-	20, // 57: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
-	22, // 58: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
-	25, // 59: perkv.v1.Gateway.WatchChanges:output_type -> perkv.v1.WatchResponse
-	25, // 60: perkv.v1.Gateway.WatchPage:output_type -> perkv.v1.WatchResponse
-	30, // 61: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
-	50, // [50:62] is the sub-list for method output_type
-	38, // [38:50] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 5: perkv.v1.Operation.add_int64:type_name -> perkv.v1.AddInt64
+	10, // 6: perkv.v1.Operation.insert_sequenced_value:type_name -> perkv.v1.InsertSequencedValue
+	9,  // 7: perkv.v1.Operation.set_value_with_results:type_name -> perkv.v1.ValueWithResults
+	9,  // 8: perkv.v1.Operation.insert_value_with_results:type_name -> perkv.v1.ValueWithResults
+	8,  // 9: perkv.v1.ExecuteBatchRequest.operations:type_name -> perkv.v1.Operation
+	2,  // 10: perkv.v1.ExecuteBatchResponse.values:type_name -> perkv.v1.Value
+	1,  // 11: perkv.v1.Mutation.delete_key:type_name -> perkv.v1.Empty
+	1,  // 12: perkv.v1.Mutation.lock_key:type_name -> perkv.v1.Empty
+	14, // 13: perkv.v1.BeginTransactionRequest.mutations:type_name -> perkv.v1.Mutation
+	2,  // 14: perkv.v1.BeginTransactionResponse.values:type_name -> perkv.v1.Value
+	14, // 15: perkv.v1.BufferMutationsRequest.mutations:type_name -> perkv.v1.Mutation
+	14, // 16: perkv.v1.CommitTransactionRequest.mutations:type_name -> perkv.v1.Mutation
+	26, // 17: perkv.v1.WatchResponse.changes:type_name -> perkv.v1.Change
+	4,  // 18: perkv.v1.Call.get_values:type_name -> perkv.v1.GetValuesRequest
+	6,  // 19: perkv.v1.Call.scan_page:type_name -> perkv.v1.ScanRequest
+	12, // 20: perkv.v1.Call.execute_batch:type_name -> perkv.v1.ExecuteBatchRequest
+	15, // 21: perkv.v1.Call.begin_transaction:type_name -> perkv.v1.BeginTransactionRequest
+	17, // 22: perkv.v1.Call.buffer_mutations:type_name -> perkv.v1.BufferMutationsRequest
+	19, // 23: perkv.v1.Call.commit_transaction:type_name -> perkv.v1.CommitTransactionRequest
+	21, // 24: perkv.v1.Call.rollback_transaction:type_name -> perkv.v1.RollbackTransactionRequest
+	23, // 25: perkv.v1.Call.resolve_commit:type_name -> perkv.v1.ResolveCommitRequest
+	5,  // 26: perkv.v1.CallResult.get_values:type_name -> perkv.v1.GetValuesResponse
+	7,  // 27: perkv.v1.CallResult.scan_page:type_name -> perkv.v1.ScanResponse
+	13, // 28: perkv.v1.CallResult.execute_batch:type_name -> perkv.v1.ExecuteBatchResponse
+	16, // 29: perkv.v1.CallResult.begin_transaction:type_name -> perkv.v1.BeginTransactionResponse
+	18, // 30: perkv.v1.CallResult.buffer_mutations:type_name -> perkv.v1.BufferMutationsResponse
+	20, // 31: perkv.v1.CallResult.commit_transaction:type_name -> perkv.v1.CommitTransactionResponse
+	22, // 32: perkv.v1.CallResult.rollback_transaction:type_name -> perkv.v1.RollbackTransactionResponse
+	24, // 33: perkv.v1.CallResult.resolve_commit:type_name -> perkv.v1.ResolveCommitResponse
+	30, // 34: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
+	33, // 35: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
+	28, // 36: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
+	29, // 37: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
+	0,  // 38: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
+	34, // 39: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
+	2,  // 40: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
+	4,  // 41: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
+	6,  // 42: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
+	6,  // 43: perkv.v1.Gateway.ScanPage:input_type -> perkv.v1.ScanRequest
+	12, // 44: perkv.v1.Gateway.ExecuteBatch:input_type -> perkv.v1.ExecuteBatchRequest
+	15, // 45: perkv.v1.Gateway.BeginTransaction:input_type -> perkv.v1.BeginTransactionRequest
+	17, // 46: perkv.v1.Gateway.BufferMutations:input_type -> perkv.v1.BufferMutationsRequest
+	19, // 47: perkv.v1.Gateway.CommitTransaction:input_type -> perkv.v1.CommitTransactionRequest
+	21, // 48: perkv.v1.Gateway.RollbackTransaction:input_type -> perkv.v1.RollbackTransactionRequest
+	23, // 49: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
+	25, // 50: perkv.v1.Gateway.WatchChanges:input_type -> perkv.v1.WatchRequest
+	25, // 51: perkv.v1.Gateway.WatchPage:input_type -> perkv.v1.WatchRequest
+	31, // 52: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
+	5,  // 53: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
+	7,  // 54: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
+	7,  // 55: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
+	13, // 56: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
+	16, // 57: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
+	18, // 58: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
+	20, // 59: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
+	22, // 60: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
+	24, // 61: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
+	27, // 62: perkv.v1.Gateway.WatchChanges:output_type -> perkv.v1.WatchResponse
+	27, // 63: perkv.v1.Gateway.WatchPage:output_type -> perkv.v1.WatchResponse
+	32, // 64: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
+	53, // [53:65] is the sub-list for method output_type
+	41, // [41:53] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_gateway_gateway_proto_init() }
@@ -2733,18 +2913,21 @@ func file_gateway_gateway_proto_init() {
 		(*Operation_RequireAbsent)(nil),
 		(*Operation_RequirePresent)(nil),
 		(*Operation_AddInt64)(nil),
+		(*Operation_InsertSequencedValue)(nil),
+		(*Operation_SetValueWithResults)(nil),
+		(*Operation_InsertValueWithResults)(nil),
 	}
-	file_gateway_gateway_proto_msgTypes[8].OneofWrappers = []any{}
-	file_gateway_gateway_proto_msgTypes[11].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[10].OneofWrappers = []any{}
+	file_gateway_gateway_proto_msgTypes[13].OneofWrappers = []any{
 		(*Mutation_SetValue)(nil),
 		(*Mutation_InsertValue)(nil),
 		(*Mutation_DeleteKey)(nil),
 		(*Mutation_LockKey)(nil),
 	}
-	file_gateway_gateway_proto_msgTypes[14].OneofWrappers = []any{}
 	file_gateway_gateway_proto_msgTypes[16].OneofWrappers = []any{}
-	file_gateway_gateway_proto_msgTypes[23].OneofWrappers = []any{}
-	file_gateway_gateway_proto_msgTypes[25].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[18].OneofWrappers = []any{}
+	file_gateway_gateway_proto_msgTypes[25].OneofWrappers = []any{}
+	file_gateway_gateway_proto_msgTypes[27].OneofWrappers = []any{
 		(*Call_GetValues)(nil),
 		(*Call_ScanPage)(nil),
 		(*Call_ExecuteBatch)(nil),
@@ -2754,7 +2937,7 @@ func file_gateway_gateway_proto_init() {
 		(*Call_RollbackTransaction)(nil),
 		(*Call_ResolveCommit)(nil),
 	}
-	file_gateway_gateway_proto_msgTypes[26].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[28].OneofWrappers = []any{
 		(*CallResult_GetValues)(nil),
 		(*CallResult_ScanPage)(nil),
 		(*CallResult_ExecuteBatch)(nil),
@@ -2771,7 +2954,7 @@ func file_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

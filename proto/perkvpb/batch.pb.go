@@ -34,6 +34,8 @@ const (
 	OperationKind_OPERATION_KIND_REQUIRE_PRESENT  OperationKind = 5
 	OperationKind_OPERATION_KIND_ADD              OperationKind = 6
 	OperationKind_OPERATION_KIND_ADD_WITH_MINIMUM OperationKind = 7
+	// Adds 1 to the counter at key, and inserts value at key_prefix followed by the result. Requires version.SequencedValues.
+	OperationKind_OPERATION_KIND_INSERT_SEQUENCED OperationKind = 8
 )
 
 // Enum value maps for OperationKind.
@@ -47,6 +49,7 @@ var (
 		5: "OPERATION_KIND_REQUIRE_PRESENT",
 		6: "OPERATION_KIND_ADD",
 		7: "OPERATION_KIND_ADD_WITH_MINIMUM",
+		8: "OPERATION_KIND_INSERT_SEQUENCED",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_SET":              0,
@@ -57,6 +60,7 @@ var (
 		"OPERATION_KIND_REQUIRE_PRESENT":  5,
 		"OPERATION_KIND_ADD":              6,
 		"OPERATION_KIND_ADD_WITH_MINIMUM": 7,
+		"OPERATION_KIND_INSERT_SEQUENCED": 8,
 	}
 )
 
@@ -137,12 +141,15 @@ func (ReserveStatus) EnumDescriptor() ([]byte, []int) {
 }
 
 type BatchOperation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          OperationKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=perkv.cluster.OperationKind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
-	Minimum       int64                  `protobuf:"zigzag64,5,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Kind      OperationKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=perkv.cluster.OperationKind" json:"kind,omitempty"`
+	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value     []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Delta     int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Minimum   int64                  `protobuf:"zigzag64,5,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	KeyPrefix []byte                 `protobuf:"bytes,215,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	// The earlier operations of this request whose results are appended to value. Requires version.SequencedValues.
+	ResultIndexes []int64 `protobuf:"varint,216,rep,packed,name=result_indexes,json=resultIndexes,proto3" json:"result_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +217,20 @@ func (x *BatchOperation) GetMinimum() int64 {
 		return x.Minimum
 	}
 	return 0
+}
+
+func (x *BatchOperation) GetKeyPrefix() []byte {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return nil
+}
+
+func (x *BatchOperation) GetResultIndexes() []int64 {
+	if x != nil {
+		return x.ResultIndexes
+	}
+	return nil
 }
 
 // ExecuteBatchRequest goes to the leader of the home key. It is not idempotent: a client sends each batch_id once.
@@ -498,6 +519,7 @@ type FailedOperation struct {
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // The key's value before the operation.
 	Found         bool                   `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
+	SequencedKey  []byte                 `protobuf:"bytes,215,opt,name=sequenced_key,json=sequencedKey,proto3" json:"sequenced_key,omitempty"` // If not empty, the existing row that value and found describe, instead of the counter.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +573,13 @@ func (x *FailedOperation) GetFound() bool {
 		return x.Found
 	}
 	return false
+}
+
+func (x *FailedOperation) GetSequencedKey() []byte {
+	if x != nil {
+		return x.SequencedKey
+	}
+	return nil
 }
 
 // ReserveKeysRequest waits until owner holds the reservation of each key and the key has no lock.
@@ -1049,13 +1078,16 @@ var File_perkvpb_batch_proto protoreflect.FileDescriptor
 
 const file_perkvpb_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x13perkvpb/batch.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\x9a\x01\n" +
+	"\x13perkvpb/batch.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\"\xe2\x01\n" +
 	"\x0eBatchOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.perkv.cluster.OperationKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x18\n" +
-	"\aminimum\x18\x05 \x01(\x12R\aminimum\"\xbb\x02\n" +
+	"\aminimum\x18\x05 \x01(\x12R\aminimum\x12\x1e\n" +
+	"\n" +
+	"key_prefix\x18\xd7\x01 \x01(\fR\tkeyPrefix\x12&\n" +
+	"\x0eresult_indexes\x18\xd8\x01 \x03(\x03R\rresultIndexes\"\xbb\x02\n" +
 	"\x13ExecuteBatchRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12=\n" +
 	"\n" +
@@ -1084,11 +1116,12 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x1d.perkv.cluster.BatchOperationR\n" +
 	"operations\x12\x1e\n" +
 	"\vlock_ttl_ms\x18\x04 \x01(\rR\tlockTtlMs\x12\"\n" +
-	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\"S\n" +
+	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\"y\n" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\bR\x05found\"\xd1\x02\n" +
+	"\x05found\x18\x03 \x01(\bR\x05found\x12$\n" +
+	"\rsequenced_key\x18\xd7\x01 \x01(\fR\fsequencedKey\"\xd1\x02\n" +
 	"\x12ReserveKeysRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +
@@ -1127,7 +1160,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\"3\n" +
 	"\x16UpdatePriorityResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound*\xfd\x01\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound*\xa2\x02\n" +
 	"\rOperationKind\x12\x16\n" +
 	"\x12OPERATION_KIND_SET\x10\x00\x12\x19\n" +
 	"\x15OPERATION_KIND_INSERT\x10\x01\x12\x19\n" +
@@ -1136,7 +1169,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\x1dOPERATION_KIND_REQUIRE_ABSENT\x10\x04\x12\"\n" +
 	"\x1eOPERATION_KIND_REQUIRE_PRESENT\x10\x05\x12\x16\n" +
 	"\x12OPERATION_KIND_ADD\x10\x06\x12#\n" +
-	"\x1fOPERATION_KIND_ADD_WITH_MINIMUM\x10\a*h\n" +
+	"\x1fOPERATION_KIND_ADD_WITH_MINIMUM\x10\a\x12#\n" +
+	"\x1fOPERATION_KIND_INSERT_SEQUENCED\x10\b*h\n" +
 	"\rReserveStatus\x12\x1a\n" +
 	"\x16RESERVE_STATUS_GRANTED\x10\x00\x12\x1c\n" +
 	"\x18RESERVE_STATUS_TIMED_OUT\x10\x01\x12\x1d\n" +

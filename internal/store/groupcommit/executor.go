@@ -76,15 +76,16 @@ type Config struct {
 // Executor coordinates the batches whose home keys one store leads. It is safe for concurrent use.
 type Executor struct {
 	Config
-	coordinator   *coordinator.Coordinator
-	noWaitContext context.Context // Has ended, so that a reservation that would wait fails.
-	ownerSeed     uint64
-	batchCount    atomic.Int32
-	spares        pools
-	goroutines    sync.WaitGroup
-	shards        [homeShardCount]homeShard
-	ids           idFilter
-	minID         atomic.Uint64 // 0 until AdmitNewIDs has set it.
+	coordinator     *coordinator.Coordinator
+	noWaitContext   context.Context // Has ended, so that a reservation that would wait fails.
+	ownerSeed       uint64
+	batchCount      atomic.Int32
+	spares          pools
+	goroutines      sync.WaitGroup
+	shards          [homeShardCount]homeShard
+	ids             idFilter
+	conflictingRows conflictingRows
+	minID           atomic.Uint64 // 0 until AdmitNewIDs has set it.
 }
 
 // NewExecutor returns an Executor.
@@ -193,7 +194,9 @@ func (e *Executor) validateFailure(m *member) error {
 	}
 	for _, read := range m.unvalidated {
 		if !values[string(read.key)].IsEqual(read.value) {
-			m.abortCount++
+			if m.abortCount++; read.isAssumed {
+				e.conflictingRows.addKey(read.key)
+			}
 			return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q changed before timestamp %d", read.key, m.failureTS)
 		}
 	}

@@ -27,7 +27,7 @@ var errQueueDelay = errors.New("earlier batches have occupied the home key")
 // cell is one key of a group.
 type cell struct {
 	mutation  pb.Mutation
-	claim     *claim          // Nil for the home key.
+	claim     *claim          // Nil for the home key, and for a key that only sequenced inserts use.
 	read      *pb.ReservedKey // Nil if the key is not reserved.
 	value     batch.Value     // After the members that have been evaluated.
 	isUsed    bool            // By a member that succeeded or, after a failure of the group, that retries.
@@ -42,6 +42,7 @@ type group struct {
 	startTime   time.Time
 	isContended bool
 	transaction coordinator.Transaction
+	rows        groupRows
 }
 
 // runGroup commits the members that are ready. The caller is the goroutine of leader, which was ready when it was
@@ -57,7 +58,7 @@ func (h *home) runGroup(leader *member) {
 		err = g.commitMembers(h.Host.GetCallContext())
 	}
 	if err != nil {
-		g.failMembers(err)
+		g.failMembers(g.recordRowConflict(err))
 	}
 	h.recentLatency.Store(max(int64(retryTimeout-time.Until(leader.deadline)), h.recentLatency.Load()*7/8))
 	h.recentCommitDuration.Store(max(int64(time.Since(g.startTime)), h.recentCommitDuration.Load()*7/8))
@@ -111,10 +112,11 @@ func (h *home) collectGroup() *group {
 			continue
 		}
 		limit, size = min(limit, m.getGroupLimit()), size+m.Size
-		if count := len(g.members) - expiredCount; count > 0 && (count >= limit || size > batch.MaxSize || keyCount+len(m.Keys) > maxGroupKeyCount) {
+		nextKeyCount := keyCount + len(m.Keys) + m.CountSequencedInserts()
+		if count := len(g.members) - expiredCount; count > 0 && (count >= limit || size > batch.MaxSize || nextKeyCount > maxGroupKeyCount) {
 			break
 		}
-		m.isInGroup, g.members, keyCount = true, append(g.members, m), keyCount+len(m.Keys)
+		m.isInGroup, g.members, keyCount = true, append(g.members, m), nextKeyCount
 	}
 	g.cells = slices.Grow(g.cells, keyCount)[:1]
 	g.cells[0].mutation.Key = h.key
@@ -162,7 +164,7 @@ func (g *group) evaluateMembers() {
 		for index := range m.Keys {
 			values = append(values, g.getCell(m, index).value)
 		}
-		if !m.Evaluate(values, m.response) {
+		if !g.evaluateMember(m, values) {
 			continue
 		}
 		if m.spaceError != nil {
@@ -178,6 +180,7 @@ func (g *group) evaluateMembers() {
 			c := g.getCell(m, index)
 			c.value, c.isUsed, c.isWritten = value, true, c.isWritten || m.Keys[index].IsWritten
 		}
+		g.writeRows(m)
 		m.response.Sequence = uint32(len(g.transaction.BatchIDs))
 		g.transaction.BatchIDs = append(g.transaction.BatchIDs, m.request.BatchId)
 		g.transaction.AttemptCount = max(g.transaction.AttemptCount, m.abortCount)
@@ -210,9 +213,10 @@ func (g *group) commitMembers(ctx context.Context) (err error) {
 			m.failureTS = ts
 			for index, key := range m.Keys[:m.CountKeysThrough(int(failed.Index))] {
 				if c := g.getCell(m, index); key.IsRead && !c.isUsed { // Prewrite has validated the used cells.
-					m.unvalidated = append(m.unvalidated, keyValue{key.Key, c.value})
+					m.unvalidated = append(m.unvalidated, keyValue{key: key.Key, value: c.value})
 				}
 			}
+			g.listUnvalidatedRows(m)
 		}
 	}
 	return nil
@@ -310,7 +314,7 @@ func (g *group) finishGroup(err error) {
 	}
 	var renewals []renewal
 	var bulkClaims []*claim
-	for index := 1; index < len(g.cells); index++ {
+	for index := 1; index < len(g.cells) && g.cells[index].claim != nil; index++ { // The cells of rows come last.
 		c := g.cells[index].claim
 		switch c.cellIndex = 0; {
 		case c.state != claimInGroup:

@@ -21,8 +21,9 @@ const (
 
 // keyValue is a key with the value that was read for it.
 type keyValue struct {
-	key   []byte
-	value batch.Value
+	key       []byte
+	value     batch.Value
+	isAssumed bool // The key is a sequenced row that was not read.
 }
 
 // member is a batch at its home. While it is queued, its fields belong to the home's mutex; while it is in a group, to
@@ -37,6 +38,7 @@ type member struct {
 	signals      chan signal
 
 	claims              []*claim // For each of Keys. Nil for the home key.
+	rowCells            []int    // The cells that the sequenced inserts have read, in the running group.
 	isQueued            bool     // The home had other members when the attempt began.
 	isInGroup           bool
 	isBeingResolved     bool // A resolution of the id was in progress when the group was collected.
@@ -54,6 +56,7 @@ type member struct {
 	unvalidated []keyValue
 
 	inlineKeys                 [inlineKeyCount]batch.PlanKey
+	inlineRowCells             [2]int
 	inlineKeyIndexes           [inlineKeyCount]int
 	inlineClaims, inlineUnread [inlineKeyCount]*claim
 }

@@ -28,7 +28,7 @@ type benchWalletCommand struct {
 	Duration             time.Duration `default:"30s" help:"Measured time."`
 	Warmup               time.Duration `default:"0s" help:"Unmeasured time before it."`
 	Skew                 string        `default:"merchant" enum:"merchant,uniform,single" help:"Payees: ${enum}."`
-	API                  string        `default:"${default_api}" help:"Client API of the transfers: batch or interactive."`
+	API                  string        `default:"${default_api}" help:"Client API of the transfers: batch, sequenced (a batch with sequence numbers and running balances) or interactive."`
 	CoordinatorCrashRate float64       `default:"0" help:"Fraction of the transfers that are abandoned in mid-commit."`
 	Seed                 uint64        `default:"1" help:"Seed, which is combined with the number of the run."`
 	InitialBalance       int64         `default:"1000000000" help:"Balance of each wallet in a new data set."`

@@ -54,6 +54,7 @@ type Result struct {
 	UnresolvedCount   int // Unknown outcomes that no call resolved.
 	ReadCount         int // Successful gets, multi-gets and scans.
 	ChangeCount       int // Changes that feeds delivered.
+	SequencedRowCount int // Rows that statements listed.
 	CheckedKeyCount   int // Results for one key that were compared with the committed versions.
 	UncheckedKeyCount int // Results for one key that depend on an unresolved or unordered batch.
 }
@@ -71,8 +72,8 @@ func (r *Result) GetError() error {
 
 func (r *Result) String() string {
 	return fmt.Sprintf("violations=%d commits=%d batch_commits=%d loads=%d aborts=%d resolved=%d unresolved=%d reads=%d "+
-		"changes=%d checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
-		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.ChangeCount, r.CheckedKeyCount, r.UncheckedKeyCount)
+		"changes=%d sequenced_rows=%d checked_keys=%d unchecked_keys=%d", r.ViolationCount, r.CommitCount, r.BatchCommitCount, r.LoadCount,
+		r.AbortCount, r.ResolvedCount, r.UnresolvedCount, r.ReadCount, r.ChangeCount, r.SequencedRowCount, r.CheckedKeyCount, r.UncheckedKeyCount)
 }
 
 type checker struct {
@@ -108,6 +109,7 @@ func Check(records []Record, options Options) *Result {
 	c.checkFailures()
 	c.checkReads()
 	c.checkFeeds()
+	c.checkStatements()
 	c.checkFinalCoverage()
 	c.checkOutages()
 	c.checkReadLatency()
@@ -138,6 +140,9 @@ func validateRecord(record *Record) error {
 	case KindBatch, KindOracleOutage, KindFault:
 	default:
 		return errors.New("unknown kind")
+	}
+	if record.Statement != nil && len(record.Keys) != 2 {
+		return fmt.Errorf("statement has %d keys: expected the counter and the balance", len(record.Keys))
 	}
 	if needsTimestamp && record.Timestamp == 0 {
 		return errors.New("ts is missing")

@@ -28,7 +28,7 @@ type Kind string
 const (
 	KindHeader       Kind = "header"        // Version. The first line of a file.
 	KindTimestamp    Kind = "timestamp"     // Timestamp, which the oracle issued during the call.
-	KindRead         Kind = "read"          // Timestamp, Keys or Scan, Rows or Error, Operations, IsFinal.
+	KindRead         Kind = "read"          // Timestamp, Keys or Scan, Rows or Error, Operations, IsFinal, Statement.
 	KindTransaction  Kind = "transaction"   // ID, Timestamp (the start), Operations (one for each key).
 	KindBatch        Kind = "batch"         // ID, Operations.
 	KindLoad         Kind = "load"          // ID, Timestamp (the snapshot), Operations (inserts). Its outcome has no Timestamp.
@@ -80,14 +80,15 @@ type Record struct {
 	// but too old to be reported.
 	IsFinal bool `json:"final,omitempty"`
 	// IsRetained marks the resolution of a token that is younger than the outcome retention.
-	IsRetained bool     `json:"retained,omitempty"`
-	Status     Status   `json:"status,omitempty"`
-	Sequence   *int     `json:"sequence,omitempty"` // Nil if the front end did not report it.
-	Values     []Value  `json:"values,omitempty"`   // Nil if the front end did not report them.
-	Failure    *Failure `json:"failure,omitempty"`
-	Error      string   `json:"error,omitempty"`
-	AfterTS    uint64   `json:"after_ts,omitempty,string"` // The consumer's cursor before the batch of Changes.
-	Changes    []Change `json:"changes,omitempty"`
+	IsRetained bool       `json:"retained,omitempty"`
+	Status     Status     `json:"status,omitempty"`
+	Sequence   *int       `json:"sequence,omitempty"` // Nil if the front end did not report it.
+	Values     []Value    `json:"values,omitempty"`   // Nil if the front end did not report them.
+	Failure    *Failure   `json:"failure,omitempty"`
+	Error      string     `json:"error,omitempty"`
+	AfterTS    uint64     `json:"after_ts,omitempty,string"` // The consumer's cursor before the batch of Changes.
+	Changes    []Change   `json:"changes,omitempty"`
+	Statement  *Statement `json:"statement,omitempty"`
 }
 
 // Operation is one step of a transaction or batch.
@@ -97,6 +98,7 @@ type Operation struct {
 	Value   Value         `json:"value,omitzero"` // The new value, or the one that OperationCompare expects.
 	Delta   int64         `json:"delta,omitempty"`
 	Minimum *int64        `json:"minimum,omitempty"`
+	Row     *SequencedRow `json:"row,omitempty"`
 }
 
 // Failure reports that an abort was due to the data: a key existed or a condition failed.

@@ -98,6 +98,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("--history-depth is %d: expected 0 to %d", c.HistoryDepth, maxHistoryDepth)
 	case c.HistoryDepth > 0 && c.InitialBalance > 0 && c.InitialBalance < maxHistorySum:
 		return fmt.Errorf("--initial-balance is %d: expected at least %d with --history-depth", c.InitialBalance, maxHistorySum)
+	case c.HistoryDepth > 0 && c.API == APISequenced:
+		return fmt.Errorf("--history-depth is %d: expected 0 with --api sequenced", c.HistoryDepth)
 	case c.RangeCount < 0 || int64(c.RangeCount) > c.WalletCount:
 		return fmt.Errorf("--range-count is %d: expected 0 to the wallet count, %d", c.RangeCount, c.WalletCount)
 	case c.Rate != 0 && !(c.Rate >= 0.001 && c.Rate <= maxRate):

@@ -17,14 +17,15 @@ import (
 )
 
 const (
-	datasetKey           = "bench/wallet"
-	datasetVersion       = 1
-	deepDatasetVersion   = 2 // A data set with a history, which a benchmark that ignores HistoryDepth must reject.
-	walletsPerLoadChunk  = 100_000
-	bulkWorkerCount      = 16
-	bulkTimeout          = time.Minute // Limit on a time without progress while loading or verifying.
-	bulkRetryDelay       = 200 * time.Millisecond
-	splitTimeoutPerRange = 200 * time.Millisecond
+	datasetKey              = "bench/wallet"
+	datasetVersion          = 1
+	deepDatasetVersion      = 2 // A data set with a history, which a benchmark that ignores HistoryDepth must reject.
+	sequencedDatasetVersion = 3 // A data set whose every transfer uses APISequenced.
+	walletsPerLoadChunk     = 100_000
+	bulkWorkerCount         = 16
+	bulkTimeout             = time.Minute // Limit on a time without progress while loading or verifying.
+	bulkRetryDelay          = 200 * time.Millisecond
+	splitTimeoutPerRange    = 200 * time.Millisecond
 )
 
 // dataset is the record under datasetKey, through which the runs on one cluster agree.
@@ -45,9 +46,9 @@ func readDataset(ctx context.Context, reader client.Reader) (record dataset, err
 	if err != nil || !isFound {
 		return dataset{}, err
 	}
-	if json.Unmarshal(value, &record) != nil || record.Version != datasetVersion && record.Version != deepDatasetVersion {
-		return dataset{}, fmt.Errorf("key %q holds %q: expected a data set record of version %d or %d",
-			datasetKey, value, datasetVersion, deepDatasetVersion)
+	if json.Unmarshal(value, &record) != nil || record.Version < datasetVersion || record.Version > sequencedDatasetVersion {
+		return dataset{}, fmt.Errorf("key %q holds %q: expected a data set record of version %d to %d",
+			datasetKey, value, datasetVersion, sequencedDatasetVersion)
 	}
 	return record, nil
 }
@@ -91,6 +92,8 @@ func updateDataset(ctx context.Context, database database, config Config, update
 				record = dataset{Version: datasetVersion, InitialBalance: config.InitialBalance}
 				if config.HistoryDepth > 0 {
 					record.Version, record.HistoryDepth = deepDatasetVersion, config.HistoryDepth
+				} else if config.API == APISequenced {
+					record.Version = sequencedDatasetVersion
 				}
 				startKey, endKey := newWalletSpan(0, maxWalletCount)
 				for row, err := range transaction.ScanRange(ctx, startKey, endKey, client.ScanOptions{Limit: 1}) {
@@ -103,6 +106,10 @@ func updateDataset(ctx context.Context, database database, config Config, update
 			if config.HistoryDepth != 0 && config.HistoryDepth != record.HistoryDepth {
 				return fmt.Errorf("--history-depth is %d, but the data set of this cluster has depth %d, and its balances depend "+
 					"on that: omit the flag, or use a cluster without wallets", config.HistoryDepth, record.HistoryDepth)
+			}
+			if isSequenced := record.Version == sequencedDatasetVersion; isSequenced != (config.API == APISequenced) {
+				return fmt.Errorf("--api is %s, but the wallets of this cluster were loaded %s --api sequenced, which has its own "+
+					"keys: use a cluster without wallets", config.API, map[bool]string{true: "for", false: "without"}[isSequenced])
 			}
 			update(&record)
 			value, err := json.Marshal(record)

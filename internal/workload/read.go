@@ -39,7 +39,11 @@ func (w *worker) runRead(arrival time.Duration) error {
 			readTS, minimumTS)
 	}
 	if w.stream.drawFraction() < statementFraction {
-		err = r.readStatement(ctx, snapshot, walletID, requiredEntry)
+		if r.config.API == APISequenced {
+			err = r.readSequencedStatement(ctx, snapshot, walletID, recent.receipt.entryNumbers[side])
+		} else {
+			err = r.readStatement(ctx, snapshot, walletID, requiredEntry)
+		}
 		w.recordOperation(operationRead, arrival, err)
 		return err
 	}
@@ -145,7 +149,11 @@ func (r *runner) auditBalance(ctx context.Context, reader client.Reader, entry l
 		if err != nil {
 			return // Undecided.
 		}
-		if scanned, isValid := decodeLedgerEntry(row.Key, row.Value); isValid {
+		scanned, isValid := decodeLedgerEntry(row.Key, row.Value)
+		if sequenced, isSequenced := decodeSequencedEntry(entry.walletID, row); isSequenced {
+			scanned, isValid = sequenced.ledgerEntry, true
+		}
+		if isValid {
 			expected += scanned.amount
 			hasEntry = hasEntry || scanned == entry
 		}

@@ -14,6 +14,7 @@ import (
 const (
 	APIInteractive = "interactive"
 	APIBatch       = "batch"
+	APISequenced   = "sequenced" // A batch whose entries have sequence numbers and running balances.
 	DefaultAPI     = APIBatch
 )
 
@@ -67,9 +68,10 @@ func (t *transfer) encodeRows() (rows transferRows) {
 
 // receipt describes a committed transfer.
 type receipt struct {
-	commitTS    client.Timestamp
-	hasBalances bool
-	balances    [2]int64 // After the transfer, by side.
+	commitTS     client.Timestamp
+	hasBalances  bool
+	balances     [2]int64 // After the transfer, by side.
+	entryNumbers [2]int64 // By side, with APISequenced and hasBalances.
 }
 
 // transferAPI executes a transfer atomically and retries its conflicts. It returns errInsufficientFunds or
@@ -80,10 +82,12 @@ func selectTransferAPI(name string) (transferAPI, error) {
 	switch name {
 	case APIBatch:
 		return executeBatchTransfer, nil
+	case APISequenced:
+		return executeSequencedTransfer, nil
 	case APIInteractive:
 		return executeInteractiveTransfer, nil
 	default:
-		return nil, fmt.Errorf("--api is %q: expected batch or interactive", name)
+		return nil, fmt.Errorf("--api is %q: expected batch, sequenced or interactive", name)
 	}
 }
 
@@ -116,14 +120,21 @@ func executeInteractiveTransfer(ctx context.Context, database database, t *trans
 	return receipt{commitTS: commitTS, hasBalances: true, balances: balances}, err
 }
 
+// The indexes of the operations that change the balances in the batch of a transfer.
+const debitIndex, creditIndex = 1, 2
+
 func executeBatchTransfer(ctx context.Context, database database, t *transfer) (receipt, error) {
-	const debitIndex, creditIndex = 1, 2
 	rows := t.encodeRows()
 	result, err := database.ExecuteBatch(ctx,
 		client.InsertValue(rows.ledgerKeys[payerSide], rows.ledgerValues[payerSide]),
 		client.AddInt64WithMinimum(rows.balanceKeys[payerSide], -t.amount, 0),
 		client.AddInt64WithMinimum(rows.balanceKeys[payeeSide], t.amount, t.amount),
 		client.SetValue(rows.ledgerKeys[payeeSide], rows.ledgerValues[payeeSide]))
+	return decodeBatchReceipt(rows.balanceKeys, result, err)
+}
+
+// decodeBatchReceipt converts the results of ExecuteBatch to those of a transferAPI.
+func decodeBatchReceipt(balanceKeys [2][]byte, result client.BatchResult, err error) (receipt, error) {
 	if failed, ok := errors.AsType[*client.OperationError](err); ok && errors.Is(err, client.ErrConditionFailed) {
 		if balance, isValid := decodeBalance(failed.Value); failed.Index == debitIndex && isValid && balance >= 0 {
 			return receipt{}, errInsufficientFunds
@@ -133,7 +144,7 @@ func executeBatchTransfer(ctx context.Context, database database, t *transfer) (
 	outcome := receipt{commitTS: result.CommitTS, hasBalances: result.Values != nil}
 	if outcome.hasBalances {
 		for side, index := range [2]int{payerSide: debitIndex, payeeSide: creditIndex} {
-			key, value := rows.balanceKeys[side], result.Values[index]
+			key, value := balanceKeys[side], result.Values[index]
 			balance, isValid := decodeBalance(value)
 			if !isValid || balance < 0 {
 				return receipt{}, fmt.Errorf("%w: key=%q value=%x", errInvalidBalance, key, value)
@@ -146,7 +157,7 @@ func executeBatchTransfer(ctx context.Context, database database, t *transfer) (
 
 func drawCrashPoint(stream *randomStream, api string) coordinator.CrashPoint {
 	first, last := coordinator.CrashAfterSecondaryPrewrite, coordinator.CrashAfterPrimaryCommit
-	if api == APIBatch {
+	if api != APIInteractive {
 		last = coordinator.CrashAfterReservation
 	}
 	return first + coordinator.CrashPoint(stream.drawIndex(int64(last-first+1)))

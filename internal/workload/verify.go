@@ -38,10 +38,14 @@ func (r *runner) verifyLedgers(ctx context.Context) error {
 	}
 	transferCount := r.history.transferCount.Load()
 	if r.config.InstanceCount > 1 { // The scan covered only a share of this run's entries.
+		lookUpTransfers := r.lookUpEntries
+		if r.config.API == APISequenced {
+			lookUpTransfers = r.lookUpTransferIDs
+		}
 		blockCount := int((transferCount + transfersPerBlock - 1) / transfersPerBlock)
 		err := processInParallel(ctx, bulkWorkerCount, blockCount, func(ctx context.Context, index int) error {
 			startSequence := uint64(index) * transfersPerBlock
-			return r.lookUpEntries(ctx, snapshot, startSequence, min(startSequence+transfersPerBlock, transferCount))
+			return lookUpTransfers(ctx, snapshot, startSequence, min(startSequence+transfersPerBlock, transferCount))
 		})
 		if err != nil {
 			return err
@@ -112,6 +116,7 @@ type walletScan struct {
 	balanceValue []byte
 	amountSum    int64
 	balanceSum   int64 // Of the finished wallets.
+	sequence     sequenceScan
 }
 
 // scanWallets checks the wallets below endID, from their rows below endKey.
@@ -147,6 +152,8 @@ func (s *walletScan) checkRow(row client.KeyValue, endID int64) {
 	var buffer [balanceKeySize]byte
 	if bytes.Equal(row.Key, appendBalanceKey(buffer[:0], s.walletID)) {
 		s.balanceValue = row.Value
+	} else if s.runner.config.API == APISequenced {
+		s.checkSequencedRow(row)
 	} else if entry, isValid := s.runner.checkLedgerRow(s.reader, s.walletID, row); isValid {
 		s.amountSum += entry.amount
 		s.runner.recordSeenEntry(entry)
@@ -158,6 +165,7 @@ func (s *walletScan) advanceToWallet(walletID int64) {
 	for ; s.walletID < walletID; s.walletID++ {
 		balance := s.runner.checkBalance(s.reader, s.walletID, s.balanceValue)
 		s.runner.checkLedgerSum(s.reader, s.walletID, balance, s.amountSum)
+		s.finishSequence()
 		s.balanceSum += balance
 		s.balanceValue, s.amountSum = nil, 0
 	}

@@ -28,6 +28,7 @@ var (
 	roundDuration = flag.Duration("round-duration", time.Minute, "time with faults between two full checks")
 	transferRate  = flag.Float64("rate", 200, "wallet transfers per second")
 	walletCount   = flag.Int64("wallet-count", 20_000, "number of wallets")
+	isSequenced   = flag.Bool("sequenced", false, "run the wallet mix with sequenced transfers under random faults")
 	storeCount    = flag.Int("store-count", 0, "number of stores (default: 2 more than -replica-count)")
 	replicaCount  = flag.Int("replica-count", 3, "replicas of each range under random faults")
 	metaCount     = flag.Int("meta-count", defaultMetaCount, "meta members under random faults")
@@ -108,7 +109,7 @@ func (r *round) runRound(clients []*client.Client) {
 		drivers = append(drivers, driver.NewDriver(database, r.recorder, driver.Config{
 			Seed: r.seed + uint64(index), KeyPrefix: fmt.Sprintf("history/%d/", r.index), KeyCount: historyKeyCount,
 			WorkerCount: 6, MeanThinkTime: 10 * time.Millisecond, CallTimeout: 2 * time.Second, ShortTimeoutRate: 0.05,
-			CrashRate: 0.05, LongValueRate: 0.1, BatchRate: batchRate,
+			CrashRate: 0.05, LongValueRate: 0.1, BatchRate: batchRate, SequenceRate: 0.2,
 			LateResolutionDelay: 2 * gcRetention, KeepsOutcomes: func() bool { return true },
 		}))
 	}
@@ -135,8 +136,9 @@ func (r *round) runRound(clients []*client.Client) {
 	t.Logf("round %d: wallet transfers=%d reads=%d errors=%d; history records=%d %v; replica_count=%d ranges=%d; so far incidents=%d %s",
 		r.index, result.TransferCount, result.ReadCount, result.ErrorCount, len(records), verdict, status.Settings.ReplicaCount,
 		status.RangeCount, len(status.Incidents), r.formatCounts())
-	if result.TransferCount == 0 || verdict.CommitCount == 0 || verdict.CheckedKeyCount == 0 || verdict.ChangeCount == 0 {
-		t.Error("the round proves nothing: expected transfers, commits, checked keys and changes")
+	if result.TransferCount == 0 || verdict.CommitCount == 0 || verdict.CheckedKeyCount == 0 || verdict.ChangeCount == 0 ||
+		verdict.SequencedRowCount == 0 {
+		t.Error("the round proves nothing: expected transfers, commits, checked keys, changes and sequenced rows")
 	}
 }
 
@@ -171,15 +173,22 @@ func (r *round) runWorkloads(database *client.Client, drivers []*driver.Driver) 
 	}
 	group.Go(func() {
 		r.changeRanges(ctx, rand.New(rand.NewPCG(r.seed, 1)), func(random *rand.Rand) []byte {
+			if random.IntN(5) == 0 {
+				return drivers[0].DrawWalletSplitKey(random)
+			}
 			if random.IntN(2) == 0 {
 				return drivers[0].GetKey(random.IntN(historyKeyCount))
 			}
 			return fmt.Appendf(nil, "w/%010d/", random.Int64N(*walletCount))
 		})
 	})
+	api := []string{workload.DefaultAPI, workload.APIInteractive}[r.index%2]
+	if *isSequenced {
+		api = workload.APISequenced
+	}
 	mix := r.startWalletMix(database, workload.Config{
 		WalletCount: *walletCount, RangeCount: 8, Rate: *transferRate, Duration: r.duration, Timeout: 3 * time.Second,
-		API: []string{workload.DefaultAPI, workload.APIInteractive}[r.index%2], CrashRate: 0.01, Seed: r.seed,
+		API: api, CrashRate: 0.01, Seed: r.seed,
 	})
 	faultContext, stopFaults := context.WithTimeout(ctx, r.duration)
 	defer stopFaults()

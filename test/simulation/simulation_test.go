@@ -204,6 +204,7 @@ func (s *simulation) createDrivers(random *rand.Rand) {
 		MaxSnapshotAge:   drawElement(random, time.Second, 6*time.Second),
 		BatchRate:        drawElement(random, 0, 0.3, 0.7),
 		LoadRate:         drawElement(s.newRandom(streamLoads), 0, 0.02, 0.1),
+		SequenceRate:     s.drawSequenceRate(),
 	}
 	if s.seed%coldSeedPeriod == coldSeedPeriod-1 { // Hot keys would send most batches to their homes.
 		s.keyCount = coldKeyCount

@@ -18,6 +18,11 @@ func (w *worker) runBatch() {
 	for index, key := range keys {
 		operations[index], recorded[index] = w.drawBatchOperation(key)
 	}
+	w.executeBatch(operations, recorded)
+}
+
+// executeBatch records operations and their outcome. It returns their values, or nil.
+func (w *worker) executeBatch(operations []client.Operation, recorded []history.Operation) [][]byte {
 	outcome := history.Record{ID: w.recorder.AppendWrite(history.KindBatch, 0, recorded), InvokeTime: w.recorder.GetTime()}
 	var result client.BatchResult
 	err := w.callWithTimeout(func(ctx context.Context) (err error) {
@@ -32,10 +37,11 @@ func (w *worker) runBatch() {
 	} else if err == nil {
 		outcome.Sequence = &result.Sequence
 		for index, value := range result.Values {
-			outcome.Values, w.lastValues[keys[index]] = append(outcome.Values, convertValue(value)), value
+			outcome.Values, w.lastValues[recorded[index].Key] = append(outcome.Values, convertValue(value)), value
 		}
 	}
 	w.recordOutcome(outcome, result.CommitTS, err)
+	return result.Values
 }
 
 // convertValue follows the convention of batches that nil is an absent key.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -35,6 +36,7 @@ type Config struct {
 	MaxSnapshotAge    time.Duration // Limit on the age of past snapshots. Default 5 s.
 	BatchRate         float64       // Writes that use ExecuteBatch instead of an interactive transaction.
 	LoadRate          float64       // Calls of LoadRows.
+	SequenceRate      float64       // Sequenced batches, and reads of their statements.
 	MaxResolutionWait time.Duration // Limit on the random sleep before ResolveCommit. Default 1 s.
 	// LateResolutionDelay, if positive, is the time after which each resolved token is resolved again. It should exceed the GC
 	// retention.
@@ -55,6 +57,7 @@ type Driver struct {
 	unresolved []unknownOutcome
 
 	lateResolutions lateResolutionQueue
+	rowCounts       [walletCount]atomic.Int64 // A recent counter of each wallet.
 }
 
 // unknownOutcome is a write on which ResolveCommit is due.
@@ -124,6 +127,10 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the final snapshot: %w", err)
 	}
+	defer snapshot.Close()
+	if err := d.readFinalStatements(ctx, snapshot); err != nil {
+		return err
+	}
 	return d.scanAllKeys(ctx, snapshot, true)
 }
 
@@ -133,12 +140,11 @@ func (d *Driver) ReadStateAt(ctx context.Context, ts client.Timestamp) error {
 	if err != nil {
 		return fmt.Errorf("open the snapshot at %d: %w", ts, err)
 	}
+	defer snapshot.Close()
 	return d.scanAllKeys(ctx, snapshot, false)
 }
 
-// scanAllKeys closes snapshot.
 func (d *Driver) scanAllKeys(ctx context.Context, snapshot *client.Snapshot, isFinal bool) error {
-	defer snapshot.Close()
 	scan := history.Scan{StartKey: history.Key(d.GetKey(0)), EndKey: history.Key(d.GetKey(d.config.KeyCount))}
 	if err := d.readKeys(ctx, snapshot, history.Record{Scan: &scan, IsFinal: isFinal}); err != nil {
 		return fmt.Errorf("scan the snapshot at %d: %w", snapshot.GetTimestamp(), err)

@@ -42,6 +42,8 @@ func (w *worker) runOperations(ctx context.Context) error {
 			_ = w.callWithTimeout(func(ctx context.Context) error { return w.resolveOutcome(ctx, unknown) })
 		case w.config.LoadRate > 0 && w.random.Float64() < w.config.LoadRate:
 			err = w.runLoad()
+		case w.config.SequenceRate > 0 && w.random.Float64() < w.config.SequenceRate:
+			w.runSequencedCall()
 		case choice < 30:
 			w.readSnapshot(w.openSnapshot, w.drawRead)
 		case choice < 40:

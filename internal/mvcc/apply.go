@@ -52,6 +52,7 @@ func (r *Range) Apply(effects [][]byte) error {
 			return err
 		}
 	}
+	defer r.queueProbes(r.sampleDeletedKeys())
 	return r.publishWrites()
 }
 

@@ -67,7 +67,9 @@ func (f *emptySpanFinder) beginRun(previous []byte, position uint64) {
 // scan sees, and otherwise 0.
 func (f *emptySpanFinder) visitKey(prefix []byte, deleteTS kv.Timestamp, position uint64) {
 	if deleteTS == 0 {
-		f.endRun(prefix, position)
+		if position-f.startPosition >= f.minRecordCount { // The common case, a row after a row, saves the call.
+			f.endRun(prefix, position)
+		}
 		f.beginRun(prefix, position)
 		return
 	}

@@ -22,12 +22,13 @@ const (
 // emptySpanPolicy differs from its default only in tests.
 type emptySpanPolicy struct {
 	minRecordCount uint64 // The records that a scan must step over to create a span.
+	probeInterval  uint64 // The deletes of a range for each spanProbe, or 0 for no probes.
 	isVerified     bool   // Every scan also reads the spans that it skips.
 }
 
 var (
-	defaultEmptySpanPolicy  = emptySpanPolicy{minRecordCount: 64}
-	verifiedEmptySpanPolicy = emptySpanPolicy{minRecordCount: 1, isVerified: true}
+	defaultEmptySpanPolicy  = emptySpanPolicy{minRecordCount: 64, probeInterval: 1024}
+	verifiedEmptySpanPolicy = emptySpanPolicy{minRecordCount: 1, probeInterval: 4, isVerified: true}
 )
 
 // EnableEmptySpanVerification makes scans create an empty span for every deleted key, and panic if a span that they skip

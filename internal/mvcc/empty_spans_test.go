@@ -63,11 +63,14 @@ func (q *queueFixture) drainRows(count int) {
 	q.head += count
 }
 
-// expectPoll checks the rows at readTS, which are [head, tail), and returns the number of records that the scan met.
-func (q *queueFixture) expectPoll(readTS kv.Timestamp, head, tail int) uint64 {
+// expectPoll checks the rows at readTS, which are [head, tail) and laterRows, and returns the number of records that the scan met.
+func (q *queueFixture) expectPoll(readTS kv.Timestamp, head, tail int, laterRows ...int) uint64 {
 	q.t.Helper()
 	var expected []string
 	for index := head; index < tail; index++ {
+		expected = append(expected, q.getKey(index))
+	}
+	for _, index := range laterRows {
 		expected = append(expected, q.getKey(index))
 	}
 	before := q.engine.scannedCount.Load()

@@ -135,6 +135,14 @@ func appendCommitRecord(buffer []byte, lock *Lock, commitTS kv.Timestamp, isSeco
 }
 
 func (c *commitRecord) decode(encoded []byte, commitTS kv.Timestamp) error {
+	// Scans spend much of their time here, so a short value without batch ids bypasses the decoder.
+	if len(encoded) > 1 && encoded[0]&^flagSecondary == kindShortPut {
+		if duration, size := binary.Uvarint(encoded[1:]); size > 0 && commitTS-duration < commitTS {
+			c.kind, c.isSecondary, c.startTS, c.commitTS = kindShortPut, encoded[0] != kindShortPut, commitTS-duration, commitTS
+			c.batchIDs, c.shortValue, c.longValueSize = nil, encoded[1+size:], 0
+			return nil
+		}
+	}
 	d := decoder{data: encoded}
 	header := d.readByte()
 	*c = commitRecord{

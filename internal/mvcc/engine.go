@@ -72,6 +72,7 @@ type Engine struct {
 	readerPool                                         syncutil.Pool[pointReader]
 	batchIndexes                                       batchIndexCache
 	emptySpanPolicy                                    emptySpanPolicy
+	probes                                             chan spanProbe
 	changeLogs                                         changeLogSet
 
 	deferredSize        atomic.Int64 // Bytes of the deferred effects of all ranges.
@@ -112,6 +113,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e := &Engine{
 		config:            config,
 		emptySpanPolicy:   defaultEmptySpanPolicy,
+		probes:            make(chan spanProbe, maxQueuedProbeCount),
 		safePointMutex:    syncutil.NewIOMutex(),
 		cache:             newVersionCache(config.MemoryLimit / 5 * 2),
 		recentVersions:    make(recentTable, slotCount),
@@ -134,6 +136,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		return nil, nil, errors.Join(fmt.Errorf("open storage engine in %s: %w", config.Directory, err), e.Close())
 	}
 	e.registerMetrics()
+	e.background.Go(e.runProbes)
 	return e, ranges, nil
 }
 

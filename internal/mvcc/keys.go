@@ -70,14 +70,18 @@ func splitRecordKey(recordKey []byte) ([]byte, kv.Timestamp) {
 // appendUserKey appends the user key that prefix encodes.
 func appendUserKey(buffer, prefix []byte) []byte {
 	escaped := prefix[1 : len(prefix)-2]
-	for {
-		index := bytes.IndexByte(escaped, 0)
-		if index < 0 {
-			return append(buffer, escaped...)
-		}
-		buffer = append(buffer, escaped[:index+1]...)
-		escaped = escaped[min(index+2, len(escaped)):]
+	index := bytes.IndexByte(escaped, 0)
+	if index < 0 {
+		return append(buffer, escaped...)
 	}
+	// Zeros come in runs, as in a big-endian integer, so a search and a copy for each would cost more than this loop.
+	size := len(buffer) + index
+	for buffer = append(buffer, escaped...); index < len(escaped); index, size = index+1, size+1 {
+		if buffer[size] = escaped[index]; escaped[index] == 0 {
+			index++
+		}
+	}
+	return buffer[:size]
 }
 
 // isRecordKey reports whether appendRecordKey can produce recordKey.

@@ -27,12 +27,13 @@ type Range struct {
 	commitFloor   atomic.Uint64 // An ingestion raises it.
 	rollbackFloor kv.Timestamp
 
-	locks         lockTable
-	commitOrder   commitOrder
-	emptySpans    emptySpanTable
-	applier       applier
-	deferred      deferredEffects
-	lockPageCount int // In the last checkpoint.
+	locks              lockTable
+	commitOrder        commitOrder
+	emptySpans         emptySpanTable
+	applier            applier
+	deferred           deferredEffects
+	lockPageCount      int    // In the last checkpoint.
+	sampledDeleteCount uint64 // Only Apply uses it.
 	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
 	publishedCommitTS atomic.Uint64
 	flushNumber       atomic.Uint64             // Of the flush that covers the range's last write.

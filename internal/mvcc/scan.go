@@ -29,7 +29,7 @@ func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *Sca
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil, nil
 	}
-	s := scanner{engine: r.engine, request: request, response: response, readTS: options.ReadTS}
+	s := scanner{engine: r.engine, request: request, response: response, readTS: options.ReadTS, maxSkippedCount: maxSkippedKeyCount}
 	startKey, endKey := request.StartKey, request.EndKey
 	stopKey, locks := r.findBlockingLocks(request, &options)
 	if stopKey != nil && request.IsReverse {
@@ -42,6 +42,7 @@ func (r *Range) Scan(request *pb.ScanRequest, options ReadOptions, response *Sca
 		if err := s.scanSpan(r, startKey, endKey); err != nil {
 			return nil, err
 		}
+		r.engine.scannedCount.Add(s.recordCount)
 	}
 	switch {
 	case s.lastKey != nil && request.IsReverse:
@@ -117,16 +118,18 @@ func (t *lockTable) findBlockingLocksInTree(tree *lockTree, request *pb.ScanRequ
 
 // scanner reads the versions of one page.
 type scanner struct {
-	engine   *Engine
-	request  *pb.ScanRequest
-	response *ScanPage
-	readTS   kv.Timestamp
+	engine          *Engine
+	request         *pb.ScanRequest
+	response        *ScanPage
+	readTS          kv.Timestamp
+	maxSkippedCount int // Keys without a visible value after which the page ends.
 
 	state              *scanState
 	iterator           *pebble.Iterator
 	keyPosition        uint64       // The result of getPosition when the iterator reached the current key.
 	reader             *pointReader // Supplies the key buffer, and reads long values from a clone of iterator.
 	size, skippedCount int
+	recordCount        uint64 // The records that the page has met. It is set at the end.
 	lastKey            []byte // Set when the page is full.
 }
 
@@ -172,7 +175,7 @@ func (s *scanner) scanSegments(r *Range, skipped []keyBounds) (err error) {
 			break
 		}
 	}
-	s.engine.scannedCount.Add(s.getPosition())
+	s.recordCount = s.getPosition()
 	if s.engine.emptySpanPolicy.isVerified {
 		return s.verifySkippedSpans(r, skipped)
 	}
@@ -302,7 +305,7 @@ func (s *scanner) skipNewerKey(prefix []byte) bool {
 
 // skipKey accounts for a key without a visible value, and reports whether the page is full.
 func (s *scanner) skipKey(prefix []byte) bool {
-	if s.skippedCount++; s.skippedCount >= maxSkippedKeyCount {
+	if s.skippedCount++; s.skippedCount >= s.maxSkippedCount {
 		s.lastKey = appendUserKey(nil, prefix)
 	}
 	return s.lastKey != nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"github.com/perkv/perkv/internal/kv"
 )
@@ -23,7 +24,7 @@ const (
 	// growthPercent is the occupancy above which buckets begin to overflow.
 	growthPercent = 45
 
-	writeCounterCount = 32
+	writeTokenCount = 32
 )
 
 // versionCache holds the newest version of keys whose entries fit maxEntrySize. It contains no pointer for each
@@ -35,6 +36,9 @@ const (
 type versionCache struct {
 	shards         []cacheShard // The length is a power of two.
 	maxBucketCount int          // For each shard.
+
+	// Each fill takes a new lastToken before it creates its iterator. It is rejected if that is at most rejectedToken.
+	lastToken, rejectedToken atomic.Uint64
 }
 
 type cacheShard struct {
@@ -42,10 +46,10 @@ type cacheShard struct {
 	buckets             []cacheBucket
 	usedSize            int
 	hitCount, missCount uint64
-	// writeCounters change with every write of a key that hashes to them. A fill is valid if its counter is unchanged
-	// since before its iterator was created.
-	writeCounters [writeCounterCount]uint32
-	_             [8]byte // Pads the shard to a multiple of the cache line size.
+	// writeTokens hold the cache's lastToken as of the last write of a key that hashes to them. A fill with a higher token
+	// began after that write, so its iterator shows it.
+	writeTokens [writeTokenCount]uint64
+	_           [8]byte // Pads the shard to a multiple of the cache line size.
 }
 
 // cacheBucket packs entries in insertion order. Eviction gives referenced entries a second chance.
@@ -72,7 +76,7 @@ type version struct {
 
 func newVersionCache(size int64) *versionCache {
 	shardCount := getPowerOfTwo(size/(128<<10), 8, 4096)
-	return &versionCache{make([]cacheShard, shardCount), max(1, int(size/bucketSize)/shardCount)}
+	return &versionCache{shards: make([]cacheShard, shardCount), maxBucketCount: max(1, int(size/bucketSize)/shardCount)}
 }
 
 func (c *versionCache) lockShard(hash uint64) *cacheShard {
@@ -83,8 +87,8 @@ func (c *versionCache) lockShard(hash uint64) *cacheShard {
 
 func getTag(hash uint64) uint8 { return uint8(hash >> 32) }
 
-func (s *cacheShard) getWriteCounter(hash uint64) *uint32 {
-	return &s.writeCounters[hash>>40%writeCounterCount]
+func (s *cacheShard) getWriteToken(hash uint64) *uint64 {
+	return &s.writeTokens[hash>>40%writeTokenCount]
 }
 
 func (s *cacheShard) getBucket(hash uint64) *cacheBucket {
@@ -189,13 +193,13 @@ func (c *versionCache) fitsFreeSpace(shard *cacheShard, key *cacheKey, newest *v
 
 // getVersion returns the newest version of key, with its value copied to arena, or without it if arena is nil.
 // After a miss, fillToken is the argument for fillVersion.
-func (c *versionCache) getVersion(key *cacheKey, arena *byteArena) (newest version, isHit bool, fillToken uint32) {
+func (c *versionCache) getVersion(key *cacheKey, arena *byteArena) (newest version, isHit bool, fillToken uint64) {
 	shard := c.lockShard(key.hash)
 	defer shard.mutex.Unlock()
 	bucket, index, entry := shard.findEntry(key)
 	if entry == nil || getEntryGeneration(entry) != key.generation {
 		shard.missCount++
-		return version{}, false, *shard.getWriteCounter(key.hash)
+		return version{}, false, c.beginFill()
 	}
 	shard.hitCount++
 	bucket.referencedBits |= 1 << index
@@ -207,28 +211,37 @@ func (c *versionCache) getVersion(key *cacheKey, arena *byteArena) (newest versi
 	return newest, true, 0
 }
 
-// fillVersion stores newest, unless key may have been written since getVersion returned fillToken. If isBackground,
-// it stores only what fitsFreeSpace accepts, so that a report does not evict the keys of other reads.
-func (c *versionCache) fillVersion(key *cacheKey, newest *version, fillToken uint32, isBackground bool) {
+// beginFill returns the fillToken for the versions of an iterator that the caller creates afterwards.
+func (c *versionCache) beginFill() uint64 { return c.lastToken.Add(1) }
+
+// rejectRunningFills voids every fillToken so far.
+func (c *versionCache) rejectRunningFills() { raiseAtomic(&c.rejectedToken, c.lastToken.Load()) }
+
+// fillVersion stores newest, unless key may have been written since fillToken was taken. If isBackground, it stores only
+// what fitsFreeSpace accepts, so that a report does not evict the keys of other reads. It reports whether it has added an
+// entry that fitsFreeSpace accepts.
+func (c *versionCache) fillVersion(key *cacheKey, newest *version, fillToken uint64, isBackground bool) bool {
 	shard := c.lockShard(key.hash)
 	defer shard.mutex.Unlock()
-	if *shard.getWriteCounter(key.hash) != fillToken || isBackground && !c.fitsFreeSpace(shard, key, newest) {
-		return
+	fitsFreeSpace := c.fitsFreeSpace(shard, key, newest)
+	if fillToken <= max(*shard.getWriteToken(key.hash), c.rejectedToken.Load()) || isBackground && !fitsFreeSpace {
+		return false
 	}
 	if bucket, index, entry := shard.findEntry(key); entry != nil {
 		if getEntryGeneration(entry) == key.generation {
-			return // A concurrent fill is as valid as this one, and may have read a newer version.
+			return false // A concurrent fill is as valid as this one, and may have read a newer version.
 		}
 		shard.removeEntry(bucket, index)
 	}
 	c.insertEntry(shard, key, newest)
+	return fitsFreeSpace
 }
 
 // updateVersion records a version that Pebble already shows. isLong means that written.value is not the value.
 func (c *versionCache) updateVersion(key *cacheKey, written *version, isLong bool) {
 	shard := c.lockShard(key.hash)
 	defer shard.mutex.Unlock()
-	*shard.getWriteCounter(key.hash)++
+	*shard.getWriteToken(key.hash) = c.lastToken.Load()
 	bucket, index, entry := shard.findEntry(key)
 	if entry == nil {
 		if !isLong && c.fitsFreeSpace(shard, key, written) {

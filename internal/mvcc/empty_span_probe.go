@@ -64,10 +64,7 @@ func (e *Engine) runProbes() {
 }
 
 func (p spanProbe) findSpan(ctx context.Context) error {
-	r := p.target
-	r.mutex.Lock()
-	span := r.span
-	r.mutex.Unlock()
+	r, span := p.target, p.target.loadSpan()
 	if span == nil || !kv.IsBeforeEnd(p.key, span.EndKey) { // A split keeps the start key.
 		return nil
 	}

@@ -37,7 +37,6 @@ func (s *scanner) verifySkippedSpans(r *Range, skipped []keyBounds) error {
 }
 
 func (r *Range) containsKey(key []byte) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.span != nil && bytes.Compare(key, r.span.StartKey) >= 0 && kv.IsBeforeEnd(key, r.span.EndKey)
+	span := r.loadSpan()
+	return span != nil && bytes.Compare(key, span.StartKey) >= 0 && kv.IsBeforeEnd(key, span.EndKey)
 }

@@ -72,6 +72,7 @@ type Engine struct {
 	readerPool                                         syncutil.Pool[pointReader]
 	batchIndexes                                       batchIndexCache
 	emptySpanPolicy                                    emptySpanPolicy
+	readAheads                                         readAheadLimiter
 	probes                                             chan spanProbe
 	changeLogs                                         changeLogSet
 
@@ -123,6 +124,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.lockFilter.counts = make([]atomic.Int32, min(slotCount, 1<<16))
 	e.queueBudget.availableSize.Store(config.MemoryLimit / queueMemoryDivisor)
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	e.readAheads.initialize()
 	e.memTableFilter.initialize(config.GetMemTableSize())
 	config.OnFlushEnd = e.memTableFilter.handleFlushEnd
 

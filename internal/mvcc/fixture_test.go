@@ -81,7 +81,8 @@ func newFixture(t testing.TB) *fixture {
 func newFixtureWithConfig(t testing.TB, config Config) *fixture {
 	engine, _, err := OpenEngine(config)
 	requireNoError(t, err)
-	engine.emptySpanPolicy.probeInterval = 0 // Background reads would race with the tests that count records or inject faults.
+	// Background reads would race with the tests that count records or inject faults.
+	engine.emptySpanPolicy.probeInterval, engine.readAheads.maxRunningCount = 0, 0
 	f := &fixture{t: t}
 	f.Range, err = engine.CreateRange(newState(1, "", "", 0))
 	requireNoError(t, err)

@@ -64,7 +64,7 @@ func (o *ReadOptions) isBlockedBy(lock *Lock, getLock func(key []byte) *Lock) bo
 type cacheMiss struct {
 	index        int
 	keyHash      uint64
-	fillToken    uint32
+	fillToken    uint64
 	shouldFill   bool
 	isBackground bool
 }
@@ -152,8 +152,11 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 		}
 		newest := &reader.record
 		if newest.kind != kindLongPut {
-			r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation.Load()},
+			isSmall := r.engine.cache.fillVersion(&cacheKey{key, miss.keyHash, r.generation.Load()},
 				&version{newest.shortValue, newest.commitTS, newest.hasValue()}, miss.fillToken, miss.isBackground)
+			if isSmall && !miss.isBackground {
+				r.startReadAhead(key)
+			}
 		}
 		if newest.commitTS <= readTS {
 			return reader.loadVersion(key, arena)

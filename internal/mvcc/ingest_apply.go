@@ -123,14 +123,7 @@ func (r *Range) applyIngestion(encoded []byte) error {
 // invalidateCache drops the range's entries from the version cache, which may record that a new key is absent. It first
 // refuses the fills that may have read Pebble too early, so that none of them gets the new generation.
 func (r *Range) invalidateCache() {
-	for index := range r.engine.cache.shards {
-		shard := &r.engine.cache.shards[index]
-		shard.mutex.Lock()
-		for counterIndex := range shard.writeCounters {
-			shard.writeCounters[counterIndex]++
-		}
-		shard.mutex.Unlock()
-	}
+	r.engine.cache.rejectRunningFills()
 	r.generation.Store(r.engine.lastGeneration.Add(1))
 }
 

@@ -37,6 +37,7 @@ type Range struct {
 	// publishedCommitTS is the highest commit timestamp of the effects whose locks readers can see.
 	publishedCommitTS atomic.Uint64
 	flushNumber       atomic.Uint64             // Of the flush that covers the range's last write.
+	smallMissCount    atomic.Uint64             // Since the last read-ahead that added nothing.
 	changeLog         atomic.Pointer[changeLog] // Nil unless a change feed reads the range.
 
 	// mutex orders the writes of Apply and garbage collection, and changes of span. It guards the fields below.
@@ -181,6 +182,13 @@ func (r *Range) checkPartition(parts []*pb.RangeState) error {
 		startKey = span.EndKey
 	}
 	return nil
+}
+
+// loadSpan returns the span, which is immutable, or nil if the range is destroyed or replaced.
+func (r *Range) loadSpan() *pb.KeySpan {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.span
 }
 
 // swapSpan sets the span and returns the previous one. Garbage collection writes nothing more for that one.

@@ -24,8 +24,9 @@ type DB struct {
 	Options *pebble.Options // Must not be modified.
 	TableFS vfs.FS          // Config.FS, with buffers for the tables that the caller writes.
 
-	config Config
-	health *healthMonitor
+	config    Config
+	health    *healthMonitor
+	limitedFS *limitedFS
 
 	flushMutex sync.Mutex
 	lastFlush  *<-chan struct{} // Guarded by flushMutex.
@@ -45,7 +46,8 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	d.health.fill.resetSize()
 	d.Options = NewPebbleOptions(config.MemoryLimit, config.Comparer)
 	d.Options.BlockPropertyCollectors = config.BlockPropertyCollectors
-	d.health.attachOptions(d.Options, d.TableFS)
+	d.limitedFS = newLimitedFS(config.FS)
+	d.health.attachOptions(d.Options, NewBufferedFS(d.limitedFS))
 	d.Options.MaxOpenFiles = cmp.Or(config.MaxOpenTableCount, d.Options.MaxOpenFiles)
 	config.limitCompactions(d.Options)
 	if config.AdjustOptions != nil {

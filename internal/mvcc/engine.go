@@ -319,6 +319,9 @@ func (e *Engine) GetUnwrittenSize() int64 {
 	return max(e.GetUnflushedSize()-outputSize, 0)
 }
 
+// GetWaitingReadCount calls engine.DB.GetWaitingReadCount.
+func (e *Engine) GetWaitingReadCount() int64 { return e.db.GetWaitingReadCount() }
+
 // IsBacklogged reports whether flushes or compactions lag so much that new transactions should be refused.
 // It is cheap.
 func (e *Engine) IsBacklogged() bool { return e.db.IsBacklogged() }

@@ -27,6 +27,7 @@ func (e *Engine) registerMetrics() {
 	addGauge("lock_bytes", "Memory that locks use.", func() float64 { return float64(e.GetLockSize()) })
 	addGauge("read_amplification", "Sorted runs that a read may have to search.",
 		func() float64 { return float64(e.db.GetSampledMetrics().ReadAmp()) })
+	addGauge("waiting_reads", "Block reads that wait for the disk to finish others.", func() float64 { return float64(e.GetWaitingReadCount()) })
 	addGauge("compaction_debt_bytes", "Estimated bytes that compactions still have to rewrite.",
 		func() float64 { return float64(e.db.GetSampledMetrics().Compact.EstimatedDebt) })
 	addGauge("version_cache_bytes", "Memory that the version cache has allocated.",

@@ -96,4 +96,6 @@ func TestReadAheadDropsAVersionThatIsOverwrittenMeanwhile(t *testing.T) {
 }
 
 // isCalledBy reports whether the caller's stack has the method of Range with name.
-func isCalledBy(name string) bool { return strings.Contains(string(debug.Stack()), "(*Range)."+name+"(") }
+func isCalledBy(name string) bool {
+	return strings.Contains(string(debug.Stack()), "(*Range)."+name+"(")
+}

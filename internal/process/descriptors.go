@@ -5,6 +5,15 @@ import (
 	"syscall"
 )
 
+const (
+	// unassignedCount is enough for the connections to a thousand nodes and the files that are being written. Tables take
+	// the rest of the three eighths that a lower limit leaves unassigned.
+	unassignedCount = 4096
+	// maxTableCount covers 400 GB in the tables of bulk loads, which have about 3 MB. A read that reopens one costs
+	// several times as much.
+	maxTableCount = 131072
+)
+
 // DescriptorBudget divides the limit on open files, so that callers cannot take the descriptors that storage and Raft
 // need. What it does not assign is for outgoing connections, the log, and files that are being written.
 type DescriptorBudget struct {
@@ -24,7 +33,7 @@ func GetDescriptorBudget() (DescriptorBudget, error) {
 	return DescriptorBudget{
 		ConnectionCount:        fileCount / 4,
 		HTTPConnectionCount:    min(1+fileCount/16, 1024),
-		TableCount:             min(fileCount/4, 16384),
+		TableCount:             min(max(fileCount/4, fileCount/8*5-unassignedCount), maxTableCount),
 		ServiceConnectionCount: fileCount / 2,
 	}, nil
 }

@@ -79,6 +79,9 @@ func (s *store) serveGet(
 	if err := validateKeys(request.Keys); err != nil {
 		return err
 	}
+	if err := s.checkDiskQueue(); err != nil {
+		return err
+	}
 	isPaced := s.isPacedGet(request)
 	if isPaced {
 		defer s.exemptRequest()()

@@ -19,6 +19,9 @@ func (s *store) serveScan(
 	if !kv.IsBeforeEnd(request.StartKey, request.EndKey) {
 		return nil
 	}
+	if err := s.checkDiskQueue(); err != nil {
+		return err
+	}
 	if isPacedScan(request) {
 		defer s.exemptRequest()()
 	}

@@ -173,7 +173,7 @@ func (l *leader) yieldIfSlow(ctx context.Context) {
 	}
 	for _, nodeID := range directory.ListNodes(current.Membership.Voters) {
 		verdict, isRunning := verdicts[nodeID]
-		if isRunning && !verdict.IsAvoided() && !current.IsInMaintenance(nodeID) && l.group.TransferLeadership(ctx, nodeID) == nil {
+		if isRunning && !verdict.IsAvoided() && !current.IsInMaintenance(nodeID) && l.transferOracle(ctx, nodeID) {
 			l.server.logger.Warn("transferred the meta leadership, because this member is slow", "successor_id", nodeID)
 			return
 		}

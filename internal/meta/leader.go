@@ -50,6 +50,7 @@ type leaderOracle struct {
 	oracle       *oracle.Oracle
 	directive    atomic.Pointer[directive] // Never nil.
 	rollback     oracleRollback
+	handover     oracleHandover
 	requestCount atomic.Uint64 // Timestamp requests since the last update of the throttle.
 }
 
@@ -124,15 +125,6 @@ func (l *leader) RaiseBound(bound kv.Timestamp, done func(error)) {
 			finish(multiraft.ErrNotLeader)
 		}
 	})
-}
-
-// stopOracle ends the allocation of timestamps and releases the unused part of the bound, so that the next leader need
-// not wait for the clock. If the command fails, that leader waits.
-func (l *leader) stopOracle(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, tickInterval)
-	defer cancel()
-	lastTS := l.oracle.StopAllocation(multiraft.ErrNotLeader)
-	_ = l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_LowerOracleBound{LowerOracleBound: lastTS}})
 }
 
 // ConfirmLeadership implements oracle.Group.

@@ -205,9 +205,6 @@ func (f voterFaults) checkMembership(groupName string, membership *pb.Membership
 
 // runOracleHandover transfers the leadership of a member in maintenance to a healthy voter, if there is one.
 func (l *leader) runOracleHandover(ctx context.Context) {
-	// Stopping the oracle lets the successor start without waiting for the clock, but costs an election if the transfer fails.
-	// A member that is elected during its maintenance may be the only possible leader, so it keeps its oracle running.
-	stopsOracle := !l.getState().IsInMaintenance(l.nodeID)
 	for retry.Sleep(ctx, probeInterval) == nil {
 		current := l.getState()
 		if !current.IsInMaintenance(l.nodeID) {
@@ -219,17 +216,7 @@ func (l *leader) runOracleHandover(ctx context.Context) {
 				continue
 			}
 			l.server.logger.Info("transferring the meta leadership for maintenance", "successor_id", nodeID)
-			if stopsOracle {
-				l.stopOracle(ctx)
-			}
-			if l.group.TransferLeadership(ctx, nodeID) == nil {
-				return
-			}
-			if stopsOracle {
-				_ = l.group.StepDown(ctx, l.term) // It fails only if the term has ended.
-				return
-			}
-			if retry.Sleep(ctx, handoverRetryDelay) != nil {
+			if l.transferOracle(ctx, nodeID) || retry.Sleep(ctx, handoverRetryDelay) != nil {
 				return
 			}
 		}

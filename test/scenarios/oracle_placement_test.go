@@ -73,3 +73,21 @@ func TestStoreThatIsCutOffFromOnlyTheMetaLeaderCommits(t *testing.T) {
 		s.Network.HealPartitions()
 	})
 }
+
+// A successor would wait 400 to 600 ms for its clock to reach the stored bound, unless the slow leader lowers that first.
+func TestHandoverOfASlowOracleLeaderBarelyPausesTimestamps(t *testing.T) {
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		time.Sleep(5 * time.Second)
+		leader := findMetaLeader(s)
+		for _, other := range scenario.ExcludeNodes(s.ListNodes(), leader) {
+			s.Network.SetLink(leader.Name, other.Name, simnet.Link{Latency: 20 * time.Millisecond})
+		}
+		for endTime := time.Now().Add(8 * time.Second); time.Now().Before(endTime); time.Sleep(20 * time.Millisecond) {
+			s.RequireDuration(300*time.Millisecond, func() { s.GetTimestamp() })
+		}
+		if findMetaLeader(s) == leader {
+			s.T.Errorf("%s still leads", leader.Name)
+		}
+	})
+}

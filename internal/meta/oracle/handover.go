@@ -31,10 +31,21 @@ func (o *Oracle) ResumeRequests() {
 	}
 }
 
-// StopAllocation fails every later request with err, and returns a bound on every timestamp of this and earlier terms.
+// StopAllocation fails every request with err until each of its calls is undone by ResumeAllocation. It returns a bound on every
+// timestamp of this and earlier terms, to which the caller may lower the stored bound.
 func (o *Oracle) StopAllocation(err error) kv.Timestamp {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.stopError = err
+	o.stopError, o.stopCount = err, o.stopCount+1
+	o.bound, o.isRaiseOutdated = min(o.bound, o.lastTS), o.isRaisingBound
 	return o.lastTS
+}
+
+// ResumeAllocation undoes one StopAllocation. The Group must order a command that lowers the bound before every later RaiseBound.
+func (o *Oracle) ResumeAllocation() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.stopCount--; o.stopCount == 0 {
+		o.stopError = nil
+	}
 }

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //  1. Every issued timestamp is above the bound that was stored when the term began.
-//  2. Every issued timestamp is at most a bound that this term has committed.
+//  2. Every issued timestamp is at most a bound that this term has committed, and has not lowered since.
 //  3. A timestamp is used only after a quorum has confirmed the term later than the request was sent.
 //
 // The order never depends on the wall clock, which only pulls timestamps forward. A new term waits for at most
@@ -56,15 +56,17 @@ type Oracle struct {
 	group       Group
 	getWallTime func() time.Time
 
-	mutex          sync.Mutex
-	lastTS         kv.Timestamp // Every later timestamp is greater. Only Advance moves it above bound.
-	bound          kv.Timestamp
-	isRaisingBound bool
-	clockLead      kv.Timestamp
-	lastLatency    kv.Timestamp // Of the last write, or maxClockLead before the first.
-	isPaused       bool
-	stopError      error
-	waiters        []request // Not empty only while isRaisingBound or isPaused.
+	mutex           sync.Mutex
+	lastTS          kv.Timestamp // Every later timestamp is greater. Only Advance moves it above bound.
+	bound           kv.Timestamp
+	isRaisingBound  bool
+	clockLead       kv.Timestamp
+	lastLatency     kv.Timestamp // Of the last write, or maxClockLead before the first.
+	isPaused        bool
+	stopError       error // Not nil while stopCount is positive.
+	stopCount       int
+	isRaiseOutdated bool      // The pending RaiseBound began before StopAllocation, so the stored bound may be lowered after it.
+	waiters         []request // Not empty only while isRaisingBound or isPaused.
 }
 
 // New returns the oracle of a term that began with storedBound.
@@ -185,11 +187,11 @@ func (o *Oracle) raiseBound(bound kv.Timestamp) {
 		latency := kv.Timestamp(time.Since(startTime).Milliseconds()) << kv.LogicalBits
 		o.mutex.Lock()
 		o.clockLead, o.lastLatency = min(minClockLead+2*min(latency, o.lastLatency), maxClockLead), latency
-		if err == nil {
+		if err == nil && !o.isRaiseOutdated {
 			o.bound = max(o.bound, bound)
 		}
 		waiters := o.waiters
-		o.waiters, o.isRaisingBound = nil, false
+		o.waiters, o.isRaisingBound, o.isRaiseOutdated = nil, false, false
 		o.mutex.Unlock()
 		for _, waiter := range waiters {
 			if err != nil {

@@ -213,3 +213,27 @@ func TestBadArgumentsAndExcessWaitersAreRefused(t *testing.T) {
 		t.Errorf("errors=%v, expected 3 invalid arguments and 1 overload", codeCounts)
 	}
 }
+
+// The stored bound is lowered after a write that was pending at the stop, so that write must not count.
+func TestResumedOracleIssuesNothingAboveTheLoweredBound(t *testing.T) {
+	for _, hasPendingWrite := range []bool{false, true} {
+		f := newFixture(t)
+		f.getTimestamps(1)
+		if f.wallTime = f.wallTime.Add(300 * time.Millisecond); hasPendingWrite {
+			f.oracle.Refresh()
+		}
+		loweredBound := f.oracle.StopAllocation(errDeposed)
+		f.group.pending = append(f.group.pending, func() { f.group.storedBound = loweredBound })
+		f.oracle.GetTimestamps(1, func(_ kv.Timestamp, err error) {
+			if !errors.Is(err, errDeposed) {
+				t.Errorf("err=%v while stopped: expected %v", err, errDeposed)
+			}
+		})
+		f.oracle.ResumeAllocation()
+		if !f.getTimestamps(1) {
+			t.Errorf("has_pending_write=%t: the first request did not wait for a new bound", hasPendingWrite)
+		}
+		f.failOver()
+		f.getTimestamps(1)
+	}
+}

@@ -27,8 +27,12 @@ type callTicket struct {
 // startCall counts a call as in flight. New work may first wait or be rejected. A low-priority call is not counted once it
 // has started, because it mostly waits for its share of a store.
 func (c *Client) startCall(ctx context.Context, kind event.Call, isNewWork bool) (callTicket, error) {
+	priority, _ := admission.GetPriority(ctx)
+	if priority > admission.PriorityLow {
+		return callTicket{}, newError(ErrInvalidArgument, "WithPriority has set priority=%d: expected PriorityNormal or PriorityLow", priority)
+	}
 	events := c.connection.Pool.Events
-	ticket := callTicket{client: c, start: events.ReadClock(), kind: kind, isLimited: !admission.IsLowPriority(ctx)}
+	ticket := callTicket{client: c, start: events.ReadClock(), kind: kind, isLimited: priority != admission.PriorityLow}
 	if !ticket.isLimited {
 		ticket.kind = event.CallBulk
 	}

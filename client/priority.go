@@ -27,7 +27,8 @@ const (
 const maxLowPriorityAttemptCount = 3
 
 // WithPriority returns a context whose calls have priority, whatever Config.Priority is. A snapshot or transaction keeps
-// the priority with which it was opened, for the calls whose context has none.
+// the priority with which it was opened, for the calls whose context has none. An undefined priority fails the reads and
+// commits with ErrInvalidArgument.
 func WithPriority(ctx context.Context, priority Priority) context.Context {
 	return admission.WithPriority(ctx, admission.Priority(priority))
 }

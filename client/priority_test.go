@@ -289,3 +289,26 @@ func TestPreemptionAgreesWithTheOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestUndefinedPriorityFailsCallsAndWritesNothing(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		ctx := client.WithPriority(f.ctx, client.PriorityLow+1)
+		transaction, err := f.client.BeginTransaction(f.ctx)
+		if err != nil {
+			f.Fatal(err)
+		}
+		_, _, readError := transaction.GetValue(ctx, []byte("a"))
+		if err := transaction.SetValue([]byte("a"), []byte("new")); err != nil {
+			f.Fatal(err)
+		}
+		_, commitError := transaction.Commit(ctx)
+		_, batchError := f.client.ExecuteBatch(ctx, client.SetValue([]byte("a"), []byte("new")))
+		_, snapshotError := f.client.OpenSnapshot(ctx)
+		for index, err := range []error{readError, commitError, batchError, snapshotError} {
+			if !errors.Is(err, client.ErrInvalidArgument) || !strings.Contains(err.Error(), "priority=2") {
+				f.Errorf("call %d: err=%v: expected ErrInvalidArgument with the priority", index, err)
+			}
+		}
+		f.requireValues("", "a")
+	})
+}

@@ -164,7 +164,10 @@ func (t *Transaction) commitWrites(ctx context.Context) (_ Timestamp, err error)
 	if len(t.buffer.mutations) >= minBulkMutationCount {
 		kind = event.CallBulk
 	}
-	ctx, ticket, _ := t.snapshot.client.startTracedCall(ctx, &t.commitTrace, kind, false) // Only new work can fail.
+	ctx, ticket, err := t.snapshot.client.startTracedCall(ctx, &t.commitTrace, kind, false)
+	if err != nil {
+		return 0, err
+	}
 	defer func() { ticket.finishCall(err) }()
 	commitTS, err := t.snapshot.client.connection.Coordinator.Commit(ctx, &coordinator.Transaction{
 		StartTS: t.snapshot.hold.ts, Mutations: t.buffer.mutations, AttemptCount: t.attemptCount,

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ var ErrRejected error = kv.NewError(pb.Code_CODE_OVERLOADED,
 //     cannot deadlock, and an abandoned transaction occupies nothing.
 //  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
 type Limiter struct {
+	getCongestionCount func() int64
+
 	isControlling atomic.Bool
 	// The controller sets these.
 	limit          atomic.Int64
@@ -64,9 +67,10 @@ type Limiter struct {
 	lastProgress         progress // Belongs to the controller.
 }
 
-// NewLimiter returns a Limiter without a limit.
-func NewLimiter() *Limiter {
-	l := &Limiter{closed: make(chan struct{}), firstRejection: make(chan struct{}, 1)}
+// NewLimiter returns a Limiter without a limit. The result of getCongestionCount rises while a store is congested.
+func NewLimiter(getCongestionCount func() int64) *Limiter {
+	l := &Limiter{getCongestionCount: getCongestionCount, closed: make(chan struct{}), firstRejection: make(chan struct{}, 1)}
+	l.rejectionDelay.countGoroutines = runtime.NumGoroutine
 	l.limit.Store(noLimit)
 	l.lastProgress = l.readProgress()
 	return l

@@ -21,20 +21,25 @@ const (
 	throughputMemory = 3 * time.Second
 	// Rejections lower the limit by the rejected share of the work, and at most by decreaseFactor.
 	decreaseFactor = 0.8
+	// An interval with a congested store lowers an existing limit by congestionFactor.
+	congestionFactor = 0.85
 	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
 	slowGrowthFactor    = 1.08
 	fastGrowthFactor    = 1.5
 	slowGrowthIntervals = 15
 	releaseIntervals    = 30
 
-	// A queue may be long for burstTime, which turns the backlog of a failover into latency instead of errors.
-	// A queue that lasts longer does not drain, and only adds latency.
+	// A queue may be long while it drains, and otherwise for burstTime. That turns the backlog of a failover into latency instead
+	// of errors. A queue that does not drain only adds latency.
 	burstTime           = 4 * time.Second
 	burstWaiterCount    = 128 << 10
 	standingWaiterCount = 4 << 10
 	// A burst ends early once the queue rejects one call for its deadline for each burstEndDivisor that finish. A long
 	// queue then prevents no errors, and starts its calls so late that many time out after using the stores.
 	burstEndDivisor = 4
+	// A queue drains while it is below drainedShare of its peak length, which decays with the time constant peakMemory.
+	drainedShare = 0.9
+	peakMemory   = 20 * time.Second
 	// measuredStandingTime is how long a queue must last before a very low throughput is taken for the capacity.
 	measuredStandingTime = 3 * controlInterval
 )
@@ -47,7 +52,9 @@ type loadSample struct {
 	rejectionCount   int64
 	finishedCount    int64 // An estimate of the new work that has finished without a rejection.
 	lateCount        int64 // The new work that the long queue has rejected.
+	waiterCount      int64 // At the end.
 	hasStandingQueue bool  // Every probe found waiters.
+	isCongested      bool  // A store has reported congestion.
 }
 
 // isCPUSaturated ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
@@ -64,10 +71,11 @@ func (s loadSample) getDecreaseFactor() float64 {
 
 // controlState is the state of the controller. Its zero value has no limit.
 type controlState struct {
-	limit         float64       // 0 means none.
-	calmIntervals int           // Since the last sign of overload.
-	standingTime  time.Duration // Rises while the queue is never empty, and falls otherwise.
-	throughput    float64       // New work per second. It rises fast and falls slowly.
+	limit           float64       // 0 means none.
+	calmIntervals   int           // Since the last sign of overload.
+	standingTime    time.Duration // Rises while the queue is never empty and does not drain. It falls while the queue empties.
+	peakWaiterCount float64
+	throughput      float64 // New work per second. It rises fast and falls slowly.
 }
 
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
@@ -82,6 +90,10 @@ func (s *controlState) updateState(sample loadSample) {
 	switch {
 	case sample.rejectionCount > 0:
 		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
+	case s.limit > 0 && sample.isCongested && sample.hasStandingQueue:
+		// More calls in flight would only queue in the stores, where they conflict and overtake each other.
+		s.calmIntervals = 0
+		s.setLimit(s.limit * congestionFactor)
 	case sample.isCPUSaturated():
 		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
 		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
@@ -98,12 +110,15 @@ func (s *controlState) updateState(sample loadSample) {
 
 func (s *controlState) updateStandingTime(sample loadSample) {
 	isStalled := float64(sample.finishedCount) < s.throughput*sample.duration.Seconds()/2
-	if !isStalled && sample.lateCount*burstEndDivisor > sample.finishedCount {
+	s.peakWaiterCount = max(float64(sample.waiterCount), s.peakWaiterCount*(1-sample.duration.Seconds()/peakMemory.Seconds()))
+	isDraining := s.standingTime < burstTime && float64(sample.waiterCount) < drainedShare*s.peakWaiterCount
+	switch {
+	case !isStalled && sample.lateCount*burstEndDivisor > sample.finishedCount:
 		s.standingTime = burstTime + burstTime/2
-	} else if sample.hasStandingQueue {
+	case !sample.hasStandingQueue:
+		s.standingTime, s.peakWaiterCount = max(s.standingTime-sample.duration, 0), 0
+	case !isDraining:
 		s.standingTime = min(s.standingTime+sample.duration, burstTime+burstTime/2)
-	} else {
-		s.standingTime = max(s.standingTime-sample.duration, 0)
 	}
 }
 
@@ -179,6 +194,7 @@ func (l *Limiter) setFirstLimit(state *controlState) {
 // sampleLoad observes one interval.
 func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen bool) {
 	sample.hasStandingQueue = true
+	congestionCount := l.getCongestionCount()
 	for range probesPerInterval {
 		select {
 		case <-time.After(controlInterval / probesPerInterval):
@@ -195,6 +211,7 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
 	}
+	sample.waiterCount, sample.isCongested = l.waiterCount.Load(), l.getCongestionCount() != congestionCount
 	sample.finishedCount, sample.duration = l.measureProgress()
 	sample.rejectionCount, sample.lateCount = l.rejectionCount.Swap(0), l.lateCount.Swap(0)
 	sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)

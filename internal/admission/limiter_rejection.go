@@ -15,19 +15,23 @@ const (
 	// about 20,000/s, however many callers repeat them.
 	rejectionInterval = 50 * time.Microsecond
 	maxRejectionDelay = 500 * time.Millisecond
-	// More than maxDelayedCount callers are not repeating their calls: the arrivals do not depend on the rejections, and
-	// delays would only hold memory. Rejections then return at once for undelayedTime.
-	maxDelayedCount = 64 << 10
-	undelayedTime   = 10 * time.Second
+	// Callers that repeat their calls exist whether or not they are delayed. If the process gains maxAddedGoroutineCount goroutines
+	// during the delays, the arrivals do not depend on the rejections, and delays only hold stacks that every collection scans.
+	// Rejections then return at once for undelayedTime.
+	maxAddedGoroutineCount = 2048
+	undelayedTime          = time.Second
 	// One undelayed rejection in yieldInterval yields. A caller that repeats its call would keep its processor for 10 ms.
 	yieldInterval = 16
 )
 
 // rejectionDelay keeps callers that repeat a rejected call at once from taking the processors that the admitted calls
-// need. Its zero value is ready.
+// need.
 type rejectionDelay struct {
-	delayedCount atomic.Int64
-	resumeTime   atomic.Pointer[time.Time] // If not nil, no rejection is delayed before it.
+	countGoroutines func() int
+
+	startGoroutineCount atomic.Int64 // When delayedCount last became positive.
+	delayedCount        atomic.Int64
+	resumeTime          atomic.Pointer[time.Time] // If not nil, no rejection is delayed before it.
 }
 
 // wait returns once a rejection may be reported. It returns early if ctx ends.
@@ -40,7 +44,11 @@ func (d *rejectionDelay) wait(ctx context.Context) {
 	}
 	delayedCount := d.delayedCount.Add(1)
 	defer d.delayedCount.Add(-1)
-	if delayedCount > maxDelayedCount {
+	goroutineCount := int64(d.countGoroutines())
+	if delayedCount == 1 {
+		d.startGoroutineCount.Store(goroutineCount)
+	} else if delayedCount > maxAddedGoroutineCount && goroutineCount > d.startGoroutineCount.Load()+maxAddedGoroutineCount {
+		d.startGoroutineCount.Store(goroutineCount) // Some callers may still be delayed after undelayedTime.
 		d.resumeTime.Store(new(time.Now().Add(undelayedTime)))
 	}
 	delay := min(time.Duration(delayedCount)*rejectionInterval, maxRejectionDelay)

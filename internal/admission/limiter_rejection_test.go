@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -33,4 +34,29 @@ func TestCallersThatRepeatRejectionsAtOnceAreDelayed(t *testing.T) {
 			t.Errorf("rejection_count=%d in %v: expected at most %d", rejectionCount.Load(), duration, maxRejectionCount)
 		}
 	})
+}
+
+func TestRejectionsAreDelayedOnlyWhileThatAddsNoGoroutines(t *testing.T) {
+	for _, isOpenLoop := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const callCount = 2 * maxAddedGoroutineCount
+			var arrivalCount atomic.Int64
+			delay := rejectionDelay{countGoroutines: func() int {
+				if isOpenLoop {
+					return int(arrivalCount.Add(1))
+				}
+				return callCount
+			}}
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			for range callCount {
+				callers.Go(func() { delay.wait(t.Context()) })
+			}
+			synctest.Wait()
+			startTime := time.Now()
+			if delay.wait(t.Context()); time.Since(startTime) == 0 != isOpenLoop {
+				t.Errorf("is_open_loop=%t: the next rejection took %v", isOpenLoop, time.Since(startTime))
+			}
+		})
+	}
 }

@@ -18,7 +18,7 @@ import (
 // runWithFullLimiter runs test with one call more in flight than the limit. Refusals continue until endRefusals.
 func runWithFullLimiter(t *testing.T, test func(t *testing.T, l *Limiter, endRefusals func())) {
 	synctest.Test(t, func(t *testing.T) {
-		l := NewLimiter()
+		l := newTestLimiter()
 		defer l.Close()
 		for range minLimit + 1 {
 			l.StartCall()
@@ -51,7 +51,7 @@ func startWaiters(t *testing.T, l *Limiter, waiterCount int) <-chan int {
 
 func TestStalledCallsCauseNoLimitWithoutOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := NewLimiter()
+		l := newTestLimiter()
 		defer l.Close()
 		for range 100 {
 			if admitted := startWaiters(t, l, 100); len(admitted) != 100 {
@@ -63,7 +63,7 @@ func TestStalledCallsCauseNoLimitWithoutOverload(t *testing.T) {
 }
 
 func TestCallWithoutOverloadAllocatesNothing(t *testing.T) {
-	l := NewLimiter()
+	l := newTestLimiter()
 	defer l.Close()
 	allocationCount := testing.AllocsPerRun(100, func() {
 		if l.AdmitCall(t.Context()) == nil {
@@ -203,7 +203,7 @@ func TestRefusalFreesNoSlotForNewWork(t *testing.T) {
 func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const throughput, backlogCount = 50_000, 40_000
-		l := NewLimiter()
+		l := newTestLimiter()
 		defer l.Close()
 		for range throughput {
 			if l.AdmitCall(t.Context()) == nil {
@@ -246,7 +246,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 	)
 	synctest.Test(t, func(t *testing.T) {
 		var rejectionCount atomic.Int64
-		l := NewLimiter()
+		l := newTestLimiter()
 		defer l.Close()
 		var mutex sync.Mutex
 		var idleTime time.Time
@@ -305,7 +305,7 @@ func TestOverloadKeepsThroughputAndRecovers(t *testing.T) {
 
 // BenchmarkCallThroughTheQueue has so many callers that every call waits.
 func BenchmarkCallThroughTheQueue(b *testing.B) {
-	l := NewLimiter()
+	l := newTestLimiter()
 	l.isControlling.Store(true) // No controller changes the limit.
 	l.applyState(&controlState{limit: minLimit})
 	b.SetParallelism(8 * minLimit / runtime.GOMAXPROCS(0))
@@ -322,7 +322,7 @@ func BenchmarkCallThroughTheQueue(b *testing.B) {
 }
 
 func BenchmarkCallWithoutOverload(b *testing.B) {
-	l := NewLimiter()
+	l := newTestLimiter()
 	defer l.Close()
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {
@@ -356,6 +356,48 @@ func TestBurstEndsOnceTheQueueRejectsManyCallsUnlessTheyAreStalled(t *testing.T)
 		})
 		if state.standingTime >= burstTime != test.isEnded {
 			t.Errorf("%+v: standing_time=%v", test, state.standingTime)
+		}
+	}
+}
+
+func newTestLimiter() *Limiter {
+	l := NewLimiter(func() int64 { return 0 })
+	l.rejectionDelay.countGoroutines = func() int { return 0 } // The process has those of other tests too.
+	return l
+}
+
+func TestCongestionLowersAnExistingLimitToItsFloorWhileCallsWait(t *testing.T) {
+	const throughput = 100_000
+	for _, test := range []struct {
+		limit            float64
+		hasStandingQueue bool
+		expected         float64
+	}{{12_000, true, throughput * minLatency.Seconds()}, {12_000, false, 0}, {0, true, 0}} {
+		state := controlState{throughput: throughput, limit: test.limit}
+		for range 2 * releaseIntervals {
+			state.updateState(loadSample{
+				duration: controlInterval, finishedCount: throughput / 10, isCongested: true, hasStandingQueue: test.hasStandingQueue,
+			})
+		}
+		if state.limit != test.expected {
+			t.Errorf("%+v: limit=%g", test, state.limit)
+		}
+	}
+}
+
+// After an outage of 1.5 s at 80% of the capacity, the backlog takes 6 s to drain.
+func TestQueueStaysLongWhileItDrains(t *testing.T) {
+	const throughput, backlogCount = 100_000, 120_000
+	for change, isShortened := range map[int64]bool{-2000: false, 0: true, 2000: true} {
+		state, waiterCount := controlState{throughput: throughput}, int64(backlogCount)
+		for range 55 {
+			waiterCount += change
+			state.updateState(loadSample{
+				duration: controlInterval, finishedCount: throughput / 10, waiterCount: waiterCount, hasStandingQueue: true,
+			})
+		}
+		if state.standingTime >= burstTime != isShortened {
+			t.Errorf("change=%d in each interval: standing_time=%v: expected is_shortened=%t", change, state.standingTime, isShortened)
 		}
 	}
 }

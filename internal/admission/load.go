@@ -35,6 +35,7 @@ func measureRunQueueDelay() time.Duration {
 // Shedder and the pacers read it. Its zero value is ready, and it is safe for concurrent use.
 type Load struct {
 	slowConnectionExcess atomic.Int64 // The accepted connections on a slow network, less the others.
+	isCongested          atomic.Bool
 
 	_               [64]byte // The counters change with every request.
 	arrivalCount    atomic.Int64
@@ -81,6 +82,13 @@ func (l *Load) GetPendingCount() int64 {
 func (l *Load) IsBusy() bool {
 	return l.GetPendingCount() >= minBusyPendingCount && measureRunQueueDelay() >= saturatedRunQueueDelay
 }
+
+// SetCongested sets the result of IsCongested. The Shedder calls it after each interval.
+func (l *Load) SetCongested(isCongested bool) { l.isCongested.Store(isCongested) }
+
+// IsCongested reports whether enough requests wait for the server's CPUs that further ones would only add latency. It becomes
+// true well before the Shedder rejects any.
+func (l *Load) IsCongested() bool { return l.isCongested.Load() }
 
 // RecordNormalWork records the start of a point read or write of normal priority, on a leader or a follower.
 func (l *Load) RecordNormalWork() { l.normalWorkCount.Add(1) }

@@ -26,6 +26,7 @@ const (
 	minOverloadPendingCount = 512
 	// controlledPendingCount starts the control loop, which then knows the completion rate before an overload.
 	controlledPendingCount = 128
+	congestionDivisor      = 4 // A server with saturated CPUs is congested from this fraction of the target.
 	burstFactor            = 2 // The limit on pending requests, as a multiple of the target.
 
 	saturationHoldIntervals = 20
@@ -115,12 +116,14 @@ func (s *Shedder) recordOverload(sample requestSample) {
 // runControlLoop runs until everything is admitted and few requests are pending.
 func (s *Shedder) runControlLoop() {
 	defer s.isControlling.Store(false)
+	defer s.load.SetCongested(false)
 	limits := sheddingLimits{admittedShare: 1}
 	for !s.isClosed.Load() &&
 		(limits.admittedShare < 1 || limits.pendingLimit > 0 || s.load.GetPendingCount() > controlledPendingCount/2) {
 		sample, rejectionCount := s.sampleRequests()
 		limits.updateLimits(sample)
 		s.recordOverload(sample)
+		s.load.SetCongested(limits.isCongested)
 		s.minAdmittedHash.Store(uint32((1 - limits.admittedShare) * math.MaxUint32))
 		s.pendingLimit.Store(min(cmp.Or(int64(limits.pendingLimit), s.maxPendingCount), s.maxPendingCount))
 		s.hashSeed.Store(uint64(time.Now().UnixNano()/int64(hashSeedPeriod)) * goldenRatioMultiplier)
@@ -164,6 +167,7 @@ type sheddingLimits struct {
 	admittedShare float64
 	// pendingLimit, if not 0, bounds the bursts that arrive faster than admittedShare can fall.
 	pendingLimit float64
+	isCongested  bool // See Load.IsCongested.
 
 	finishRate         float64       // Moving average, per second.
 	runQueueDelay      time.Duration // Moving average.
@@ -182,12 +186,13 @@ func (l *sheddingLimits) updateLimits(sample requestSample) {
 		l.saturatedIntervals = saturationHoldIntervals
 	}
 	factor := maxShareGrowth
-	if l.pendingLimit = 0; l.saturatedIntervals > 0 {
+	if l.pendingLimit, l.isCongested = 0, false; l.saturatedIntervals > 0 {
 		targetCount := max(l.finishRate*targetQueueDelay.Seconds(), minOverloadPendingCount) // Little's law.
 		if sample.isNetworkSlow {
 			targetCount *= pacedDelayFactor
 		}
 		l.pendingLimit = burstFactor * targetCount
+		l.isCongested = l.runQueueDelay >= saturatedRunQueueDelay && sample.pendingCount > targetCount/congestionDivisor
 		if sample.pendingCount > targetCount || l.admittedShare < 1 && sample.pendingCount > targetCount/2 {
 			drainFactor := 1 - (sample.pendingCount/targetCount-1)*targetQueueDelay.Seconds()/drainTime.Seconds()
 			ratio := max(sample.finishedCount, 1) * max(drainFactor, 0.5) / max(sample.admittedCount, 1)

@@ -113,3 +113,15 @@ func TestSlowServerWithFewRequestsRefusesNothing(t *testing.T) {
 		t.Errorf("limits are %+v: expected them to admit everything", limits)
 	}
 }
+
+func TestCongestionPrecedesRejectionsAndRequiresSaturatedCPUs(t *testing.T) {
+	const capacity = 10_000
+	for runQueueDelay, expected := range map[time.Duration]bool{0: false, 10 * time.Millisecond: true} {
+		m := queueModel{limits: sheddingLimits{admittedShare: 1}, capacity: capacity, runQueueDelay: runQueueDelay}
+		m.pendingCount = capacity / 4 // Half of targetQueueDelay.
+		if _, rejectedCount := m.offerLoad(capacity, 20); rejectedCount > 0 || m.limits.isCongested != expected {
+			t.Errorf("run_queue_delay=%v: rejected_count=%g is_congested=%t: expected 0 and %t",
+				runQueueDelay, rejectedCount, m.limits.isCongested, expected)
+		}
+	}
+}

@@ -28,7 +28,7 @@ const (
 	FrameError     FrameKind = 3 // A reply whose payload is a pb.Error.
 	FrameMessage   FrameKind = 4 // A one-way message.
 	FramePing      FrameKind = 5
-	FramePong      FrameKind = 6 // Has the ID of its ping, or 0.
+	FramePong      FrameKind = 6 // Has the ID of its ping, or 0. Its Method is 0 or congestionMark.
 	FrameClusterID FrameKind = 7 // ID replaces the cluster id that the caller presented in the handshake.
 )
 

@@ -15,3 +15,19 @@ func (s *Server) GetMaxPendingCount() int { return s.maxPendingCount }
 func isQueuedWork(method Method) bool {
 	return method != MethodReserveKeys && method != MethodKeepAlive && method != MethodForward && method != MethodAttestRangeTerms
 }
+
+// congestionMark is the Method of a periodic pong from a congested server. A caller of an earlier release ignores it.
+const congestionMark Method = 1
+
+// pushPeriodicPong requires c.mutex.
+func (c *serverConnection) pushPeriodicPong() {
+	header := FrameHeader{Kind: FramePong}
+	if c.server.load.IsCongested() {
+		header.Method = congestionMark
+	}
+	_ = c.queue.pushFrame(header, nil) // Only a payload can fail to encode.
+}
+
+// GetCongestionCount returns the number of marks that the pool has received. A server sends one in each pongInterval in which it
+// is congested and receives requests.
+func (p *Pool) GetCongestionCount() int64 { return p.congestionCount.Load() }

@@ -47,6 +47,8 @@ type Pool struct {
 	local      atomic.Pointer[localServer]
 	waiters    sync.Pool // Of chan callResult, with capacity 1 and empty.
 
+	congestionCount atomic.Int64
+
 	mutex sync.Mutex                        // Serializes the replacement of peers.
 	peers atomic.Pointer[map[peerKey]*Peer] // Copied on write.
 }

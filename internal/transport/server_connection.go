@@ -90,7 +90,7 @@ func (c *serverConnection) acknowledgeProgress() {
 	defer c.mutex.Unlock()
 	if isPongDue {
 		c.lastPongTime = now
-		c.queue.pushControlFrame(FramePong, 0)
+		c.pushPeriodicPong()
 	}
 	for c.queue.getSize() > replyPauseBytes && !c.queue.isClosed {
 		c.queue.hasSpace.Wait()

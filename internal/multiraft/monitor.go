@@ -188,7 +188,10 @@ func (p *peer) advanceTick() bool {
 	p.progress.advanceTick()
 	p.trackUsage()
 	if p.isMonitored() {
-		if p.silentTicks.Load() >= unreachableTicks || p.silentTicks.Add(1) >= unreachableTicks {
+		if p.hasExited() {
+			p.silentTicks.Store(unreachableTicks)
+		}
+		if p.silentTicks.Load() >= unreachableTicks || p.latency.countsSilentTick() && p.silentTicks.Add(1) >= unreachableTicks {
 			p.reportedStatus.Store(0)
 			p.resolveAddress()
 		}
@@ -206,6 +209,13 @@ func (p *peer) advanceTick() bool {
 	hasChanged := status != p.notifiedStatus || incarnation != p.notifiedIncarnation
 	p.notifiedStatus, p.notifiedIncarnation = status, incarnation
 	return hasChanged
+}
+
+// hasExited reports whether the peer's machine refuses connections, and no frame has arrived for a whole tick. A frame that the
+// process sent before its end would otherwise restart the count of silentTicks.
+func (p *peer) hasExited() bool {
+	route := p.route.Load()
+	return route != nil && p.silentTicks.Load() > 0 && route.connection.TakeServerExit()
 }
 
 // IsDiskSlow reports whether the node is refusing leadership because of its disk. It is false while no peer is healthy,

@@ -14,8 +14,13 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// cpuUsageTicks is the length of the moving average of the CPU usage.
-const cpuUsageTicks = 10
+const (
+	// cpuUsageTicks is the length of the moving average of the CPU usage.
+	cpuUsageTicks = 10
+	// Each silenceStepRoundTrip in a peer's round trip adds unreachableTicks to its silence limit, up to maxSilenceStepCount times.
+	silenceStepRoundTrip = 250 * time.Millisecond
+	maxSilenceStepCount  = 4
+)
 
 // peerLatency measures one peer from the heartbeats, so the pacing of appends does not affect it.
 type peerLatency struct {
@@ -24,6 +29,21 @@ type peerLatency struct {
 
 	mutex     sync.Mutex
 	roundTrip health.RoundTripMeter
+
+	uncountedTicks int // See countsSilentTick. Only the monitor uses it.
+}
+
+// countsSilentTick is called once a tick, and reports whether that tick counts toward the peer's silence. While the round trips are
+// long, as between nodes that are starved of CPU, only some do. Elections and fences would otherwise add to the load that delays them.
+func (l *peerLatency) countsSilentTick() bool {
+	l.mutex.Lock()
+	roundTrip := l.roundTrip.GetLatency(time.Now())
+	l.mutex.Unlock()
+	if l.uncountedTicks++; l.uncountedTicks <= min(int(roundTrip/silenceStepRoundTrip), maxSilenceStepCount) {
+		return false
+	}
+	l.uncountedTicks = 0
+	return true
 }
 
 // getLatency returns the time in which the peer would acknowledge an append: the round trip plus its log sync. It is

@@ -22,6 +22,7 @@ type clientConnection struct {
 	hasReceived  atomic.Bool             // Whether a byte arrived since the last sweep.
 	isAnswerDue  bool                    // Whether a frame was queued since a sweep last saw hasReceived.
 	silentSweeps int
+	acceptTime   time.Time        // When the dial succeeded, or zero.
 	epochs       connectionEpochs // Set with abort.
 	replaced     chan struct{}    // Closed once the Peer no longer uses the connection, unless the Pool is closed.
 }
@@ -55,6 +56,7 @@ func (p *Peer) runConnections(connection *clientConnection) {
 		if p.hasDemand || wasConnected {
 			p.hasDemand, demandTime = false, time.Now()
 		}
+		p.recordFailureLocked(connection, err)
 		callError := p.newDownError(err)
 		p.connection, p.downError = nil, callError
 		// After a reset or an orderly close, the server may already be back, so the next call waits for a dial.
@@ -86,6 +88,19 @@ func (p *Peer) runConnections(connection *clientConnection) {
 			return
 		}
 		connection = p.newConnection()
+	}
+}
+
+// recordFailureLocked updates p.exit and p.silence from the error that has ended connection.
+func (p *Peer) recordFailureLocked(connection *clientConnection, err error) {
+	isEstablished := connection.abort != nil
+	switch p.exit.recordFailure(err, isEstablished); {
+	case !isSilence(err) || connection.acceptTime.IsZero():
+		p.silence.recordNetworkFailure()
+	case isEstablished:
+		p.silence.recordTimeout(connection.getSilence())
+	default:
+		p.silence.recordTimeout(time.Since(connection.acceptTime))
 	}
 }
 
@@ -144,6 +159,10 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
 	epochs := connectionEpochs{caller: pool.epochs.getPolicy().Own}
+	p.mutex.Lock()
+	connection.acceptTime = time.Now()
+	_ = socket.SetDeadline(connection.acceptTime.Add(p.silence.getHandshakeTimeout(pool.config.IsNode)))
+	p.mutex.Unlock()
 	stream, err := runClientHandshake(newDirectSocket(socket), p.address, tlsConfig, clusterID, pool.config.IsNode, &epochs)
 	if err != nil {
 		return err
@@ -157,6 +176,8 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 		return err
 	}
 	p.connection, p.downError, connection.abort, connection.epochs = connection, nil, abort, epochs
+	p.exit = exitEvidence{}
+	p.silence.recordResponse(time.Since(connection.acceptTime))
 	connection.getRoundTrip = func() time.Duration {
 		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
 			return readRoundTrip(tcp)
@@ -190,6 +211,9 @@ func (p *Peer) handleFrame(header FrameHeader, payload []byte) error {
 			call.deliverResult(callResult{payload: payload, isError: header.Kind == FrameError})
 		}
 	case FramePong:
+		if header.Method == congestionMark {
+			p.pool.congestionCount.Add(1)
+		}
 		if header.ID != 0 {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()

@@ -141,7 +141,7 @@ func (p *Pool) OfferProxy(address, proxyAddress string) {
 }
 
 func (p *Peer) probeProxy(proxyAddress string) {
-	if p.failure.Load() == nil || p.proxy.Load() != nil {
+	if p.failure.Load() == nil || p.proxy.Load() != nil || p.isServerSlow() {
 		return
 	}
 	proxy := p.pool.GetPeer(proxyAddress, p.lane)

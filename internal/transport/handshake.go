@@ -105,11 +105,11 @@ func explainTLSError(err error) error {
 	return err
 }
 
-// runClientHandshake returns the stream that carries the frames of socket, which is connected to address. It sets epochs.server.
+// runClientHandshake returns the stream that carries the frames of socket, which is connected to address. It sets epochs.server,
+// and clears the deadline of socket.
 func runClientHandshake(
 	socket net.Conn, address string, config *tls.Config, clusterID uint64, isNode bool, epochs *connectionEpochs,
 ) (net.Conn, error) {
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	stream := socket
 	if config != nil {
 		var err error

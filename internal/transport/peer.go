@@ -15,7 +15,7 @@ import (
 var ErrSendQueueFull = errors.New("send queue is full")
 
 // Peer is one multiplexed connection. While calls are pending it pings the server; if no byte arrives for about
-// 600 ms, they fail with CODE_OUTCOME_UNKNOWN, and new calls fail at once with CODE_NOT_SENT until the server answers.
+// 600 ms, or for its silenceLimit, they fail with CODE_OUTCOME_UNKNOWN, and new calls fail at once with CODE_NOT_SENT until the server answers.
 // Calls go through a proxy instead if one reaches the server: see Pool.OfferProxy.
 // Every method encodes its message before it returns.
 //
@@ -41,6 +41,8 @@ type Peer struct {
 	hasDemand              bool // Whether a call was refused with downError since the last dial.
 	isReleased             bool // See ReleaseConnection.
 	lastDialTime           time.Time
+	exit                   exitEvidence
+	silence                silenceLimit
 	calls                  callTable
 	isSweeping             bool
 	lastPingID, lastPongID uint64

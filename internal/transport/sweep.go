@@ -50,7 +50,7 @@ func (p *Peer) sweepCalls() bool {
 		p.connection.queue.pushControlFrame(FramePing, p.lastPingID)
 	}
 	// The next received byte clears p.failure, so while that is set, hasReceived is older than the failure and does not refute it.
-	isAnswerDue := p.connection != nil && p.connection.checkLiveness(hasRemoteCalls || p.failure.Load() != nil)
+	isAnswerDue := p.connection != nil && p.checkLivenessLocked(hasRemoteCalls || p.failure.Load() != nil)
 	isSweeping := isAnswerDue || p.calls.getCount() > 0
 	p.isSweeping = isSweeping
 	p.mutex.Unlock()
@@ -86,21 +86,27 @@ func (p *Peer) checkTimeoutLocked(call *pendingCall, now time.Time) bool {
 	return false
 }
 
-// checkLiveness pings or aborts a silent connection, and reports whether an answer is still due. One-way messages
+// checkLivenessLocked pings or aborts a silent connection, and reports whether an answer is still due. One-way messages
 // also make an answer due, so that a partition ends in a new connection and not in TCP's retransmission backoff.
-func (c *clientConnection) checkLiveness(needsFurtherAnswer bool) bool {
+func (p *Peer) checkLivenessLocked(needsFurtherAnswer bool) bool {
+	c := p.connection
 	switch {
 	case c.abort == nil: // The dial has its own timeout.
 	case c.hasReceived.Swap(false):
+		p.silence.recordResponse(c.getSilence())
 		c.silentSweeps, c.isAnswerDue = 0, needsFurtherAnswer
 	case c.isAnswerDue:
 		c.silentSweeps++
-		if c.silentSweeps >= maxSilentSweeps &&
-			time.Duration(c.silentSweeps)*sweepInterval >= min(silentRoundTripCount*c.getRoundTrip(), maxCongestedSilence) {
+		if c.silentSweeps >= maxSilentSweeps && c.getSilence() >= p.silence.getExtension(p.pool.config.IsNode) &&
+			c.getSilence() >= min(silentRoundTripCount*c.getRoundTrip(), maxCongestedSilence) {
 			c.abort(errSilentServer)
 		} else if c.silentSweeps%sweepsPerPing == 0 {
 			c.queue.pushControlFrame(FramePing, 0)
 		}
 	}
 	return c.isAnswerDue
+}
+
+func (c *clientConnection) getSilence() time.Duration {
+	return time.Duration(c.silentSweeps) * sweepInterval
 }

@@ -163,6 +163,9 @@ func (m *member) describeCluster(response *pb.GetClusterResponse) {
 	response.Epochs = current.GetEpochs()
 	current = m.getNewestState() // A member that waits after its restart applies nothing.
 	response.LeaderAddress = m.resolveAddress(m.leaderNodeID.Load())
+	for range current.ListStores() {
+		response.StoreCount++
+	}
 	for record := range current.ListMembers() {
 		if !current.IsExcludedMember(record.NodeId) {
 			response.Members = append(response.Members, &pb.NodeAddress{NodeId: record.NodeId, Address: record.Address})

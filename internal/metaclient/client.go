@@ -58,6 +58,7 @@ type Client struct {
 
 	probeMutex    sync.Mutex
 	lastProbeTime time.Time
+	pendingProbes sync.Map // The keys are the addresses of the members with a probe in flight.
 	outage        outageTracker
 
 	batcher timestampBatcher

@@ -43,7 +43,7 @@ func (c *Client) probeMembers(failed *member) {
 		if address == failed.address {
 			continue
 		}
-		c.requestCluster(c.newMember(address), func(cluster *pb.GetClusterResponse) {
+		c.probeMember(address, func(cluster *pb.GetClusterResponse) {
 			if cluster.LeaderAddress == failed.address {
 				c.pool.OfferProxy(failed.address, address)
 			} else if cluster.LeaderAddress != "" && c.leader.CompareAndSwap(failed, c.newMember(cluster.LeaderAddress)) {
@@ -72,8 +72,21 @@ func (c *Client) listMemberAddresses() (addresses []string) {
 
 // requestCluster calls accept, on a transport goroutine, if target answers as a member of this cluster.
 func (c *Client) requestCluster(target *member, accept func(*pb.GetClusterResponse)) {
+	c.startClusterRequest(target, accept, func() {})
+}
+
+// probeMember is requestCluster with at most one request in flight, so that the rate of probes follows that of the responses.
+func (c *Client) probeMember(address string, accept func(*pb.GetClusterResponse)) {
+	if _, isPending := c.pendingProbes.LoadOrStore(address, nil); !isPending {
+		c.startClusterRequest(c.newMember(address), accept, func() { c.pendingProbes.Delete(address) })
+	}
+}
+
+// startClusterRequest calls finish after any result.
+func (c *Client) startClusterRequest(target *member, accept func(*pb.GetClusterResponse), finish func()) {
 	cluster := &pb.GetClusterResponse{}
 	target.peer.StartCall(transport.MethodGetCluster, NewClusterRequest(), cluster, probeTimeout, func(err error) {
+		defer finish()
 		if err == nil && cluster.ClusterId == c.GetCluster().ClusterId && len(cluster.Members) > 0 {
 			accept(cluster)
 		}

@@ -45,6 +45,9 @@ func (h *Host) listForgottenMemberships(state *checkState) map[uint64]*pb.Member
 	memberships := map[uint64]*pb.Membership{}
 	addMemberships := func(ends map[uint64]*pb.RaftLogEnd) {
 		for groupID, end := range ends {
+			if !hasLargeMembership(end) {
+				continue
+			}
 			knownVersion := getVersionNumber(memberships[groupID])
 			if g := h.groups[groupID]; g != nil {
 				if voters := g.view.Load().voters; !voters.isUnknown() {
@@ -54,7 +57,7 @@ func (h *Host) listForgottenMemberships(state *checkState) map[uint64]*pb.Member
 					knownVersion = max(knownVersion, voters.version)
 				}
 			}
-			if getVersionNumber(end.Membership) > knownVersion && hasLargeMembership(end) {
+			if getVersionNumber(end.Membership) > knownVersion {
 				memberships[groupID] = end.Membership
 			}
 		}
@@ -75,6 +78,9 @@ func isFirstDescription(previous, end *pb.RaftLogEnd) bool {
 // the responses of other peers show that a group is large. It also covers a peer that awaits a response and has forgotten a large
 // group, since no response may have named that group to it yet.
 func (s *checkState) mayAwaitVoter(result peerResult) bool {
+	if s.hasOnlySmallGroups { // Each response evaluates every peer, so the loops below would take most of a large cluster's restart.
+		return result.awaitsVoter()
+	}
 	if result.isRecovering {
 		for _, voters := range s.reportedVoters {
 			if len(voters.replicaIDs) >= minLargeGroupSize {
@@ -83,6 +89,20 @@ func (s *checkState) mayAwaitVoter(result peerResult) bool {
 		}
 	}
 	return result.awaitsVoter() || result.isAwaitingPeer && s.hasForgottenGroup(result)
+}
+
+func (s *checkState) hasLargeGroup() bool {
+	for _, voters := range s.reportedVoters {
+		if len(voters.replicaIDs) >= minLargeGroupSize || isLargeMembership(voters.membership) {
+			return true
+		}
+	}
+	for _, group := range s.startupGroups {
+		if isLargeMembership(group.membership) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *checkState) hasForgottenGroup(result peerResult) bool {

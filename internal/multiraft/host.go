@@ -163,7 +163,8 @@ func OpenHost(config Config) (*Host, error) {
 		snapshots:          newSnapshotTransfers(),
 	}
 	h.fencer = newFencer(h)
-	h.peerCheck.state.Store(&checkState{})
+	h.peerCheck.state.Store(&checkState{peers: map[kv.NodeID]peerResult{}})
+	h.peerCheck.slowQuerySlot = make(chan struct{}, 1)
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	logConfig := wal.Config{
 		FS: config.FS, Directory: config.Directory, ClusterID: config.ClusterID, Logger: h.logger,

@@ -31,18 +31,21 @@ const (
 type peerCheck struct {
 	mutex sync.Mutex                 // Serializes the writers of state.
 	state atomic.Pointer[checkState] // Never nil.
+
+	slowQuerySlot chan struct{} // A semaphore with one slot. See waitForQuerySlot.
 }
 
 // checkState is immutable.
 type checkState struct {
-	peers             map[kv.NodeID]peerResult
-	startupGroups     map[uint64]startupGroup
-	reportedTerms     map[uint64]uint64    // The highest term of each group that a peer has reported with a new floor.
-	reportedVoters    map[uint64]*voterSet // The newest that the answers have named for each group.
-	round             uint64               // See startRound.
-	groupRounds       map[uint64]uint64    // The round in which the answers for each group were last outdated.
-	hasUnansweredPeer bool                 // A required peer has not answered, awaits a voter, or has an outdated answer.
-	pendingNodeIDs    []kv.NodeID          // Those peers, and the ones with binding floors or unadopted terms. Ascending.
+	peers              map[kv.NodeID]peerResult
+	startupGroups      map[uint64]startupGroup
+	reportedTerms      map[uint64]uint64    // The highest term of each group that a peer has reported with a new floor.
+	reportedVoters     map[uint64]*voterSet // The newest that the answers have named for each group.
+	round              uint64               // See startRound.
+	groupRounds        map[uint64]uint64    // The round in which the answers for each group were last outdated.
+	hasUnansweredPeer  bool                 // A required peer has not answered, awaits a voter, or has an outdated answer.
+	hasOnlySmallGroups bool                 // Neither startupGroups nor reportedVoters has a large group. It is false during updateState's modify.
+	pendingNodeIDs     []kv.NodeID          // Those peers, and the ones with binding floors or unadopted terms. Ascending.
 }
 
 // startupGroup describes the last committed membership of a group at the start.
@@ -109,12 +112,12 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 	defer c.mutex.Unlock()
 	previous := c.state.Load()
 	next := &checkState{
-		peers: map[kv.NodeID]peerResult{}, startupGroups: previous.startupGroups,
+		peers: maps.Clone(previous.peers), startupGroups: previous.startupGroups,
 		reportedVoters: previous.reportedVoters, reportedTerms: previous.reportedTerms,
 		round: previous.round, groupRounds: previous.groupRounds,
 	}
-	maps.Copy(next.peers, previous.peers)
 	modify(next)
+	next.hasOnlySmallGroups = !next.hasLargeGroup()
 	for nodeID, result := range next.peers {
 		if isUnanswered := next.isUnanswered(result); isUnanswered || result.hasBindingFloors() || len(result.unadoptedTerms) > 0 {
 			next.hasUnansweredPeer = next.hasUnansweredPeer || isUnanswered
@@ -149,21 +152,23 @@ func (h *Host) startPeerCheck(
 // has not answered, it then waits for requests for promises, which a later split or snapshot may cause.
 func (p *peer) compareLogs() {
 	h, check := p.host, &p.host.peerCheck
-	if !p.waitForFirstQuery() {
-		return
-	}
 	result := check.state.Load().peers[p.nodeID]
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
 	for result.isRequired || result.hasFencedEnds || check.state.Load().hasUnansweredPeer {
+		if !p.waitForQuerySlot() {
+			return
+		}
 		var reportedTerms map[uint64]uint64
+		var roundTrip time.Duration // Of a query that has succeeded.
 		wasAwaited, promisedTerms := result.isAwaited(), p.collectPromises()
-		stateAtQuery := check.state.Load()
+		stateAtQuery, queryTime := check.state.Load(), time.Now()
 		// A node that cannot finish its recovery still answers, and may be declared lost.
 		if response := p.queryPosition(); response != nil && (!response.IsRecovering || !h.isPeerLost(p.nodeID)) {
 			if err := h.CheckPosition(response.Position); err != nil {
 				h.stopWithError(err)
 				return
 			}
+			roundTrip = time.Since(queryTime)
 			stateAtQuery.markRecoveringEnds(response)
 			reportedTerms = result.applyAnswer(stateAtQuery, response, promisedTerms)
 			result.isRecovering = response.IsRecovering && h.fencer != nil
@@ -193,20 +198,24 @@ func (p *peer) compareLogs() {
 			h.repeatOutdatedQueries()
 		}
 		h.repeatInconclusiveQueries(previousState)
-		if !p.waitForNextQuery(result, &backoff) {
+		if !p.waitForNextQuery(result, &backoff, roundTrip) {
 			return
 		}
 	}
 }
 
 // waitForNextQuery returns false if the comparison with the peer, whose result is given, has ended.
-func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff) bool {
+func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff, roundTrip time.Duration) bool {
 	state := p.host.peerCheck.state.Load()
 	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 ||
 		state.hasOutdatedEnd(result) || state.mayAwaitVoter(result))
 	var retryTimer <-chan time.Time
 	if needsAnswer || len(result.floors) > 0 || len(result.unadoptedTerms) > 0 || p.host.needsNewerAnswers() {
-		retryTimer = time.After(backoff.DrawDelay() * p.selectQuerySlowdown(result))
+		delay := backoff.DrawDelay() * p.selectQuerySlowdown(result)
+		if len(state.peers) > peersPerSlowdown {
+			delay = max(delay, min(latenessFactor*roundTrip, maxLatenessDelay))
+		}
+		retryTimer = time.After(delay)
 	} else if !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
 		return false
 	}

@@ -51,7 +51,8 @@ func (s *checkState) raiseToFloors(membership *pb.Membership, end *pb.RaftLogEnd
 func hasLargeMembership(end *pb.RaftLogEnd) bool { return isLargeMembership(end.GetMembership()) }
 
 func isLargeMembership(membership *pb.Membership) bool {
-	return len(kv.ListReplicas(membership))-len(membership.GetLearners()) >= minLargeGroupSize
+	return len(membership.GetVoters())+len(membership.GetOutgoingVoters()) >= minLargeGroupSize && // Avoids the allocation below.
+		len(kv.ListReplicas(membership))-len(membership.GetLearners()) >= minLargeGroupSize
 }
 
 // markRecoveringEnds completes the response of a peer that does not know its voters yet, from the memberships of both nodes.

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,8 +18,11 @@ const (
 	peersPerSlowdown = 16   // The number of peers that a node serves at the full rate.
 	endsPerSlowdown  = 2000 // The number of log ends in a response that a node requests at the full rate.
 	maxSlowdown      = 25
-	// firstQueryFactor spreads the first queries further, because each needs a connection: a node opens about 20 a second.
-	firstQueryFactor = 4
+	// slowQueryInterval bounds the rate of the queries of unrelated peers, each of which needs a connection.
+	slowQueryInterval = 40 * time.Millisecond
+	// A late timer or a late response delays the next query by latenessFactor times as much, up to maxLatenessDelay.
+	latenessFactor   = 10
+	maxLatenessDelay = 2 * time.Second
 
 	// releaseTicks is the period for which the connection to an unmonitored peer stays open without use, at least.
 	releaseTicks = 50
@@ -62,14 +64,36 @@ func (p *peer) selectQuerySlowdown(result peerResult) time.Duration {
 	return slowdown
 }
 
-// waitForFirstQuery lets the related peers go first. It returns false if the host has stopped.
-func (p *peer) waitForFirstQuery() bool {
-	if !p.isQueriedSlowly() {
-		return true
+// waitForQuerySlot delays a query of an unrelated peer until the host has started, and then admits one such query in each
+// slowQueryInterval. It returns false if the host has stopped.
+func (p *peer) waitForQuerySlot() bool {
+	h := p.host
+	for p.isQueriedSlowly() {
+		p.resolveAddress() // One look-up then serves all peers.
+		p.hasSlowWait.Store(true)
+		select {
+		case h.peerCheck.slowQuerySlot <- struct{}{}:
+			defer func() { <-h.peerCheck.slowQuerySlot }()
+			for p.waitForSlowQueryInterval() {
+				if h.isStarted.Load() || !p.isQueriedSlowly() {
+					return true
+				}
+			}
+			return false
+		case <-p.queryWakeup:
+		case <-h.ctx.Done():
+			return false
+		}
 	}
-	p.resolveAddress() // One look-up then serves all peers.
-	p.hasSlowWait.Store(true)
-	return p.waitForQueryTimer(time.After(rand.N(firstQueryFactor * getRoutineDelay(len(p.host.peerCheck.state.Load().peers)))))
+	return true
+}
+
+// waitForSlowQueryInterval waits longer if its timer fires late, because the CPUs are then saturated, and meta or the related peers
+// may need them. It returns false if the host has stopped.
+func (p *peer) waitForSlowQueryInterval() bool {
+	dueTime := time.Now().Add(slowQueryInterval)
+	return p.waitForQueryTimer(time.After(slowQueryInterval)) &&
+		p.waitForQueryTimer(time.After(min(latenessFactor*time.Since(dueTime), maxLatenessDelay)))
 }
 
 // waitForQueryTimer waits for timer, which may be nil, or for queryWakeup. It returns false if the host has stopped.

@@ -124,11 +124,13 @@ func (r *reporter) takeReports(request *pb.StoreHeartbeatRequest) (reported []*r
 func (s *store) sendHeartbeats() {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
+	var pacer heartbeatPacer
 	for {
+		sendTime := time.Now()
 		if err := s.sendHeartbeat(); err != nil {
 			s.stop(err)
 		}
-		if retry.Sleep(s.ctx, minHeartbeatInterval) != nil {
+		if retry.Sleep(s.ctx, pacer.selectPause(time.Since(sendTime), s.meta.GetCluster().StoreCount)) != nil {
 			return
 		}
 		select {

@@ -21,6 +21,7 @@ import (
 const (
 	metaPositionsFile           = "meta-positions"
 	metaPositionsReportInterval = 500 * time.Millisecond
+	storesPerReportInterval     = 32 // More stores lengthen the interval, so that a member's rate of reports is bounded.
 	metaPositionsSaveInterval   = time.Second
 	// metaPositionsFileSize is constant, so that a full disk can overwrite the file. It exceeds 32 positions and a MetaSummary
 	// by over 127 bytes.
@@ -91,10 +92,11 @@ func (m *metaPositions) startReports(
 	for _, member := range meta.GetCluster().Members {
 		addresses = append(addresses, member.Address)
 	}
+	interval := metaPositionsReportInterval * time.Duration(1+meta.GetCluster().StoreCount/storesPerReportInterval)
 	var reporters sync.WaitGroup
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		reporters.Go(func() {
-			for saved := loaded; nodeID != 0 && retry.Sleep(ctx, metaPositionsReportInterval) == nil; {
+			for saved := loaded; nodeID != 0 && retry.Sleep(ctx, interval) == nil; {
 				peer, reply := pool.GetPeer(address, transport.LaneRequest), new(pb.LogPositions)
 				request := &pb.MetaPositionsRequest{NodeId: nodeID, Positions: saved}
 				if peer.Call(ctx, transport.MethodReportMetaPositions, request, reply, callTimeout) != nil || len(reply.Positions) == 0 {

@@ -163,6 +163,7 @@ func (s *Server) runNode(ctx context.Context) error {
 		return err
 	}
 	defer meta.Close()
+	meta.SetCallerCount(int(meta.GetCluster().StoreCount))
 	epochs.setMetaClient(meta)
 	stopReports := positions.startReports(ctx, pool, meta, s.config.JoinAddresses)
 	registration, err := s.registerStore(ctx, meta, positions)

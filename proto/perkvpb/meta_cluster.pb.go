@@ -34,6 +34,7 @@ type GetClusterResponse struct {
 	ClusterVersion        *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	MemberVersion         *NodeVersion           `protobuf:"bytes,101,opt,name=member_version,json=memberVersion,proto3" json:"member_version,omitempty"` // Of the responding member. Only GetCluster sets it.
 	Epochs                *RecoveryEpochs        `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`                                    // Absent before the first recovery.
+	StoreCount            uint32                 `protobuf:"varint,270,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`         // Stores pace their retries by it. It is 0 from an earlier release.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -129,6 +130,13 @@ func (x *GetClusterResponse) GetEpochs() *RecoveryEpochs {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *GetClusterResponse) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
 }
 
 // InitRequest creates a cluster. The receiver coordinates with the other members of its --join list.
@@ -542,7 +550,7 @@ var File_perkvpb_meta_cluster_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\xec\x03\n" +
+	"\x1aperkvpb/meta_cluster.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x15perkvpb/version.proto\"\x8e\x04\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x124\n" +
@@ -553,7 +561,9 @@ const file_perkvpb_meta_cluster_proto_rawDesc = "" +
 	"\rslow_node_ids\x18\x98\x02 \x03(\rR\vslowNodeIds\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12A\n" +
 	"\x0emember_version\x18e \x01(\v2\x1a.perkv.cluster.NodeVersionR\rmemberVersion\x126\n" +
-	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\"y\n" +
+	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12 \n" +
+	"\vstore_count\x18\x8e\x02 \x01(\rR\n" +
+	"storeCount\"y\n" +
 	"\vInitRequest\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.perkv.cluster.ClusterSettingsR\bsettings\x12.\n" +
 	"\x13max_cluster_version\x18d \x01(\rR\x11maxClusterVersion\"[\n" +

@@ -32,6 +32,7 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	r.MemberVersion = m.MemberVersion.CloneVT()
 	r.Epochs = m.Epochs.CloneVT()
+	r.StoreCount = m.StoreCount
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*NodeAddress, len(rhs))
 		for k, v := range rhs {
@@ -243,6 +244,9 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 		return false
 	}
 	if !this.Epochs.EqualVT(that.Epochs) {
+		return false
+	}
+	if this.StoreCount != that.StoreCount {
 		return false
 	}
 	if len(this.SlowNodeIds) != len(that.SlowNodeIds) {
@@ -514,6 +518,13 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.StoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreCount))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Epochs != nil {
 		size, err := m.Epochs.MarshalToSizedBufferVT(dAtA[:i])
@@ -1047,6 +1058,9 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 		l = m.Epochs.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StoreCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreCount))
+	}
 	if len(m.SlowNodeIds) > 0 {
 		l = 0
 		for _, e := range m.SlowNodeIds {
@@ -1487,6 +1501,25 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreCount", wireType)
+			}
+			m.StoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 280:
 			if wireType == 0 {
 				var v uint32
@@ -2839,6 +2872,25 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreCount", wireType)
+			}
+			m.StoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 280:
 			if wireType == 0 {
 				var v uint32

@@ -23,6 +23,10 @@ const (
 	minimumSendInterval = 400 * time.Microsecond
 	maxInFlightCount    = 2 * sendsPerRoundTrip
 
+	// waitersPerChannel bounds the callers that wait on one channel. Each locks that channel when it wakes, and hundreds that wake
+	// together on many processors would sleep on that lock.
+	waitersPerChannel = 8
+
 	timestampTimeout = 750 * time.Millisecond // Plus four round trips.
 )
 
@@ -32,7 +36,9 @@ type timestampBatch struct {
 	extraCount  uint32    // The last timestamps, which go to prefetchedBlock.
 	requestTime time.Time // When the batch left the queue. Set only with extraCount.
 	waiterCount int
-	done        chan struct{} // Closed after firstTS or err is set.
+	done        chan struct{}   // Closed after firstTS or err is set.
+	signals     []chan struct{} // Closed with done, for the waiters beyond the first waitersPerChannel.
+	joinCount   int
 	firstTS     kv.Timestamp
 	err         error
 	relayed     []relayedRequest // Constant once the batch has left the queue.
@@ -82,11 +88,11 @@ func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, er
 		return 0, ErrClosed
 	}
 	batch, offset := b.joinBatch(uint32(count))
-	batch.waiterCount++
+	done := batch.addWaiter()
 	c.sendIfNewAndUnlock(offset)
 
 	select {
-	case <-batch.done:
+	case <-done:
 		if batch.err != nil {
 			return 0, batch.err
 		}
@@ -94,6 +100,20 @@ func (c *Client) GetTimestamps(ctx context.Context, count int) (kv.Timestamp, er
 	case <-ctx.Done():
 		return 0, retry.NewError(ctx, "get a timestamp", b.abandonBatch(batch))
 	}
+}
+
+// addWaiter returns a channel that is closed with batch.done. The caller holds the batcher's mutex, and batch is in the queue.
+func (batch *timestampBatch) addWaiter() <-chan struct{} {
+	index := batch.joinCount / waitersPerChannel
+	batch.waiterCount++
+	batch.joinCount++
+	if index == 0 {
+		return batch.done
+	}
+	if index > len(batch.signals) {
+		batch.signals = append(batch.signals, make(chan struct{}))
+	}
+	return batch.signals[index-1]
 }
 
 func validateCount(count int) error {
@@ -234,6 +254,9 @@ func (b *timestampBatcher) setResult(batch *timestampBatch, err error) {
 
 func (batch *timestampBatch) wakeWaiters(directive *pb.OracleDirective) {
 	close(batch.done)
+	for _, signal := range batch.signals {
+		close(signal)
+	}
 	for _, request := range batch.relayed {
 		request.sendReply(batch, directive)
 	}

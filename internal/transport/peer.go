@@ -33,7 +33,8 @@ type Peer struct {
 
 	// callerMutex precedes mutex for callers, of which thousands may wait. The reader needs mutex for every reply, and
 	// would otherwise get one turn in a thousand just when the replies are overdue.
-	callerMutex sync.Mutex
+	callerMutex   sync.Mutex
+	unqueuedCalls callStack
 
 	mutex                  sync.Mutex
 	connection             *clientConnection
@@ -70,28 +71,7 @@ func (p *Peer) callDirectly(ctx context.Context, method Method, request, respons
 			})
 		}
 	}
-	waiter := p.pool.waiters.Get().(chan callResult)
-	defer p.pool.waiters.Put(waiter)
-	call := pendingCall{method: method, timeout: timeout, waiter: waiter}
-	if err := p.sendFrame(method, request, &call); err != nil {
-		return err
-	}
-	canceled := ctx.Done()
-	if canceled == nil {
-		return (<-waiter).decodeInto(response)
-	}
-	select {
-	case result := <-waiter:
-		return result.decodeInto(response)
-	case <-canceled:
-		p.callerMutex.Lock()
-		_, isFound := p.removeCall(call.id)
-		p.callerMutex.Unlock()
-		if isFound {
-			return ctx.Err()
-		}
-		return (<-waiter).decodeInto(response) // Another goroutine is completing the call.
-	}
+	return p.callRemote(ctx, method, request, response, timeout)
 }
 
 // IsLocal reports whether Call invokes the handlers of this process directly.

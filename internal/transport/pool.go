@@ -37,15 +37,15 @@ type Pool struct {
 	// Events records the slow calls and stalls of the process, for every layer that shares the pool. Close closes it.
 	Events *event.Recorder
 
-	config     PoolConfig
-	ctx        context.Context // Ends at Close.
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	clusterID  atomic.Uint64
-	epochs     epochPolicyCell
-	refusal    atomic.Pointer[pb.Error]
-	local      atomic.Pointer[localServer]
-	waiters    sync.Pool // Of chan callResult, with capacity 1 and empty.
+	config        PoolConfig
+	ctx           context.Context // Ends at Close.
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	clusterID     atomic.Uint64
+	epochs        epochPolicyCell
+	refusal       atomic.Pointer[pb.Error]
+	local         atomic.Pointer[localServer]
+	blockingCalls blockingCallPool
 
 	congestionCount atomic.Int64
 
@@ -59,7 +59,6 @@ func NewPool(config PoolConfig) *Pool {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	pool := &Pool{Events: event.NewRecorder(event.Config{}), config: config}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
-	pool.waiters.New = func() any { return make(chan callResult, 1) }
 	pool.peers.Store(&map[peerKey]*Peer{})
 	return pool
 }

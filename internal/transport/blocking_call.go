@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/syncutil"
+)
+
+// Hundreds of callers wake together when their timestamps arrive, and then call the same few peers. They would spin and sleep on
+// a Peer's mutex. Each instead pushes its call onto a lock-free stack, and the caller that found the stack empty queues the frames
+// of all. See journal/transaction-cpu.md.
+
+// blockingCall is one Peer.Call to a remote server.
+type blockingCall struct {
+	pendingCall
+	request Message
+	size    int
+	next    *blockingCall // In a callStack.
+}
+
+// callStack holds the calls whose frames are not queued yet. Their callers are blocked, which bounds its length.
+type callStack struct{ top atomic.Pointer[blockingCall] }
+
+// pushCall reports whether the stack was empty.
+func (s *callStack) pushCall(call *blockingCall) (wasEmpty bool) {
+	for {
+		top := s.top.Load()
+		if call.next = top; s.top.CompareAndSwap(top, call) {
+			return top == nil
+		}
+	}
+}
+
+// takeCalls empties the stack, and returns the list of its calls in the order of their arrival.
+func (s *callStack) takeCalls() (first *blockingCall) {
+	for call := s.top.Swap(nil); call != nil; {
+		call, first, call.next = call.next, call, first
+	}
+	return first
+}
+
+// blockingCallPool holds calls whose waiter is empty, and that have no other field set.
+type blockingCallPool struct{ pool syncutil.Pool[blockingCall] }
+
+func (p *blockingCallPool) acquireCall() *blockingCall {
+	call := p.pool.Get()
+	if call.waiter == nil {
+		call.waiter = make(chan callResult, 1)
+	}
+	return call
+}
+
+func (p *blockingCallPool) releaseCall(call *blockingCall) {
+	*call = blockingCall{pendingCall: pendingCall{waiter: call.waiter}}
+	p.pool.Put(call)
+}
+
+// callRemote sends request on the Peer's own connection, and waits for the reply.
+func (p *Peer) callRemote(ctx context.Context, method Method, request, response Message, timeout time.Duration) error {
+	size, err := p.checkMessage(method, request)
+	if err != nil {
+		return err
+	}
+	call := p.pool.blockingCalls.acquireCall()
+	defer p.pool.blockingCalls.releaseCall(call)
+	call.method, call.timeout, call.request, call.size = method, timeout, request, size
+	if p.unqueuedCalls.pushCall(call) {
+		p.callerMutex.Lock()
+		p.queueStackedCalls()
+		p.callerMutex.Unlock()
+	}
+	canceled := ctx.Done()
+	if canceled == nil {
+		return (<-call.waiter).decodeInto(response)
+	}
+	select {
+	case result := <-call.waiter:
+		return result.decodeInto(response)
+	case <-canceled:
+		p.callerMutex.Lock()
+		p.queueStackedCalls() // The call may still be in the stack.
+		_, isFound := p.removeCall(call.id)
+		p.callerMutex.Unlock()
+		if isFound {
+			return ctx.Err()
+		}
+		return (<-call.waiter).decodeInto(response) // Another goroutine has completed the call, or is completing it.
+	}
+}
+
+// queueStackedCalls queues the frame of each call in unqueuedCalls, or completes that call with the reason why it was not sent. The
+// caller holds callerMutex.
+func (p *Peer) queueStackedCalls() {
+	for next := p.unqueuedCalls.takeCalls(); next != nil; {
+		call := next
+		next = call.next // The owner may reuse call as soon as its frame is queued.
+		if err := p.queueFrame(call.method, call.request, call.size, &call.pendingCall); err != nil {
+			call.deliverResult(callResult{err: err})
+		}
+	}
+}

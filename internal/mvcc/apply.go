@@ -37,12 +37,20 @@ func (r *Range) Apply(effects [][]byte) error {
 	if err := r.FinishDeferredEffects(); err != nil {
 		return err
 	}
-	now := time.Now()
+	now, scratch := time.Now(), applyScratchPool.Get()
+	defer releaseApplyScratch(scratch)
 	for _, encoded := range effects {
 		d := decoder{data: encoded}
 		for len(d.data) > 0 {
-			header := d.readEffectHeader()
-			for effect := (keyEffect{}); d.readKeyEffect(&header, &effect); {
+			scratch.header = d.readEffectHeader()
+			if remainder, isFound := r.findOnePhaseCommit(d, scratch); isFound {
+				if err := r.applyOnePhaseCommit(d, scratch, now); err != nil {
+					return err
+				}
+				d = remainder
+				continue
+			}
+			for effect := (keyEffect{}); d.readKeyEffect(&scratch.header, &effect); {
 				if err := r.applyToTable(&effect, now); err != nil {
 					return err
 				}

@@ -98,7 +98,7 @@ func (h *rangeHasher) addLocks(locks *lockTree) (err error) {
 	}
 	locks.Scan(func(entry lockEntry) bool {
 		if entry.lock.storedKind == kindLongPut {
-			err = h.addLongValue(entry.key, entry.lock.StartTS)
+			err = h.addLongValue(entry.Key, entry.lock.StartTS)
 		}
 		return err == nil
 	})

@@ -48,6 +48,7 @@ type effectHeader struct {
 	isLeaderTimed bool
 	ttlMS         uint32
 	primaryKey    []byte
+	isKeyCopied   bool // retainPrimaryKey has replaced primaryKey.
 	batchIDs      []kv.Timestamp
 }
 
@@ -67,7 +68,15 @@ func (h *effectHeader) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readEffectHeader returns a header that does not alias the decoder's data.
+// retainPrimaryKey returns a copy of the primary key, which the locks of the effect share.
+func (h *effectHeader) retainPrimaryKey() []byte {
+	if !h.isKeyCopied {
+		h.primaryKey, h.isKeyCopied = bytes.Clone(h.primaryKey), true
+	}
+	return h.primaryKey
+}
+
+// readEffectHeader returns a header whose primaryKey aliases the decoder's data.
 func (d *decoder) readEffectHeader() effectHeader {
 	header := effectHeader{operation: d.readByte(), startTS: d.readUint64()}
 	header.timestamp = header.startTS + d.readUvarint()
@@ -79,7 +88,7 @@ func (d *decoder) readEffectHeader() effectHeader {
 	}
 	if header.operation == operationPrewrite {
 		header.ttlMS = uint32(d.readUvarint())
-		header.primaryKey = bytes.Clone(d.readBytes())
+		header.primaryKey = d.readBytes()
 		header.batchIDs = decodeTimestampList(d.readTimestampList())
 	}
 	if header.operation < operationPrewrite || header.operation > operationPush ||
@@ -148,6 +157,7 @@ func (e *keyEffect) newLock(now time.Time) *Lock {
 	lock := new(Lock)
 	e.fillLock(lock, now)
 	lock.copyBytes()
+	lock.PrimaryKey = e.header.retainPrimaryKey()
 	return lock
 }
 

@@ -14,7 +14,7 @@ import (
 // its leadership has ended. A memory lock needs no replication, for the same reason as the mark of SelectCommitTS.
 //
 // Memory locks have their own tree, because checkpoints, snapshots and splits copy the replicated one. Every lookup of a
-// request sees both, and a memory lock hides the replicated lock that Apply briefly inserts for the same key.
+// request sees both.
 //
 // A memory lock is valid only in its term. Its latch excludes no write of another leader, so in a later term it could hide that
 // leader's lock on the key, or its commit of the same transaction.

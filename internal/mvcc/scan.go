@@ -88,14 +88,14 @@ func (t *lockTable) findBlockingLocksInTree(tree *lockTree, request *pb.ScanRequ
 	var previousStartTS kv.Timestamp
 	visit := func(entry lockEntry) bool {
 		switch {
-		case !kv.IsBeforeEnd(entry.key, request.EndKey):
+		case !kv.IsBeforeEnd(entry.Key, request.EndKey):
 			return request.IsReverse // The pivot of a reverse scan is its exclusive bound.
-		case request.IsReverse && bytes.Compare(entry.key, request.StartKey) < 0:
+		case request.IsReverse && bytes.Compare(entry.Key, request.StartKey) < 0:
 			return false
 		case options.isBlockedBy(entry.lock, t.findVisibleLock):
 			locks = append(locks, entry.lock)
 		case remainingCount == 0, remainingRunCount == 0:
-			stopKey = entry.key
+			stopKey = entry.Key
 		}
 		if remainingCount--; entry.lock.StartTS != previousStartTS {
 			previousStartTS, remainingRunCount = entry.lock.StartTS, remainingRunCount-1

@@ -2,10 +2,8 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/perkv/perkv/internal/syncutil"
@@ -28,7 +26,8 @@ type effectWindow struct {
 type windowIndex struct {
 	data    []byte
 	headers []effectHeader
-	entries []windowEntry
+	// sortEntries alternates between the arrays of these two.
+	entries, spareEntries []windowEntry
 }
 
 type windowEntry struct {
@@ -67,12 +66,7 @@ func (x *windowIndex) buildIndex(data []byte) error {
 		copy(abbreviation[:], x.getKey(entry)[len(prefix):])
 		x.entries[index].abbreviation = binary.BigEndian.Uint64(abbreviation[:])
 	}
-	slices.SortFunc(x.entries, func(a, b windowEntry) int {
-		if a.abbreviation != b.abbreviation {
-			return cmp.Compare(a.abbreviation, b.abbreviation)
-		}
-		return cmp.Or(bytes.Compare(x.getKey(a), x.getKey(b)), cmp.Compare(a.offset, b.offset))
-	})
+	x.sortEntries()
 	return nil
 }
 
@@ -89,12 +83,14 @@ func (r *Range) applyWindow(window *effectWindow) error {
 		key := x.getKey(entries[0])
 		stored := r.locks.findLock(key)
 		current := stored
+		var prewriteHeader *effectHeader // Not nil if current is no longer derived from stored.
 		for ; len(entries) > 0 && bytes.Equal(x.getKey(entries[0]), key); entries = entries[1:] {
 			var effect keyEffect
 			d := decoder{data: x.data[entries[0].offset:]}
 			d.readKeyEffect(&x.headers[entries[0].headerIndex], &effect)
 			if effect.header.operation == operationPrewrite && current == nil {
 				effect.fillLock(prewritten, now)
+				prewriteHeader = effect.header
 			}
 			var err error
 			if current, err = r.applyKeyEffect(&effect, current, prewritten); err != nil {
@@ -103,7 +99,9 @@ func (r *Range) applyWindow(window *effectWindow) error {
 		}
 		if current != nil && current != stored {
 			current = current.clone()
-			current.copyBytes()
+			if current.copyBytes(); prewriteHeader != nil {
+				current.PrimaryKey = prewriteHeader.retainPrimaryKey()
+			}
 		}
 		r.replaceLock(stored, current)
 		if batch := r.applier.batch; batch != nil && batch.Len() >= windowBatchSize {

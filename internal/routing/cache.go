@@ -14,7 +14,7 @@ import (
 )
 
 type cacheEntry struct {
-	startKey []byte
+	startKey kv.PrefixedKey
 	route    *Route
 }
 
@@ -29,7 +29,7 @@ type routeCache struct {
 }
 
 func newRouteCache(pool *transport.Pool) *routeCache {
-	isLess := func(a, b cacheEntry) bool { return bytes.Compare(a.startKey, b.startKey) < 0 }
+	isLess := func(a, b cacheEntry) bool { return a.startKey.IsBefore(&b.startKey) }
 	c := &routeCache{
 		pool:  pool,
 		tree:  btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
@@ -47,9 +47,9 @@ func (c *routeCache) findRoute(key []byte, isReverse bool) *Route {
 		last, _ := tree.Max()
 		route = last.route
 	} else {
-		tree.Descend(cacheEntry{startKey: key}, func(entry cacheEntry) bool {
+		tree.Descend(cacheEntry{startKey: kv.NewPrefixedKey(key)}, func(entry cacheEntry) bool {
 			route = entry.route
-			return isReverse && bytes.Equal(entry.startKey, key)
+			return isReverse && bytes.Equal(entry.startKey.Key, key)
 		})
 	}
 	switch {
@@ -114,7 +114,7 @@ func (c *routeCache) insertDescriptor(descriptor *pb.RangeDescriptor) (route *Ro
 	route.target.Store(route.replicas[0])
 	startKey, endKey := route.Range.StartKey, route.Range.EndKey
 	for _, cached := range overlaps {
-		c.tree.Delete(cacheEntry{startKey: cached.Range.StartKey})
+		c.tree.Delete(cacheEntry{startKey: kv.NewPrefixedKey(cached.Range.StartKey)})
 		if cached.Range.RangeId == descriptor.RangeId {
 			route.inheritLeader(cached)
 		}
@@ -137,11 +137,11 @@ func cloneDescriptor(descriptor *pb.RangeDescriptor) *pb.RangeDescriptor {
 }
 
 func (c *routeCache) insertRoute(route *Route) {
-	c.tree.Set(cacheEntry{startKey: route.Range.StartKey, route: route})
+	c.tree.Set(cacheEntry{startKey: kv.NewPrefixedKey(route.Range.StartKey), route: route})
 }
 
 func (c *routeCache) listOverlaps(descriptor *pb.RangeDescriptor) []*Route {
-	pivot := cacheEntry{startKey: descriptor.StartKey}
+	pivot := cacheEntry{startKey: kv.NewPrefixedKey(descriptor.StartKey)}
 	c.tree.Descend(pivot, func(previous cacheEntry) bool {
 		pivot = previous
 		return false
@@ -151,7 +151,7 @@ func (c *routeCache) listOverlaps(descriptor *pb.RangeDescriptor) []*Route {
 		if kv.HasOverlap(entry.route.Range, descriptor) {
 			overlaps = append(overlaps, entry.route)
 		}
-		return kv.IsBeforeEnd(entry.startKey, descriptor.EndKey)
+		return kv.IsBeforeEnd(entry.startKey.Key, descriptor.EndKey)
 	})
 	return overlaps
 }

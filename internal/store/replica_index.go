@@ -15,11 +15,17 @@ import (
 // replicaIndex orders the initialized replicas by key. No two replicas or claims of different ranges overlap.
 // Look-ups take no lock.
 type replicaIndex struct {
-	published atomic.Pointer[[]*replica]
+	published atomic.Pointer[replicaList]
 
 	mutex  syncutil.IOMutex      // A split holds it while the engine stalls its write.
 	sorted []*replica            // The next value of published.
 	claims []*pb.RangeDescriptor // Spans that a snapshot or the bootstrap is about to fill.
+}
+
+// replicaList is an immutable list of replicas in key order.
+type replicaList struct {
+	replicas  []*replica
+	startKeys []kv.PrefixedKey // For each of replicas.
 }
 
 // update runs change, which may call putReplica and deleteReplica, and publishes the result atomically.
@@ -27,7 +33,11 @@ func (x *replicaIndex) update(change func() error) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	err := change()
-	x.published.Store(new(slices.Clone(x.sorted)))
+	list := &replicaList{slices.Clone(x.sorted), make([]kv.PrefixedKey, len(x.sorted))}
+	for index, r := range x.sorted {
+		list.startKeys[index] = kv.NewPrefixedKey(r.startKey)
+	}
+	x.published.Store(list)
 	return err
 }
 
@@ -75,8 +85,8 @@ func (x *replicaIndex) releaseSpan(descriptor *pb.RangeDescriptor) {
 }
 
 func (x *replicaIndex) listReplicas() []*replica {
-	if replicas := x.published.Load(); replicas != nil {
-		return *replicas
+	if list := x.published.Load(); list != nil {
+		return list.replicas
 	}
 	return nil
 }
@@ -94,13 +104,12 @@ func (x *replicaIndex) listViews() iter.Seq[*rangeView] {
 
 // findByKey returns the view of the replica that holds key, or nil.
 func (x *replicaIndex) findByKey(key []byte) *rangeView {
-	replicas := x.listReplicas()
-	index, found := searchReplicas(replicas, key)
-	if !found {
-		index--
+	list := x.published.Load()
+	if list == nil {
+		return nil
 	}
-	if index >= 0 {
-		if view := replicas[index].view.Load(); kv.IsBeforeEnd(key, view.descriptor.EndKey) {
+	if index := kv.FindFloorIndex(list.startKeys, key); index >= 0 {
+		if view := list.replicas[index].view.Load(); kv.IsBeforeEnd(key, view.descriptor.EndKey) {
 			return view
 		}
 	}

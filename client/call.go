@@ -52,7 +52,7 @@ func (c *Client) startCall(ctx context.Context, kind event.Call, isNewWork bool)
 func (c *Client) admitCall(ctx context.Context, ticket callTicket) error {
 	err := c.limiter.AdmitCall(ctx)
 	if ticket.isLimited {
-		c.connection.Pool.Events.RecordWait(ctx, event.StageAdmission, event.Node{}, ticket.start, false)
+		c.connection.Pool.Events.RecordWait(ctx, event.StageAdmission, event.Node{}, ticket.start)
 	}
 	if errors.Is(err, admission.ErrRejected) {
 		return errRejected

@@ -30,7 +30,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 					Logger: environment.logger, SlowCallThreshold: time.Duration(c.SlowCallThreshold),
 				})
 			},
-			TLS: environment.serverTLS, Logger: environment.logger, RequestTimeout: c.Timeout, IdleTimeout: c.IdleTimeout,
+			TLS: environment.serverTLS, Logger: environment.logger, Metrics: environment.metrics,
+			RequestTimeout: c.Timeout, IdleTimeout: c.IdleTimeout,
 			MaxTransactionCount: c.MaxTransactionCount, MaxBufferedSize: int64(c.MaxBufferedSize),
 		})
 	})

@@ -37,6 +37,7 @@ type commandLine struct {
 	Watch  watchCommand  `cmd:"" group:"Data" help:"Print the changes of a span in commit order."`
 
 	Status   statusCommand   `cmd:"" group:"Administration" help:"Show nodes, ranges, locks and the safe point."`
+	Events   eventsCommand   `cmd:"" group:"Administration" help:"List the recent elections, outages, stalls and slow calls."`
 	Range    rangeCommand    `cmd:"" group:"Administration" help:"List, split, move and check ranges."`
 	Node     nodeCommand     `cmd:"" group:"Administration" help:"Remove nodes, and prepare them for maintenance."`
 	Settings settingsCommand `cmd:"" group:"Administration" help:"Show and change the settings of a running cluster."`

@@ -135,7 +135,9 @@ func runServer[Server server](
 	if _, isMeta := any(server).(*meta.Server); isMeta {
 		source := dashboard.NewSource(config.AdvertiseAddress, config.ClientTLS)
 		defer source.Close()
-		httpConfig.Dashboard = dashboard.NewHandler(source.GetStatus)
+		handler := dashboard.NewHandler(source.GetStatus)
+		handler.AddHistory(source.GetHistory)
+		httpConfig.Dashboard = handler
 	}
 	defer nodehttp.StartServer(httpListener, httpConfig).Close()
 	config.Logger.Info("listening", "version", getVersion(), "address", config.AdvertiseAddress,

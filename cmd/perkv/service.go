@@ -9,8 +9,10 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 
+	"github.com/perkv/perkv/internal/nodehttp"
 	"github.com/perkv/perkv/internal/process"
 	"github.com/perkv/perkv/internal/security"
 )
@@ -25,9 +27,10 @@ type serviceFlags struct {
 	connectionFlags
 	threadFlags
 	slowCallFlags
-	Insecure bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
-	PIDFile  string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the port is open."`
-	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`
+	HTTPListen string     `placeholder:"ADDRESS" help:"Of /metrics and /health. Default: none."`
+	Insecure   bool       `help:"Allow a non-loopback address without TLS. Every caller then has every permission."`
+	PIDFile    string     `type:"path" placeholder:"FILE" help:"File that holds the pid, locked while the port is open."`
+	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 }
 
 // serviceEnvironment is what a service needs to run. Both TLS configurations are nil for plaintext.
@@ -35,6 +38,7 @@ type serviceEnvironment struct {
 	listener             net.Listener
 	serverTLS, clientTLS *tls.Config
 	logger               *slog.Logger
+	metrics              *prometheus.Registry
 }
 
 // runService applies the flags, listens on listenAddress, locks the pid file and calls serve.
@@ -46,7 +50,7 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	}
 	process.AdviseHugePages(serviceHugePageSize)
 	process.SetHeapHeadroom(serviceHeapHeadroom)
-	environment := serviceEnvironment{logger: startServerLog(f.LogLevel)}
+	environment := serviceEnvironment{logger: startServerLog(f.LogLevel), metrics: nodehttp.NewRegistry()}
 	if err = f.checkFlags(); err != nil {
 		return err
 	}
@@ -66,6 +70,17 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	}
 	environment.listener = netutil.LimitListener(listener, descriptors.ServiceConnectionCount)
 	defer environment.listener.Close()
+	if f.HTTPListen != "" {
+		httpListener, err := exposure.listenForMetrics(f.HTTPListen)
+		if err != nil {
+			return err
+		}
+		environment.metrics.MustRegister(newLogCollector(), newExpiryCollector(environment.serverTLS, f.CertsDirectory))
+		defer nodehttp.StartServer(httpListener, nodehttp.Config{
+			TLS: environment.serverTLS, Metrics: environment.metrics, CheckHealth: func() error { return nil }, Logger: environment.logger,
+			MaxConnectionCount: descriptors.HTTPConnectionCount,
+		}).Close()
+	}
 	if f.PIDFile != "" {
 		pidFile, err := process.LockPIDFile(f.PIDFile, pidFileTimeout)
 		if err != nil {
@@ -76,4 +91,16 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	environment.logger.Info("listening", "version", getVersion(), "address", environment.listener.Addr(),
 		"pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0))
 	return serve(environment)
+}
+
+// listenForMetrics checks and opens address, the --http-listen of a service.
+func (f *serverFlags) listenForMetrics(address string) (net.Listener, error) {
+	if err := cmp.Or(validateAddresses("--http-listen", address), f.checkExposure("--http-listen", address)); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: choose another --http-listen", err)
+	}
+	return listener, nil
 }

@@ -149,6 +149,15 @@ groups:
           summary: "The GC safe point is more than 26 hours overdue, so old versions accumulate."
           description: "The dashboard shows what limits it. Release that hold, or make every range available."
 
+      - alert: PerkvChangeFeedLagging
+        # A store that has lost its leaders reports a stale age for a minute.
+        expr: min by (job, consumer) (perkv_feed_lag_seconds) > 300
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The change feed consumer {{ $labels.consumer }} is {{ $value | humanizeDuration }} behind."
+          description: "Speed up the consumer, or look for an unavailable range or a long transaction with `perkv events` and `perkv status`."
+
       - alert: PerkvUpgradeNotFinalized
         expr: max by (job) (max_over_time(perkv_meta_is_upgrade_pending[5m])) == 1
         for: 24h

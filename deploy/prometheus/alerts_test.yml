@@ -65,6 +65,10 @@ tests:
       - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-faulty",le="1"}', values: 0+100x1700}
       - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-healthy",le="+Inf"}', values: 0+100x1700}
       - {series: 'perkv_store_request_duration_seconds_bucket{job="perkv-faulty",le="+Inf"}', values: 0+100x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-healthy",instance="leader",consumer="ledger"}', values: 1+0x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-healthy",instance="former-leader",consumer="ledger"}', values: 900+0x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-faulty",instance="leader",consumer="ledger"}', values: 900+0x1700}
+      - {series: 'perkv_feed_lag_seconds{job="perkv-faulty",instance="leader",consumer="search"}', values: 1+0x1700}
     promql_expr_test:
       - expr: count by (alertname, alertstate, job) (ALERTS)
         eval_time: 28h
@@ -86,6 +90,7 @@ tests:
           - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvSlowRequests",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCompactionsBehind",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvChangeFeedLagging",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvUpgradeNotFinalized",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvCertificateExpiring",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvGarbageCollectionStalled",alertstate="firing",job="perkv-faulty"}', value: 1}

@@ -1,8 +1,8 @@
-// Package dashboard serves a read-only web page of the cluster's status from files embedded in the binary.
+// Package dashboard serves a read-only web page of the cluster's status and history from files embedded in the binary.
 //
 // Invariants:
 //  1. A Handler has at most one status request in flight, and starts the next no sooner than cacheTTL after it ends,
-//     whatever the number of viewers. Without viewers it sends none.
+//     whatever the number of viewers. Without viewers it sends none. The same holds for each period of the history.
 //  2. Bytes from the cluster reach the page only as JSON strings, which the script inserts as text nodes. The content
 //     security policy forbids inline code, other origins and the DOM functions that parse markup.
 package dashboard
@@ -10,14 +10,10 @@ package dashboard
 import (
 	"context"
 	"embed"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"net/http"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
@@ -25,8 +21,9 @@ import (
 )
 
 const (
-	cacheTTL      = 900 * time.Millisecond // Below the page's poll interval.
-	statusTimeout = 3 * time.Second
+	cacheTTL        = 900 * time.Millisecond // Below the page's poll interval.
+	historyCacheTTL = 2 * time.Second
+	statusTimeout   = 3 * time.Second
 
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
 		"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
@@ -36,13 +33,8 @@ const (
 //go:embed assets
 var assets embed.FS
 
-// Handler serves the page at / and its data at /api/status.
-type Handler struct {
-	mux       *http.ServeMux
-	getStatus func(context.Context) (*admin.Status, error)
-	requests  singleflight.Group
-	cached    atomic.Pointer[encodedReport]
-}
+// Handler serves the page at / and its data under /api/.
+type Handler struct{ mux *http.ServeMux }
 
 // report is the body of /api/status. It has either Status or Error.
 type report struct {
@@ -53,19 +45,35 @@ type report struct {
 	HasNoLeader bool `json:"has_no_leader,omitempty"`
 }
 
-type encodedReport struct {
-	statusCode int
-	body       []byte
-	expiryTime time.Time
+// historyReport is the body of /api/history/PERIOD. It has either History or Error.
+type historyReport struct {
+	History *admin.History `json:"history,omitempty"`
+	Error   string         `json:"error,omitempty"`
 }
 
 // NewHandler returns a Handler that shows the results of getStatus, and may modify them.
 func NewHandler(getStatus func(context.Context) (*admin.Status, error)) *Handler {
-	h := &Handler{mux: http.NewServeMux(), getStatus: getStatus}
+	h := &Handler{mux: http.NewServeMux()}
 	files, _ := fs.Sub(assets, "assets") // It fails only for an invalid path.
 	h.mux.Handle("GET /", http.FileServerFS(files))
-	h.mux.HandleFunc("GET /api/status", h.serveStatus)
+	h.mux.Handle("GET /api/status", &endpoint{ttl: cacheTTL, load: func(ctx context.Context) (any, error) {
+		status, err := getStatus(ctx)
+		return newReport(status, err), err
+	}})
 	return h
+}
+
+// AddHistory serves the results of getHistory for each period that the page offers.
+func (h *Handler) AddHistory(getHistory func(context.Context, time.Duration) (*admin.History, error)) {
+	for name, period := range map[string]time.Duration{"15m": 15 * time.Minute, "1h": time.Hour, "6h": 6 * time.Hour, "24h": 24 * time.Hour} {
+		h.mux.Handle("GET /api/history/"+name, &endpoint{ttl: historyCacheTTL, load: func(ctx context.Context) (any, error) {
+			history, err := getHistory(ctx, period)
+			if err != nil {
+				return historyReport{Error: err.Error()}, err
+			}
+			return historyReport{History: history}, nil
+		}})
+	}
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -75,41 +83,16 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
 
-func (h *Handler) serveStatus(writer http.ResponseWriter, _ *http.Request) {
-	result, err, _ := h.requests.Do("", h.loadReport)
+func newReport(status *admin.Status, err error) report {
+	content := report{TimeMS: time.Now().UnixMilli()}
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	encoded := result.(*encodedReport)
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(encoded.statusCode)
-	_, _ = writer.Write(encoded.body) // It fails only if the viewer has disconnected.
-}
-
-// loadReport returns an *encodedReport. It caches failures too, and no viewer's disconnection cancels it.
-func (h *Handler) loadReport() (any, error) {
-	if cached := h.cached.Load(); cached != nil && time.Now().Before(cached.expiryTime) {
-		return cached, nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
-	defer cancel()
-	status, err := h.getStatus(ctx)
-	now := time.Now()
-	content := report{TimeMS: now.UnixMilli()}
-	encoded := &encodedReport{statusCode: http.StatusOK, expiryTime: now.Add(cacheTTL)}
-	if err != nil {
-		content.Error, encoded.statusCode = err.Error(), http.StatusServiceUnavailable
+		content.Error = err.Error()
 		content.HasNoLeader = errors.Is(err, context.DeadlineExceeded) || kv.HasCode(err, pb.Code_CODE_UNAVAILABLE)
 	} else {
 		content.Status = status
 		escapeNames(status)
 	}
-	if encoded.body, err = json.Marshal(content); err != nil {
-		return nil, err
-	}
-	h.cached.Store(encoded)
-	return encoded, nil
+	return content
 }
 
 // escapeNames makes the control bytes of user-chosen names visible. The keys of status are already escaped.

@@ -99,6 +99,8 @@ func TestDeclaredFieldsExist(t *testing.T) {
 	goValues := map[string]any{
 		"Report": report{}, "Status": admin.Status{}, "Settings": admin.Settings{}, "ClusterNode": admin.Node{},
 		"Upgrade": admin.Upgrade{}, "Hold": admin.Hold{}, "Range": admin.Range{}, "HotKey": admin.HotKey{},
+		"HistoryReport": historyReport{}, "History": admin.History{}, "ClusterEvent": admin.Event{}, "ClientLoad": admin.ClientLoad{},
+		"Sample": admin.Sample{},
 	}
 	interfaces := regexp.MustCompile(`interface (\w+) \{([^}]+)\}`).FindAllStringSubmatch(string(declarations), -1)
 	if len(interfaces) != len(goValues) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"github.com/perkv/perkv/internal/admin"
 )
@@ -13,7 +14,7 @@ import (
 type Source struct {
 	address   string
 	tlsConfig *tls.Config
-	sessions  chan *admin.Session // Holds the session, or nil, while no call uses it.
+	sessions  chan *admin.Session // Holds the session, or nil, except while a call opens it.
 }
 
 // NewSource returns a Source for the meta member at address. A nil tlsConfig selects plaintext.
@@ -24,21 +25,36 @@ func NewSource(address string, tlsConfig *tls.Config) *Source {
 }
 
 // GetStatus asks the meta leader for the status.
-func (s *Source) GetStatus(ctx context.Context) (status *admin.Status, err error) {
-	session, isOpen := <-s.sessions
-	if !isOpen {
-		return nil, net.ErrClosed
-	}
-	defer func() { s.sessions <- session }()
-	if session == nil {
-		if session, err = admin.OpenSession(ctx, []string{s.address}, s.tlsConfig); err != nil {
-			return nil, err
-		}
+func (s *Source) GetStatus(ctx context.Context) (*admin.Status, error) {
+	session, err := s.getSession(ctx)
+	if err != nil {
+		return nil, err
 	}
 	return session.GetStatus(ctx)
 }
 
-// Close waits for a pending call and disconnects. It must be called at most once.
+// GetHistory returns the events, charts and load of the last period.
+func (s *Source) GetHistory(ctx context.Context, period time.Duration) (*admin.History, error) {
+	session, err := s.getSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return session.GetHistory(ctx, period)
+}
+
+func (s *Source) getSession(ctx context.Context) (session *admin.Session, err error) {
+	session, isOpen := <-s.sessions
+	if !isOpen {
+		return nil, net.ErrClosed
+	}
+	if session == nil {
+		session, err = admin.OpenSession(ctx, []string{s.address}, s.tlsConfig)
+	}
+	s.sessions <- session
+	return session, err
+}
+
+// Close disconnects, which fails the pending calls. It must be called at most once.
 func (s *Source) Close() {
 	if session := <-s.sessions; session != nil {
 		session.Close()

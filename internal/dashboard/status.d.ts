@@ -1,4 +1,4 @@
-// The fields of /api/status that the page reads. TestDeclaredFieldsExist compares them with the Go types.
+// The fields of /api/status and /api/history that the page reads. TestDeclaredFieldsExist compares them with the Go types.
 
 export interface Report {
   time_ms: number;
@@ -80,4 +80,47 @@ export interface Range {
 export interface HotKey {
   key: string;
   writes_per_second: number;
+}
+
+export interface HistoryReport {
+  history?: History;
+  error?: string;
+}
+
+export interface History {
+  events: ClusterEvent[];
+  omitted_event_count: number;
+  clients: ClientLoad[];
+  samples: Sample[];
+  sample_interval_ms: number;
+}
+
+export interface ClusterEvent {
+  time: string;
+  kind: string;
+  node_id: number;
+  address: string;
+  count: number;
+  duration_ms: number;
+  summary: string;
+}
+
+export interface ClientLoad {
+  name: string;
+  read_count: number;
+  write_count: number;
+  bulk_count: number;
+  error_count: number;
+  read_p99_ms: number;
+  write_p99_ms: number;
+}
+
+export interface Sample {
+  time_ms: number;
+  reads_per_second: number;
+  commits_per_second: number;
+  read_p99_ms: number;
+  commit_p99_ms: number;
+  client_read_p99_ms: number;
+  client_write_p99_ms: number;
 }

@@ -20,6 +20,11 @@ const fileHeaderSize = 16
 func (d *Directory) WriteFile(name string, content []byte) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
+	return d.WriteUnsharedFile(name, content)
+}
+
+// WriteUnsharedFile is WriteFile for a name that only one goroutine reads and writes. It delays the write of no other file.
+func (d *Directory) WriteUnsharedFile(name string, content []byte) error {
 	data, err := d.encodeFile(name, content)
 	if err != nil {
 		return err

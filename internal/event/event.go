@@ -86,6 +86,15 @@ type Key struct {
 // GetKey returns the Key of e.
 func GetKey(e *pb.Event) Key { return Key{e.Kind, e.Cause, Node{e.NodeId, e.Address}, e.IsOverflow} }
 
+// GetSummaryKey is GetKey for a summary, in which the slow calls that have waited for one node are one event.
+func GetSummaryKey(e *pb.Event) Key {
+	key := GetKey(e)
+	if e.Kind == KindSlowCall {
+		key.cause = ""
+	}
+	return key
+}
+
 // IsAdjacent reports whether at most MaxGap separates a and b.
 func IsAdjacent(a, b *pb.Event) bool {
 	return max(a.StartTimeMs, b.StartTimeMs)-min(a.EndTimeMs, b.EndTimeMs) <= MaxGap.Milliseconds()
@@ -97,6 +106,7 @@ func MergeEvent(target, source *pb.Event) {
 	target.Count += source.Count
 	if source.DurationUs > target.DurationUs {
 		target.DurationUs, target.Call, target.Source, target.Stages = source.DurationUs, source.Call, source.Source, source.Stages
+		target.Cause = source.Cause
 	}
 }
 

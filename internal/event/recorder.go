@@ -151,6 +151,9 @@ func (r *Recorder) logEvents(events []*pb.Event) {
 		if e.Kind == KindSlowCall {
 			attributes = append(attributes, "call", e.Call, "stages", DescribeStages(e.Stages))
 		}
+		if e.Source != "" {
+			attributes = append(attributes, "source", e.Source)
+		}
 		if r.omittedLogCount > 0 {
 			attributes, r.omittedLogCount = append(attributes, "omitted_line_count", r.omittedLogCount), 0
 		}

@@ -30,7 +30,7 @@ const (
 const (
 	StageLatch       = "latch"
 	StageLock        = "lock"
-	StageEvaluation  = "evaluation" // It includes disk reads, and the commit timestamp.
+	StageEvaluation  = "evaluation" // It includes disk reads, and any wait for the oracle that is not slow.
 	StageReplication = "replication"
 )
 
@@ -59,7 +59,8 @@ type Trace struct {
 type traceWaits struct {
 	mutex      sync.Mutex
 	stages     []Stage
-	failedNode Node // Of the first failure.
+	hasFailed  bool
+	failedNode Node // The first that RecordFailure has named.
 	isFinished bool // Later waits are calls of their own.
 }
 
@@ -92,14 +93,11 @@ func (t *Trace) lockWaits() *traceWaits {
 }
 
 // addWait returns false if the call has been recorded already.
-func (t *Trace) addWait(added Stage, hasFailed bool) bool {
+func (t *Trace) addWait(added Stage) bool {
 	waits := t.lockWaits()
 	defer waits.mutex.Unlock()
 	if waits.isFinished {
 		return false
-	}
-	if hasFailed {
-		waits.failedNode = cmp.Or(waits.failedNode, added.Node)
 	}
 	switch index := slices.IndexFunc(waits.stages, func(s Stage) bool { return s.Name == added.Name && s.Node == added.Node }); {
 	case index >= 0:
@@ -122,16 +120,27 @@ func (r *Recorder) IsWaitLong(start Instant) bool {
 	return time.Duration(r.ReadClock()-start) >= r.getThreshold()/minWaitDivisor
 }
 
-// RecordWait adds the wait for node since start to the Trace of ctx. Without a Trace, a slow wait is a slow call. hasFailed means
-// that the caller will retry.
-func (r *Recorder) RecordWait(ctx context.Context, name string, node Node, start Instant, hasFailed bool) {
+// RecordFailure notes in the Trace of ctx, if any, that the call will retry a request. node is the zero value if it is not at
+// fault, as after a redirect.
+func RecordFailure(ctx context.Context, node Node) {
+	if trace, hasTrace := ctx.Value(traceKey{}).(*Trace); hasTrace {
+		waits := trace.lockWaits()
+		defer waits.mutex.Unlock()
+		if !waits.isFinished {
+			waits.hasFailed, waits.failedNode = true, cmp.Or(waits.failedNode, node)
+		}
+	}
+}
+
+// RecordWait adds the wait for node since start to the Trace of ctx. Without a Trace, a slow wait is a slow call.
+func (r *Recorder) RecordWait(ctx context.Context, name string, node Node, start Instant) {
 	now := r.ReadClock()
 	duration := time.Duration(now - start)
-	if duration < r.getThreshold()/minWaitDivisor && !hasFailed {
+	if duration < r.getThreshold()/minWaitDivisor {
 		return
 	}
 	stage := Stage{name, node, duration - r.pauses.getPausedTime(start, now)}
-	if trace, hasTrace := ctx.Value(traceKey{}).(*Trace); hasTrace && trace.addWait(stage, hasFailed) {
+	if trace, hasTrace := ctx.Value(traceKey{}).(*Trace); hasTrace && trace.addWait(stage) {
 		return
 	}
 	if duration >= r.getThreshold() {
@@ -142,33 +151,39 @@ func (r *Recorder) RecordWait(ctx context.Context, name string, node Node, start
 // FinishTrace records the call of t if it has been slow.
 func (r *Recorder) FinishTrace(t *Trace, call string) {
 	now := r.ReadClock()
-	if time.Duration(now-t.start) < r.getThreshold() {
+	if !r.IsSlow(t.start, now) {
 		return
 	}
 	waits := t.lockWaits()
 	waits.isFinished = true
 	waits.mutex.Unlock()
 	remainder := Stage{Name: StageOther}
-	if waits.failedNode != (Node{}) {
+	if waits.hasFailed {
 		remainder = Stage{Name: StageRetry, Node: waits.failedNode}
 	}
 	r.recordSlowCall(call, t.start, now, waits.stages, remainder)
 }
 
-// RecordStages records a call of this node if it has been slow. Stage index has the name names[index], and lasts from
-// instants[index] until instants[index+1]. The last instant is the present.
-func (r *Recorder) RecordStages(call string, names []string, instants []Instant) {
-	start, now := instants[0], instants[len(names)]
-	if time.Duration(now-start) < r.getThreshold() {
-		return
+// IsSlow reports whether a call from start until end is slow.
+func (r *Recorder) IsSlow(start, end Instant) bool {
+	return time.Duration(end-start) >= r.getThreshold()
+}
+
+// Step is a stage that lasts until the next one starts.
+type Step struct {
+	Name  string
+	Node  Node
+	Start Instant
+}
+
+// RecordSteps records a slow call whose last step lasts until now.
+func (r *Recorder) RecordSteps(call string, steps []Step, now Instant) {
+	stages, end := make([]Stage, len(steps)), now
+	for index, step := range slices.Backward(steps) {
+		pausedTime := r.pauses.getPausedTime(step.Start, now) - r.pauses.getPausedTime(end, now)
+		stages[index], end = Stage{step.Name, step.Node, time.Duration(end-step.Start) - pausedTime}, step.Start
 	}
-	stages := make([]Stage, len(names))
-	for index, name := range names {
-		stageStart, stageEnd := instants[index], instants[index+1]
-		pausedTime := r.pauses.getPausedTime(stageStart, now) - r.pauses.getPausedTime(stageEnd, now)
-		stages[index] = Stage{name, r.GetNode(), time.Duration(stageEnd-stageStart) - pausedTime}
-	}
-	r.recordSlowCall(call, start, now, stages, Stage{Name: StageOther})
+	r.recordSlowCall(call, steps[0].Start, now, stages, Stage{Name: StageOther})
 }
 
 // recordSlowCall attributes the time that neither stages nor a pause covers to remainder. Parallel stages can exceed the total.

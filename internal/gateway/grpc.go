@@ -87,7 +87,9 @@ func describeUnaryMethod[Request, Response any](
 		ctx, _ := s.startReads(stream.Context())
 		ctx, cancel := s.limitTime(ctx)
 		defer cancel()
+		startTime := time.Now()
 		response, err := call(ctx, request)
+		s.metrics.recordCall(procedure, startTime, err)
 		if err != nil {
 			return convertToStatus(err)
 		}

@@ -121,7 +121,9 @@ func (s *service) wrapUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 		ctx, _ = s.startReads(ctx)
 		ctx, cancel := s.limitTime(ctx)
 		defer cancel()
+		startTime := time.Now()
 		response, err := next(ctx, request) // It fails without starting the call if ctx has ended.
+		s.metrics.recordCall(request.Spec().Procedure, startTime, err)
 		if refusal, ok := ctx.Value(refusalWriterKey{}).(*refusalWriter); ok {
 			refusal.hasCallSucceeded = err == nil
 		}

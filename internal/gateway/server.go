@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -43,6 +44,7 @@ type Config struct {
 	Connect func(ctx context.Context) (*client.Client, error)
 	TLS     *tls.Config // Requires client certificates. Nil selects plaintext, which grants every caller everything.
 	Logger  *slog.Logger
+	Metrics prometheus.Registerer // May be nil.
 
 	RequestTimeout      time.Duration // Of a call, or of one message of a scan (10 s).
 	IdleTimeout         time.Duration // After which an unused transaction is rolled back (1 min).
@@ -55,6 +57,7 @@ type service struct {
 	config        Config
 	transactions  *transactionTable
 	feeds         feedTable
+	metrics       callMetrics
 	requestBudget admission.MemoryBudget // The sum of every requestCharge.
 	readBudget    admission.MemoryBudget
 	client        atomic.Pointer[client.Client]
@@ -71,6 +74,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &service{config: config, transactions: newTransactionTable(config), connectSlot: make(chan struct{}, 1)}
 	s.readBudget.Limit = maxReadSize
+	s.metrics = newCallMetrics(config.Metrics, s)
 	defer s.releaseResources()
 
 	http1Server, http2Server, grpcServer := s.newHTTPServer(), s.newHTTPServer(), s.newGRPCServer()

@@ -54,6 +54,8 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodReportIncident, requireLeader(s, (*leader).receiveIncidentReport))
 	transport.HandleFunc(s.listener, transport.MethodAcknowledgeIncidents, requireLeader(s, (*leader).acknowledgeIncidents))
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireUnwitnessedLeader(s, (*leader).scatterRanges))
+	transport.HandleFunc(s.listener, transport.MethodGetHistory, requireHistory(s, (*eventHistory).getHistory))
+	transport.HandleFunc(s.listener, transport.MethodPullHistory, requireHistory(s, (*eventHistory).servePull))
 	transport.HandleFunc(s.listener, transport.MethodGetStatus, requireUnwitnessedLeader(s, (*leader).getStatus))
 	transport.HandleFunc(s.listener, transport.MethodListRanges, requireUnwitnessedLeader(s, (*leader).listRanges))
 }
@@ -143,6 +145,7 @@ func (s *Server) getCluster(_ context.Context, request *pb.GetClusterRequest, re
 		l.retentionFloor.extendExpiry(l.clock.readUptimeMs(), staticClientTimeout)
 	}
 	if m := s.member.Load(); m != nil && m.machine.getState().AppliedIndex > 0 {
+		m.history.receiveClientReport(request.EventReport)
 		m.describeCluster(response)
 		response.MemberVersion = s.describeVersion()
 		for _, record := range m.machine.getState().Nodes {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/meta/directory"
 	"github.com/perkv/perkv/internal/meta/state"
@@ -41,6 +42,7 @@ func (l *leader) receiveHeartbeat(
 		l.gcRound.addSpans(request.SettledTs, request.SettledSpans)
 	}
 	l.stores.recordHeartbeat(request, l.clock.readUptimeMs())
+	l.history.receiveNodeReport(request.EventReport, event.Node{ID: request.NodeId, Address: request.Address})
 	l.stores.recordSightings(request.HeardPeerIds, l.clock.readUptimeMs())
 	activity := l.stores.getActivity(request.NodeId)
 	response.IsLagging = activity.hasLaggingVoter(l.clock.readUptimeMs())

@@ -38,6 +38,7 @@ type member struct {
 	machine    *machine
 	host       *multiraft.Host
 	outbox     *incident.Outbox
+	history    *eventHistory
 	ctx        context.Context
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
@@ -100,6 +101,9 @@ func (s *Server) runMember(ctx context.Context) error {
 	if err := m.openHost(hostMetrics); err != nil {
 		return err
 	}
+	m.history = newEventHistory(m)
+	hostMetrics.MustRegister(m.history.metrics)
+	m.history.startTasks()
 	s.member.Store(m)
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/event"
+	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -17,7 +18,7 @@ func (c *Client) SetName(name string) { c.name.Store(&name) }
 
 // recordOracleWait records the wait for timestamps of leader since start.
 func (c *Client) recordOracleWait(ctx context.Context, leader *member, start event.Instant) {
-	c.pool.Events.RecordWait(ctx, event.StageOracle, event.Node{Address: leader.address}, start, false)
+	c.pool.Events.RecordWait(ctx, event.StageOracle, event.Node{Address: leader.address}, start)
 }
 
 // takeReport returns the events and the load since its previous call, or nil. A store reports with its heartbeats instead.
@@ -61,5 +62,21 @@ func (c *Client) SendFinalReport() {
 		ctx, cancel := context.WithTimeout(c.lifetime, finalReportTimeout)
 		defer cancel()
 		_ = c.queryWithReport(ctx, c.leader.Load().address, report, &pb.GetClusterResponse{}) // Only history is lost.
+	}
+}
+
+// CallAnyMember sends a request that every member serves. It tries the presumed leader, and then the others, until ctx ends.
+func (c *Client) CallAnyMember(ctx context.Context, method transport.Method, request, response transport.Message) error {
+	for {
+		var err error
+		for _, address := range append([]string{c.leader.Load().address}, c.listAddresses()...) {
+			retry.ResetResponse(response)
+			if err = c.pool.GetPeer(address, transport.LaneBulk).Call(ctx, method, request, response, callTimeout); err == nil || !IsTransient(err) {
+				return err
+			}
+		}
+		if retry.Sleep(ctx, maximumBackoff) != nil {
+			return retry.NewError(ctx, "call a meta member", err)
+		}
 	}
 }

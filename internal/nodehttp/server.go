@@ -26,7 +26,7 @@ type Config struct {
 	TLS         *tls.Config // Requires client certificates. Nil selects plaintext, which grants every caller everything.
 	Metrics     prometheus.Gatherer
 	CheckHealth func() error
-	Dashboard   http.Handler // Serves every other path. Nil on a store.
+	Dashboard   http.Handler // Serves every other path. Nil except on a meta member.
 	Logger      *slog.Logger
 	// MaxConnectionCount is positive. Further connections wait in the kernel's backlog, where they take no descriptor.
 	MaxConnectionCount int
@@ -53,7 +53,7 @@ func StartServer(listener net.Listener, config Config) *http.Server {
 		mux.Handle("/", config.Dashboard)
 	} else {
 		mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintln(writer, "perkv store: /health /metrics /debug/pprof/. The meta members serve the dashboard.")
+			fmt.Fprintln(writer, "perkv: /health /metrics /debug/pprof/. The meta members serve the dashboard.")
 		})
 	}
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))

@@ -114,7 +114,7 @@ func (r *Router) sendAfterFailure(ctx context.Context, call *Call, cause error) 
 	for {
 		if cause != nil {
 			if retryCount == 0 {
-				ctx, finishTrace = r.startRetryTrace(ctx, call, lastTarget)
+				ctx, finishTrace = r.startRetryTrace(ctx, call, lastTarget, cause)
 			}
 			if err := outage.recordFailure(ctx, call.Key, cause); err != nil {
 				return err

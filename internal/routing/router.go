@@ -109,7 +109,7 @@ func (r *Router) locateRange(ctx context.Context, key []byte, isReverse bool) (*
 		return route, nil
 	}
 	defer r.pool.Events.RecordWait(ctx, event.StageDirectory, event.Node{Address: r.meta.GetCluster().LeaderAddress},
-		r.pool.Events.ReadClock(), false)
+		r.pool.Events.ReadClock())
 	backoff := NewBackoff()
 	var cause error
 	for {

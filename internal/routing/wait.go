@@ -5,7 +5,9 @@ import (
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/event"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 // getStage returns the stage of a wait for method, or "" if its requests are slow by design or delay no caller.
@@ -48,24 +50,37 @@ func (r *Router) recordWait(ctx context.Context, wait attemptWait, err error) {
 	if stage == "" || wait.isBulk || admission.IsLowPriority(ctx) {
 		return
 	}
-	waited := event.Node{ID: wait.target.id}
-	if endpoint := wait.target.endpoint.Load(); endpoint != nil {
-		waited.Address = endpoint.address
+	r.pool.Events.RecordWait(ctx, stage, wait.target.describeNode(), wait.start)
+	if err != nil && IsTransient(err) {
+		recordRetry(ctx, wait.target, err)
 	}
-	r.pool.Events.RecordWait(ctx, stage, waited, wait.start, err != nil && IsTransient(err))
+}
+
+// recordRetry attributes the retries after err to target, which may be nil, unless it has only redirected the request.
+func recordRetry(ctx context.Context, target *node, err error) {
+	if target == nil || kv.HasCode(err, pb.Code_CODE_NOT_LEADER) || kv.HasCode(err, pb.Code_CODE_RANGE_MISMATCH) {
+		event.RecordFailure(ctx, event.Node{})
+	} else {
+		event.RecordFailure(ctx, target.describeNode())
+	}
+}
+
+func (n *node) describeNode() event.Node {
+	if endpoint := n.endpoint.Load(); endpoint != nil {
+		return event.Node{ID: n.id, Address: endpoint.address}
+	}
+	return event.Node{ID: n.id}
 }
 
 // startRetryTrace returns a context that makes the retries of call one slow call, unless they already belong to one. Each attempt
-// is usually fast during a failover. failed is the target of the first attempt, or nil.
-func (r *Router) startRetryTrace(ctx context.Context, call *Call, failed *node) (_ context.Context, finishTrace func()) {
+// is usually fast during a failover. failed is the target of the first attempt, or nil, and cause its failure.
+func (r *Router) startRetryTrace(ctx context.Context, call *Call, failed *node, cause error) (_ context.Context, finishTrace func()) {
 	stage := getStage(call.Method)
 	if stage == "" || isBackground(call.Request) || admission.IsLowPriority(ctx) || event.HasTrace(ctx) {
 		return ctx, func() {}
 	}
-	trace, now := new(event.Trace), r.pool.Events.ReadClock()
-	ctx = trace.Start(ctx, now)
-	if failed != nil {
-		r.recordWait(ctx, attemptWait{target: failed, method: call.Method, start: now}, call.Err)
-	}
+	trace := new(event.Trace)
+	ctx = trace.Start(ctx, r.pool.Events.ReadClock())
+	recordRetry(ctx, failed, cause)
 	return ctx, func() { r.pool.Events.FinishTrace(trace, stage) }
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,9 +17,10 @@ type waitMetrics struct {
 	latch, evaluation, replication, oracle prometheus.Observer // Of a sample.
 	groupSize                              prometheus.Histogram
 	fastPathAccepted, fastPathContended    prometheus.Counter
+	slowOracleWait                         atomic.Pointer[oracleWait] // The last one, or nil.
 }
 
-func newWaitMetrics(registerer prometheus.Registerer) waitMetrics {
+func newWaitMetrics(registerer prometheus.Registerer) *waitMetrics {
 	factory, buckets := promauto.With(registerer), prometheus.ExponentialBuckets(100e-6, 2, 16)
 	locks := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "perkv_store_lock_wait_seconds", Help: "Waits of requests for the lock of another transaction.", Buckets: buckets,
@@ -30,7 +32,7 @@ func newWaitMetrics(registerer prometheus.Registerer) waitMetrics {
 	fastPath := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "perkv_store_fast_path_requests_total", Help: "Requests of batches that their clients coordinate. A contended one falls back.",
 	}, []string{"result"})
-	return waitMetrics{
+	return &waitMetrics{
 		readLock: locks.WithLabelValues("read"), writeLock: locks.WithLabelValues("write"),
 		latch: stages.WithLabelValues(event.StageLatch), evaluation: stages.WithLabelValues(event.StageEvaluation),
 		replication: stages.WithLabelValues(event.StageReplication), oracle: stages.WithLabelValues(event.StageOracle),
@@ -44,9 +46,10 @@ func newWaitMetrics(registerer prometheus.Registerer) waitMetrics {
 
 // recordFastPath counts a request of the fast path with the result err.
 func (m *waitMetrics) recordFastPath(err error) {
-	if err == nil {
+	switch err { //nolint:errorlint // Never wrapped.
+	case nil:
 		m.fastPathAccepted.Inc()
-	} else if err == errKeyContended { //nolint:errorlint // Never wrapped.
+	case errKeyContended:
 		m.fastPathContended.Inc()
 	}
 }
@@ -60,13 +63,38 @@ func (s *store) recordWrite(start, latched, evaluated event.Instant) {
 		s.statistics.waits.evaluation.Observe(time.Duration(evaluated - latched).Seconds())
 		s.statistics.waits.replication.Observe(time.Duration(now - evaluated).Seconds())
 	}
-	s.pool.Events.RecordStages("write", []string{event.StageLatch, event.StageEvaluation, event.StageReplication},
-		[]event.Instant{start, latched, evaluated, now})
+	if !s.pool.Events.IsSlow(start, now) {
+		return
+	}
+	self := s.pool.Events.GetNode()
+	steps := []event.Step{{Name: event.StageLatch, Node: self, Start: start}, {Name: event.StageEvaluation, Node: self, Start: latched}}
+	// Concurrent commits share their requests to the oracle, so a slow wait that has ended during the evaluation is that of this write.
+	if wait := s.statistics.waits.slowOracleWait.Load(); wait != nil && wait.end >= latched && wait.start <= evaluated {
+		steps = append(steps, event.Step{Name: event.StageOracle, Node: wait.leader, Start: max(wait.start, latched)})
+	}
+	s.pool.Events.RecordSteps("write", append(steps, event.Step{Name: event.StageReplication, Node: self, Start: evaluated}), now)
+}
+
+// oracleWait is the wait for a commit timestamp.
+type oracleWait struct {
+	leader     event.Node
+	start, end event.Instant
+}
+
+// recordOracleWait ends a wait for the oracle at leaderAddress that has begun at start.
+func (s *store) recordOracleWait(leaderAddress string, start event.Instant) {
+	now := s.pool.Events.ReadClock()
+	if isSampled() {
+		s.statistics.waits.oracle.Observe(time.Duration(now - start).Seconds())
+	}
+	if s.pool.Events.IsSlow(start, now) {
+		s.statistics.waits.slowOracleWait.Store(&oracleWait{event.Node{Address: leaderAddress}, start, now})
+	}
 }
 
 // recordLockWait ends a wait for a conflicting lock that has begun at start.
 func (s *store) recordLockWait(ctx context.Context, histogram prometheus.Observer, start event.Instant) {
 	events := s.pool.Events
 	histogram.Observe(time.Duration(events.ReadClock() - start).Seconds())
-	events.RecordWait(ctx, event.StageLock, events.GetNode(), start, false)
+	events.RecordWait(ctx, event.StageLock, events.GetNode(), start)
 }

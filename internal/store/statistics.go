@@ -25,7 +25,7 @@ const (
 type statistics struct {
 	reads, commits  requestMeter
 	statusLookups   prometheus.Counter
-	waits           waitMetrics
+	waits           *waitMetrics
 	replicationTime atomic.Int64 // Moving average of the time from a proposal to its application.
 
 	intervalStart, summaryStart time.Time // Owned by finishInterval.

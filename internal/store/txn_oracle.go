@@ -3,8 +3,6 @@ package store
 import (
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -12,9 +10,7 @@ import (
 const oracleProbeInterval = 200 * time.Millisecond
 
 func (s *store) fetchTimestamp() (kv.Timestamp, error) {
-	if isSampled() {
-		defer prometheus.NewTimer(s.statistics.waits.oracle).ObserveDuration()
-	}
+	defer s.recordOracleWait(s.meta.GetCluster().LeaderAddress, s.pool.Events.ReadClock())
 	ts, err := s.meta.GetTimestamp(s.getCallContext())
 	return ts, s.recordOracleResult(err)
 }

@@ -30,7 +30,7 @@ func GetClientHoldName(ownerSecret string) string {
 func getRequiredRole(method Method) security.Role {
 	switch method {
 	case MethodGet, MethodScan, MethodGetTimestamps, MethodLocateRanges, MethodGetCluster, MethodGetNodes,
-		MethodGetStatus, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps,
+		MethodGetStatus, MethodGetHistory, MethodListRanges, MethodSetHold, MethodDeleteHold, MethodAttestTerm, MethodRelayTimestamps,
 		MethodForward, MethodPing, MethodReadChanges, MethodAttestRangeTerms:
 		return security.RoleReadOnly
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,

@@ -84,6 +84,8 @@ const (
 	MethodListRanges       Method = 78 // ListRangesRequest, ListRangesResponse.
 	MethodChangeSetting    Method = 85 // ChangeSettingRequest, ClusterSettings.
 	MethodMaintainNode     Method = 86 // MaintainNodeRequest, MaintainNodeResponse.
+	MethodGetHistory       Method = 87 // GetHistoryRequest, GetHistoryResponse. Any member serves it.
+	MethodPullHistory      Method = 88 // PullHistoryRequest, HistoryBlocks. Any member serves it.
 	MethodAttestTerm       Method = 90 // AttestTermRequest, Empty.
 	MethodUpdateFences     Method = 91 // UpdateFencesRequest, UpdateFencesResponse.
 	MethodDeclareNodeLost  Method = 92 // DeclareNodeLostRequest, Empty.

@@ -43,3 +43,6 @@ var ReadAttestations = Feature{Version2}
 
 // SequencedValues covers sequenced inserts and appended results in batches.
 var SequencedValues = Feature{Version2}
+
+// EventHistory covers the files of the event history on meta members, and the methods that copy and query it.
+var EventHistory = Feature{Version2}

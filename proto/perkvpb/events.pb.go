@@ -407,6 +407,411 @@ func (x *CallCounts) GetErrorCount() uint64 {
 	return 0
 }
 
+// HistoryBlock holds what one meta member has received and measured in one minute.
+type HistoryBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Minute        int64                  `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`                      // Since the Unix epoch.
+	WriterId      uint64                 `protobuf:"fixed64,2,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"` // Random for each run of a member.
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                    // A copy with a higher version replaces one with the same minute and writer_id.
+	Events        []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Samples       []*HistorySample       `protobuf:"bytes,5,rep,name=samples,proto3" json:"samples,omitempty"`
+	Clients       []*ClientLoad          `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryBlock) Reset() {
+	*x = HistoryBlock{}
+	mi := &file_perkvpb_events_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryBlock) ProtoMessage() {}
+
+func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_events_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
+func (*HistoryBlock) Descriptor() ([]byte, []int) {
+	return file_perkvpb_events_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HistoryBlock) GetMinute() int64 {
+	if x != nil {
+		return x.Minute
+	}
+	return 0
+}
+
+func (x *HistoryBlock) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *HistoryBlock) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HistoryBlock) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *HistoryBlock) GetSamples() []*HistorySample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *HistoryBlock) GetClients() []*ClientLoad {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+// HistorySample describes the interval that ends at time_ms. A latency of 0 is unknown.
+type HistorySample struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs           int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ReadsPerSecond   float32                `protobuf:"fixed32,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	CommitsPerSecond float32                `protobuf:"fixed32,3,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	ReadP99Ms        float32                `protobuf:"fixed32,4,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"` // The highest that any store has reported.
+	CommitP99Ms      float32                `protobuf:"fixed32,5,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
+	ClientReadP99Ms  float32                `protobuf:"fixed32,6,opt,name=client_read_p99_ms,json=clientReadP99Ms,proto3" json:"client_read_p99_ms,omitempty"` // Of the calls of all clients.
+	ClientWriteP99Ms float32                `protobuf:"fixed32,7,opt,name=client_write_p99_ms,json=clientWriteP99Ms,proto3" json:"client_write_p99_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HistorySample) Reset() {
+	*x = HistorySample{}
+	mi := &file_perkvpb_events_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistorySample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistorySample) ProtoMessage() {}
+
+func (x *HistorySample) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_events_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistorySample.ProtoReflect.Descriptor instead.
+func (*HistorySample) Descriptor() ([]byte, []int) {
+	return file_perkvpb_events_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HistorySample) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *HistorySample) GetReadsPerSecond() float32 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *HistorySample) GetCommitsPerSecond() float32 {
+	if x != nil {
+		return x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *HistorySample) GetReadP99Ms() float32 {
+	if x != nil {
+		return x.ReadP99Ms
+	}
+	return 0
+}
+
+func (x *HistorySample) GetCommitP99Ms() float32 {
+	if x != nil {
+		return x.CommitP99Ms
+	}
+	return 0
+}
+
+func (x *HistorySample) GetClientReadP99Ms() float32 {
+	if x != nil {
+		return x.ClientReadP99Ms
+	}
+	return 0
+}
+
+func (x *HistorySample) GetClientWriteP99Ms() float32 {
+	if x != nil {
+		return x.ClientWriteP99Ms
+	}
+	return 0
+}
+
+// HistoryBlocks is the content of a history file, and the response to a PullHistoryRequest.
+type HistoryBlocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        [][]byte               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"` // Each is a HistoryBlock.
+	NextRequest   *PullHistoryRequest    `protobuf:"bytes,2,opt,name=next_request,json=nextRequest,proto3" json:"next_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryBlocks) Reset() {
+	*x = HistoryBlocks{}
+	mi := &file_perkvpb_events_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryBlocks) ProtoMessage() {}
+
+func (x *HistoryBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_events_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryBlocks.ProtoReflect.Descriptor instead.
+func (*HistoryBlocks) Descriptor() ([]byte, []int) {
+	return file_perkvpb_events_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryBlocks) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *HistoryBlocks) GetNextRequest() *PullHistoryRequest {
+	if x != nil {
+		return x.NextRequest
+	}
+	return nil
+}
+
+// PullHistoryRequest asks for the blocks that have changed at a member after change_number. If writer_id is not the member's, it
+// asks for all of them.
+type PullHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	ChangeNumber  uint64                 `protobuf:"varint,2,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullHistoryRequest) Reset() {
+	*x = PullHistoryRequest{}
+	mi := &file_perkvpb_events_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullHistoryRequest) ProtoMessage() {}
+
+func (x *PullHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_events_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullHistoryRequest.ProtoReflect.Descriptor instead.
+func (*PullHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_events_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PullHistoryRequest) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *PullHistoryRequest) GetChangeNumber() uint64 {
+	if x != nil {
+		return x.ChangeNumber
+	}
+	return 0
+}
+
+type GetHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs    int64                  `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"` // Until now.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_perkvpb_events_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_events_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_perkvpb_events_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetHistoryRequest) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+type GetHistoryResponse struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Events            []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`                                                   // In ascending order of start_time_ms.
+	OmittedEventCount uint64                 `protobuf:"varint,2,opt,name=omitted_event_count,json=omittedEventCount,proto3" json:"omitted_event_count,omitempty"` // The least important events, beyond the limit of a response.
+	Samples           []*HistorySample       `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`                                                 // In ascending order of time_ms.
+	SampleIntervalMs  int64                  `protobuf:"varint,4,opt,name=sample_interval_ms,json=sampleIntervalMs,proto3" json:"sample_interval_ms,omitempty"`
+	Clients           []*ClientLoad          `protobuf:"bytes,5,rep,name=clients,proto3" json:"clients,omitempty"` // In descending order of calls.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_perkvpb_events_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_events_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_perkvpb_events_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetHistoryResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetOmittedEventCount() uint64 {
+	if x != nil {
+		return x.OmittedEventCount
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetSamples() []*HistorySample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetSampleIntervalMs() int64 {
+	if x != nil {
+		return x.SampleIntervalMs
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetClients() []*ClientLoad {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
 var File_perkvpb_events_proto protoreflect.FileDescriptor
 
 const file_perkvpb_events_proto_rawDesc = "" +
@@ -450,7 +855,37 @@ const file_perkvpb_events_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12*\n" +
 	"\x11total_duration_us\x18\x03 \x01(\x04R\x0ftotalDurationUs\x12\x1f\n" +
 	"\verror_count\x18\x04 \x01(\x04R\n" +
-	"errorCountB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
+	"errorCount\"\xf8\x01\n" +
+	"\fHistoryBlock\x12\x16\n" +
+	"\x06minute\x18\x01 \x01(\x03R\x06minute\x12\x1b\n" +
+	"\twriter_id\x18\x02 \x01(\x06R\bwriterId\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12,\n" +
+	"\x06events\x18\x04 \x03(\v2\x14.perkv.cluster.EventR\x06events\x126\n" +
+	"\asamples\x18\x05 \x03(\v2\x1c.perkv.cluster.HistorySampleR\asamples\x123\n" +
+	"\aclients\x18\x06 \x03(\v2\x19.perkv.cluster.ClientLoadR\aclients\"\xa0\x02\n" +
+	"\rHistorySample\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
+	"\x10reads_per_second\x18\x02 \x01(\x02R\x0ereadsPerSecond\x12,\n" +
+	"\x12commits_per_second\x18\x03 \x01(\x02R\x10commitsPerSecond\x12\x1e\n" +
+	"\vread_p99_ms\x18\x04 \x01(\x02R\treadP99Ms\x12\"\n" +
+	"\rcommit_p99_ms\x18\x05 \x01(\x02R\vcommitP99Ms\x12+\n" +
+	"\x12client_read_p99_ms\x18\x06 \x01(\x02R\x0fclientReadP99Ms\x12-\n" +
+	"\x13client_write_p99_ms\x18\a \x01(\x02R\x10clientWriteP99Ms\"m\n" +
+	"\rHistoryBlocks\x12\x16\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocks\x12D\n" +
+	"\fnext_request\x18\x02 \x01(\v2!.perkv.cluster.PullHistoryRequestR\vnextRequest\"V\n" +
+	"\x12PullHistoryRequest\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12#\n" +
+	"\rchange_number\x18\x02 \x01(\x04R\fchangeNumber\"4\n" +
+	"\x11GetHistoryRequest\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x03R\n" +
+	"durationMs\"\x8d\x02\n" +
+	"\x12GetHistoryResponse\x12,\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.perkv.cluster.EventR\x06events\x12.\n" +
+	"\x13omitted_event_count\x18\x02 \x01(\x04R\x11omittedEventCount\x126\n" +
+	"\asamples\x18\x03 \x03(\v2\x1c.perkv.cluster.HistorySampleR\asamples\x12,\n" +
+	"\x12sample_interval_ms\x18\x04 \x01(\x03R\x10sampleIntervalMs\x123\n" +
+	"\aclients\x18\x05 \x03(\v2\x19.perkv.cluster.ClientLoadR\aclientsB&Z$github.com/perkv/perkv/proto/perkvpbb\x06proto3"
 
 var (
 	file_perkvpb_events_proto_rawDescOnce sync.Once
@@ -464,24 +899,37 @@ func file_perkvpb_events_proto_rawDescGZIP() []byte {
 	return file_perkvpb_events_proto_rawDescData
 }
 
-var file_perkvpb_events_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_perkvpb_events_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_perkvpb_events_proto_goTypes = []any{
-	(*Event)(nil),       // 0: perkv.cluster.Event
-	(*EventStage)(nil),  // 1: perkv.cluster.EventStage
-	(*EventReport)(nil), // 2: perkv.cluster.EventReport
-	(*ClientLoad)(nil),  // 3: perkv.cluster.ClientLoad
-	(*CallCounts)(nil),  // 4: perkv.cluster.CallCounts
+	(*Event)(nil),              // 0: perkv.cluster.Event
+	(*EventStage)(nil),         // 1: perkv.cluster.EventStage
+	(*EventReport)(nil),        // 2: perkv.cluster.EventReport
+	(*ClientLoad)(nil),         // 3: perkv.cluster.ClientLoad
+	(*CallCounts)(nil),         // 4: perkv.cluster.CallCounts
+	(*HistoryBlock)(nil),       // 5: perkv.cluster.HistoryBlock
+	(*HistorySample)(nil),      // 6: perkv.cluster.HistorySample
+	(*HistoryBlocks)(nil),      // 7: perkv.cluster.HistoryBlocks
+	(*PullHistoryRequest)(nil), // 8: perkv.cluster.PullHistoryRequest
+	(*GetHistoryRequest)(nil),  // 9: perkv.cluster.GetHistoryRequest
+	(*GetHistoryResponse)(nil), // 10: perkv.cluster.GetHistoryResponse
 }
 var file_perkvpb_events_proto_depIdxs = []int32{
-	1, // 0: perkv.cluster.Event.stages:type_name -> perkv.cluster.EventStage
-	0, // 1: perkv.cluster.EventReport.events:type_name -> perkv.cluster.Event
-	3, // 2: perkv.cluster.EventReport.load:type_name -> perkv.cluster.ClientLoad
-	4, // 3: perkv.cluster.ClientLoad.calls:type_name -> perkv.cluster.CallCounts
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1,  // 0: perkv.cluster.Event.stages:type_name -> perkv.cluster.EventStage
+	0,  // 1: perkv.cluster.EventReport.events:type_name -> perkv.cluster.Event
+	3,  // 2: perkv.cluster.EventReport.load:type_name -> perkv.cluster.ClientLoad
+	4,  // 3: perkv.cluster.ClientLoad.calls:type_name -> perkv.cluster.CallCounts
+	0,  // 4: perkv.cluster.HistoryBlock.events:type_name -> perkv.cluster.Event
+	6,  // 5: perkv.cluster.HistoryBlock.samples:type_name -> perkv.cluster.HistorySample
+	3,  // 6: perkv.cluster.HistoryBlock.clients:type_name -> perkv.cluster.ClientLoad
+	8,  // 7: perkv.cluster.HistoryBlocks.next_request:type_name -> perkv.cluster.PullHistoryRequest
+	0,  // 8: perkv.cluster.GetHistoryResponse.events:type_name -> perkv.cluster.Event
+	6,  // 9: perkv.cluster.GetHistoryResponse.samples:type_name -> perkv.cluster.HistorySample
+	3,  // 10: perkv.cluster.GetHistoryResponse.clients:type_name -> perkv.cluster.ClientLoad
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_events_proto_init() }
@@ -495,7 +943,7 @@ func file_perkvpb_events_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_events_proto_rawDesc), len(file_perkvpb_events_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

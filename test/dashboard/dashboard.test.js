@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { Cluster } from "./cluster.js";
 /** @import { Browser, Page } from "playwright-core" */
@@ -67,7 +68,7 @@ function testPage(name, checkPage) {
     page.on("pageerror", (error) => errors.push(String(error)));
     page.on("dialog", (dialog) => errors.push(`dialog: ${dialog.message()}`));
     page.on("request", (request) => request.url().startsWith(url) || errors.push(`request to ${request.url()}`));
-    page.on("console", (message) => message.location().url === `${url}api/status` || errors.push(message.text()));
+    page.on("console", (message) => message.location().url.startsWith(`${url}api/`) || errors.push(message.text()));
     try {
       await page.goto(url);
       await checkPage(page, nodes);
@@ -106,6 +107,24 @@ testPage("markup and control bytes are shown as text", async (page) => {
   assert.equal(await page.locator("main img, main script").count(), 0);
   assert(cluster.runCommand("status").includes(escapedHoldName));
   assert(cluster.runCommand("scan", "<", "=").startsWith(`${escapedHotKey}\t`));
+});
+
+test("a store is paused for 500 ms before the page is opened", async () => {
+  const store = findNode((node) => node.role === "store");
+  process.kill(store.pid, "SIGSTOP");
+  await sleep(500);
+  process.kill(store.pid, "SIGCONT");
+});
+
+testPage("the history names the paused store and the clients", async (page) => {
+  const store = findNode((node) => node.role === "store");
+  await page.getByLabel("Filter events").fill(`pause ${store.address}`);
+  await page.getByLabel("Period of the history").selectOption("24h");
+  const row = page.locator("#events tr", { hasText: "the process did not run" }).filter({ hasText: store.address }).first();
+  assert.match(await row.innerText(), /^\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3}\s+pause/);
+  await waitForText(page, "#clients", "gateway");
+  await waitForText(page, "#history-throughput", /^Commits [1-9]/);
+  await page.locator("#history-client-latency line.mark").first().waitFor({ state: "attached" });
 });
 
 testPage("a killed store is shown as down until it restarts", async (page) => {

@@ -5,8 +5,6 @@ import { formatCompact, formatDuration } from "./format.js";
 const height = 150;
 const margin = { top: 12, right: 6, bottom: 20, left: 38 };
 const minWindowMS = 60_000;
-/** Samples that are further apart than this are not connected. */
-const maxGapMS = 5000;
 
 /**
  * @param {string} tag
@@ -35,8 +33,10 @@ function findAxisMaximum(value) {
  * @param {HTMLElement} container
  * @param {Record<NoInfer<Field> | "timeMS", number>[]} samples In time order.
  * @param {Record<Field, string>} labels
+ * @param {{maxGapMS?: number, markTimesMS?: number[]}} options Samples that are further apart than maxGapMS are not connected.
+ *   Each of markTimesMS gets a vertical line.
  */
-export function renderChart(container, samples, labels) {
+export function renderChart(container, samples, labels, { maxGapMS = 5000, markTimesMS = [] } = {}) {
   const [first, last] = [samples[0], samples.at(-1)];
   if (!first || !last) return;
   const fields = /** @type {Field[]} */ (Object.keys(labels));
@@ -59,6 +59,9 @@ export function renderChart(container, samples, labels) {
     createShape("text", { x: margin.left, y: height - 4 }, `${formatDuration(windowMS)} ago`),
     createShape("text", { x: right, y: height - 4, "text-anchor": "end" }, "now"),
   );
+  for (const x of new Set(markTimesMS.map((timeMS) => Math.min(Math.round(getX(timeMS)), right)))) {
+    if (x >= margin.left) chart.append(createShape("line", { class: "mark", x1: x, x2: x, y1: margin.top, y2: bottom }));
+  }
   const legend = createElement("div", "legend");
   for (const [fieldIndex, field] of fields.entries()) {
     const color = fieldIndex === 0 ? "primary" : "secondary";

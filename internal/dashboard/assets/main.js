@@ -1,7 +1,8 @@
-// Polls /api/status and renders the page. The history of the charts exists only in this tab.
+// Polls /api/status and renders the page. The samples of the live charts exist only in this tab.
 import { renderChart } from "./chart.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatBytes, formatDuration, formatInteger, formatTime, getUnixMS } from "./format.js";
+import { pollHistory } from "./history.js";
 import { holdTable, hotKeyTable, hotRangeTable, metaTable, storeTable } from "./tables.js";
 /** @import { ClusterNode, Report, Status } from "../status.js" */
 /** @typedef {Record<"timeMS" | "reads" | "commits" | "readP99" | "commitP99" | "locks", number>} Sample */
@@ -209,4 +210,4 @@ getElement("pause").addEventListener("click", () => {
   isPaused = !isPaused;
   getElement("pause").textContent = isPaused ? "Resume" : "Pause";
 });
-await pollStatus();
+await Promise.all([pollStatus(), pollHistory(() => isPaused)]);

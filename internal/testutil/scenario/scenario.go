@@ -64,9 +64,9 @@ func Run(t *testing.T, config testcluster.Config, script func(*Scenario)) {
 		script(s)
 		s.Network.SetFilter(nil)
 		s.Network.HealPartitions()
-		s.Require(s.WaitUntilHealthy(ctx))
+		s.Require(s.WaitUntilHealthy(s.Context))
 		s.CheckValues()
-		s.Require(s.CheckAllRanges(ctx))
+		s.Require(s.CheckAllRanges(s.Context))
 	})
 }
 

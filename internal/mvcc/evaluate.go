@@ -44,7 +44,7 @@ func (r *Range) loadState(reader *pointReader, key []byte, startTS, conflictTS k
 	}
 	mayConflict := r.engine.recentVersions.getUpperBound(state.keyHash, r.commitFloor.Load()) > conflictTS
 	if mayConflict || needsValue {
-		if err := r.loadLatestVersion(reader, &state); err != nil {
+		if err := r.loadLatestVersion(reader, &state, needsValue); err != nil {
 			return state, err
 		}
 	}
@@ -62,11 +62,16 @@ func (r *Range) loadState(reader *pointReader, key []byte, startTS, conflictTS k
 	return state, err
 }
 
-func (r *Range) loadLatestVersion(reader *pointReader, state *keyState) (err error) {
+func (r *Range) loadLatestVersion(reader *pointReader, state *keyState, expectsAbsence bool) (err error) {
 	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{state.Key, state.keyHash, r.generation.Load()}, nil)
 	if isHit && newest.commitTS <= state.StartTS {
 		state.LatestVersionTS, state.HasValue = newest.commitTS, newest.hasValue
 		return nil
+	}
+	if expectsAbsence {
+		if isAbsent, err := reader.hasNoVersion(state.Key); isAbsent || err != nil {
+			return err
+		}
 	}
 	if err := reader.findCommitRecord(columnWrite, state.Key, maxTimestamp); err != nil {
 		return err

@@ -127,6 +127,10 @@ func (f *memTableFilter) handleFlushEnd(info pebble.FlushInfo) {
 // mayContain reports whether a memtable may hold, or delete, a record of columnWrite with prefix. If not, the tables of
 // an iterator that is created afterwards show every such record that was committed before the call.
 func (f *memTableFilter) mayContain(prefix []byte) bool {
-	g, hash := f.generations.Load(), hashKey(prefix)
+	return f.generations.Load().mayContain(prefix)
+}
+
+func (g *filterGenerations) mayContain(prefix []byte) bool {
+	hash := hashKey(prefix)
 	return g.current.mayContain(hash) || g.previous.mayContain(hash)
 }

@@ -21,6 +21,7 @@ type pointReader struct {
 	misses   []cacheMiss // Scratch memory of GetValues.
 
 	skipsMemTables bool // See restrictToVersions.
+	absence        absenceProbe
 }
 
 func (e *Engine) acquireReader() *pointReader {
@@ -32,6 +33,7 @@ func (e *Engine) acquireReader() *pointReader {
 // resetIterator makes the next lookup capture a new state. Each lookup has already returned its own error.
 func (p *pointReader) resetIterator() {
 	p.skipsMemTables = false
+	p.absence.closeIterator()
 	if p.iterator != nil {
 		_ = p.iterator.Close()
 		p.iterator = nil

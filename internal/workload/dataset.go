@@ -199,10 +199,13 @@ func loadChunk(ctx context.Context, database database, startID, endID int64, rec
 	if isLoaded || err != nil {
 		return err
 	}
-	rows := make([]client.KeyValue, endID-startID)
+	rows := make([]client.KeyValue, 0, endID-startID)
 	for index, key := range newBalanceKeys(startID, endID) {
 		balance := record.InitialBalance + sumHistoryAmounts(startID+int64(index), record.HistoryDepth)
-		rows[index] = client.KeyValue{Key: key, Value: encodeBalance(balance)}
+		rows = append(rows, client.KeyValue{Key: key, Value: encodeBalance(balance)})
+		if record.Version == sequencedDatasetVersion { // A wallet that is in use has a counter.
+			rows = append(rows, client.KeyValue{Key: append(appendWalletPrefix(nil, startID+int64(index)), counterMark), Value: encodeBalance(0)})
+		}
 	}
 	return database.LoadRows(ctx, rows, client.LoadOptions{FillCache: true})
 }

@@ -98,6 +98,10 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if err := c.checkOpen(); err != nil {
 		return BatchResult{}, err
 	}
+	if point := c.crashQueue.TakePoint(ctx); point != 0 {
+		result, err := c.ExecuteBatch(coordinator.WithCrashPoint(ctx, point), operations...)
+		return result, c.restoreUnusedCrashPoint(point, err)
+	}
 	exchange := &struct {
 		request  pb.ExecuteBatchRequest
 		response pb.ExecuteBatchResponse

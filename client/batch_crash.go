@@ -48,3 +48,11 @@ func (c *Client) executeCrashingBatch(
 		cause: kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN, "the coordinator stopped after it had reserved %d keys", len(plan.Keys)),
 	}
 }
+
+// restoreUnusedCrashPoint returns point to c.crashQueue unless the commit that ended with err has reached it. It returns err.
+func (c *Client) restoreUnusedCrashPoint(point coordinator.CrashPoint, err error) error {
+	if !errors.Is(err, ErrCommitUnknown) {
+		c.crashQueue.RestorePoint(point)
+	}
+	return err
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/connection"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
 )
@@ -78,6 +79,7 @@ type Client struct {
 	batchSender    *batch.Sender
 	limiter        *admission.Limiter
 	priority       priorityDefault
+	crashQueue     *coordinator.CrashQueue // Nil outside package perkvtest.
 	isClosed       atomic.Bool
 	closeOnce      sync.Once
 }
@@ -108,7 +110,8 @@ func NewClient(ctx context.Context, config Config) (*Client, error) {
 	batchSender.HoldBatchID = holder.holdTimestamp
 	return &Client{
 		connection: opened, ownsConnection: isOwned, holder: holder, batchSender: batchSender, limiter: opened.Router.Limiter,
-		priority: priorityDefault{priority: config.Priority, isSet: config.Priority != PriorityNormal},
+		crashQueue: coordinator.GetCrashQueue(ctx),
+		priority:   priorityDefault{priority: config.Priority, isSet: config.Priority != PriorityNormal},
 	}, nil
 }
 

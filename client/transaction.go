@@ -152,6 +152,10 @@ func (t *Transaction) commitWrites(ctx context.Context) (_ Timestamp, err error)
 	if len(t.buffer.mutations) == 0 {
 		return t.GetTimestamp(), nil
 	}
+	if point := t.snapshot.client.crashQueue.TakePoint(ctx); point != 0 {
+		commitTS, err := t.commitWrites(coordinator.WithCrashPoint(ctx, point))
+		return commitTS, t.snapshot.client.restoreUnusedCrashPoint(point, err)
+	}
 	if t.contendedKey != nil && !t.hasToken {
 		t.buffer.selectPrimary(t.contendedKey) // Its lock then ends with the commit, not two round trips later.
 	}

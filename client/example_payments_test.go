@@ -1,12 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
+	"io"
+	"os"
 	"time"
 
 	"github.com/perkv/perkv/client"
@@ -26,21 +27,13 @@ type transfer struct {
 	amount           int64
 }
 
-func getBalanceKey(wallet string) []byte { return []byte("balance/" + wallet) }
+// getKey quotes wallet, so that no name can produce a key of another wallet.
+func getKey(wallet, name string) []byte { return fmt.Appendf(nil, "wallet/%q/%s", wallet, name) }
 
-func getLedgerKey(wallet, transferID string) []byte {
-	return []byte("ledger/" + wallet + "/" + transferID)
-}
+func formatRecord(t transfer) []byte { return fmt.Appendf(nil, "%d to %q", t.amount, t.payee) }
 
-func formatDebit(t transfer) string {
-	if strings.Contains(t.payer+t.id, "/") { // The payer "a/b" with the id "c" has the key of "a" with "b/c".
-		return fmt.Sprintf("%d from %q to %s", -t.amount, t.payer, t.payee)
-	}
-	return fmt.Sprint(-t.amount, " to ", t.payee)
-}
-
-func matchesDebit(t transfer, entry []byte) bool {
-	return string(entry) == formatDebit(t) || string(entry) == fmt.Sprint(-t.amount, " to ", t.payee)
+func insertEntry(wallet string, amount int64, note string) client.Operation {
+	return client.InsertSequencedValue(getKey(wallet, "count"), getKey(wallet, "entry/"), fmt.Appendf(nil, "%d %s", amount, note))
 }
 
 // executeTransfer returns nil if this call or an earlier one has paid t. An error says nothing about other calls.
@@ -49,24 +42,22 @@ func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
 		return errInvalidTransfer
 	}
 	_, err := db.ExecuteBatch(ctx,
-		client.InsertValue(getLedgerKey(t.payer, t.id), []byte(formatDebit(t))),
-		client.AddInt64WithMinimum(getBalanceKey(t.payer), -t.amount, 0),
-		client.RequireKey(getBalanceKey(t.payee)),
-		client.AddInt64(getBalanceKey(t.payee), t.amount),
-		client.InsertValue(getLedgerKey(t.payee, t.id+"/"+t.payer), fmt.Append(nil, t.amount)))
+		client.InsertValue(getKey(t.payer, "transfer/"+t.id), formatRecord(t)),
+		client.AddInt64WithMinimum(getKey(t.payer, "balance"), -t.amount, 0),
+		client.RequireKey(getKey(t.payee, "balance")),
+		client.AddInt64(getKey(t.payee, "balance"), t.amount),
+		insertEntry(t.payer, -t.amount, "to "+t.payee).AppendResult(1),
+		insertEntry(t.payee, t.amount, "from "+t.payer).AppendResult(3))
 	if failed, ok := errors.AsType[*client.OperationError](err); ok {
-		switch failed.Index {
-		case 0:
-			if !matchesDebit(t, failed.Value) {
-				return errIDInUse // By a cancellation record or by another transfer.
-			}
+		switch {
+		case failed.Index == 0 && bytes.Equal(failed.Value, formatRecord(t)):
 			return nil // An earlier call with this id has paid.
-		case 1:
+		case failed.Index == 0:
+			return errIDInUse // By a cancellation record or by another transfer.
+		case failed.Index == 1:
 			return errInsufficientFunds
-		case 2:
+		case failed.Index == 2:
 			return errUnknownPayee
-		case 4:
-			return errIDInUse
 		}
 	}
 	return err
@@ -74,28 +65,18 @@ func executeTransfer(ctx context.Context, db *client.Client, t transfer) error {
 
 // settleTransfer tries to pay t within timeout, and otherwise cancels it. Its answer holds for every call with t, past
 // or future, unless err is client.ErrCommitUnknown.
-func settleTransfer(
-	ctx context.Context, db *client.Client, t transfer, timeout time.Duration,
-) (isPaid bool, err error) {
+func settleTransfer(ctx context.Context, db *client.Client, t transfer, timeout time.Duration) (isPaid bool, err error) {
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	attemptErr := executeTransfer(attemptCtx, db, t)
 	if attemptErr == nil || errors.Is(attemptErr, errInvalidTransfer) {
 		return attemptErr == nil, attemptErr
 	}
-	_, err = db.ExecuteBatch(ctx, client.InsertValue(getLedgerKey(t.payer, t.id), []byte("0 cancelled")))
-	if existing, hasEntry := errors.AsType[*client.OperationError](err); hasEntry {
-		if matchesDebit(t, existing.Value) {
-			return true, nil
-		}
-		err = nil
-		if _, parseErr := strconv.ParseUint(string(existing.Value), 10, 64); parseErr == nil {
-			// A credit whose key lacks the payer may have overwritten the debit. The payee then has such a credit too.
-			_, err = db.ExecuteBatch(ctx, client.CompareValue(getLedgerKey(t.payee, t.id), nil))
-		}
-	}
-	switch {
-	case err != nil && !errors.Is(err, client.ErrTooLarge): // Not wrapped: its token would resolve the cancellation.
+	_, err = db.ExecuteBatch(ctx, client.InsertValue(getKey(t.payer, "transfer/"+t.id), []byte("cancelled")))
+	switch existing, hasRecord := errors.AsType[*client.OperationError](err); {
+	case hasRecord && bytes.Equal(existing.Value, formatRecord(t)):
+		return true, nil
+	case !hasRecord && err != nil && !errors.Is(err, client.ErrTooLarge): // Not wrapped: its token would resolve the cancellation.
 		return false, fmt.Errorf("%w: cancel transfer %q: %v", client.ErrCommitUnknown, t.id, err)
 	case errors.Is(attemptErr, client.ErrCommitUnknown):
 		return false, context.DeadlineExceeded
@@ -103,19 +84,22 @@ func settleTransfer(
 	return false, attemptErr
 }
 
-func sumBalances(ctx context.Context, db *client.Client, ts client.Timestamp) (total int64, err error) {
-	snapshot, err := db.OpenSnapshotAt(ctx, ts)
-	if err != nil {
-		return 0, err
-	}
-	defer snapshot.Close()
-	for row, err := range snapshot.ScanRange(ctx, []byte("balance/"), []byte("balance0"), client.ScanOptions{}) {
+func printStatement(ctx context.Context, output io.Writer, snapshot *client.Snapshot, wallet string) error {
+	start, end := client.GetPrefixRange(getKey(wallet, "entry/"))
+	for row, err := range snapshot.ScanRange(ctx, start, end, client.ScanOptions{}) {
 		if err != nil {
-			return 0, err
+			return err
 		}
-		total += int64(binary.BigEndian.Uint64(row.Value))
+		text, balance := row.Value[:len(row.Value)-8], int64(binary.BigEndian.Uint64(row.Value[len(row.Value)-8:]))
+		fmt.Fprintf(output, "#%d: %s, balance %d\n", binary.BigEndian.Uint64(row.Key[len(start):]), text, balance)
 	}
-	return total, nil
+	return nil
+}
+
+// depositFunds creates wallet if it is absent.
+func depositFunds(ctx context.Context, db *client.Client, wallet string, amount int64) error {
+	_, err := db.ExecuteBatch(ctx, client.AddInt64(getKey(wallet, "balance"), amount), insertEntry(wallet, amount, "deposit").AppendResult(0))
+	return err
 }
 
 // openWallets returns a client of a new cluster in which ada has 100 and grace 0.
@@ -123,15 +107,14 @@ func openWallets(ctx context.Context) (db *client.Client, stop func()) {
 	endpoints, stopCluster := startCluster()
 	db, err := client.NewClient(ctx, client.Config{Endpoints: endpoints})
 	exitOnError(err)
-	_, err = db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey("ada"), 100), client.AddInt64(getBalanceKey("grace"), 0))
-	exitOnError(err)
+	exitOnError(errors.Join(depositFunds(ctx, db, "ada", 100), depositFunds(ctx, db, "grace", 0)))
 	return db, func() {
 		exitOnError(db.Close())
 		stopCluster()
 	}
 }
 
-// The payer's ledger entry makes a transfer idempotent.
+// The record under its id makes a transfer idempotent.
 func ExampleClient_ExecuteBatch() {
 	ctx := context.Background()
 	db, stop := openWallets(ctx)
@@ -141,10 +124,10 @@ func ExampleClient_ExecuteBatch() {
 	fmt.Println(executeTransfer(ctx, db, transfer{"t1", "ada", "grace", 70}))
 	fmt.Println(executeTransfer(ctx, db, transfer{"t2", "ada", "grace", 70}))
 	fmt.Println(executeTransfer(ctx, db, transfer{"t3", "ada", "grcae", 10}))
-	_, err := db.ExecuteBatch(ctx, client.InsertValue(getLedgerKey("ada", "t4"), []byte("cancelled")))
+	_, err := db.ExecuteBatch(ctx, client.InsertValue(getKey("ada", "transfer/t4"), []byte("cancelled")))
 	exitOnError(err)
 	fmt.Println(executeTransfer(ctx, db, transfer{"t4", "ada", "grace", 10}))
-	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
+	result, err := db.ExecuteBatch(ctx, client.RequireKey(getKey("grace", "balance")))
 	exitOnError(err)
 	fmt.Println("grace has", binary.BigEndian.Uint64(result.Values[0]))
 	// Output:
@@ -172,27 +155,32 @@ func ExampleClient_ExecuteBatch_unknownOutcome() {
 			exitOnError(err)
 		}
 	}
-	result, err := db.ExecuteBatch(ctx, client.RequireKey(getBalanceKey("grace")))
+	result, err := db.ExecuteBatch(ctx, client.RequireKey(getKey("grace", "balance")))
 	exitOnError(err)
 	fmt.Println("outcomes match the balance:", binary.BigEndian.Uint64(result.Values[0]) == paidCount)
 	// Output: outcomes match the balance: true
 }
 
-// A hold keeps the end of the day readable while later writes continue.
-func ExampleClient_CreateHold() {
+// A statement reconciles with its balance at any cut-off, which a hold keeps readable while later writes continue.
+func ExampleInsertSequencedValue() {
 	ctx := context.Background()
 	db, stop := openWallets(ctx)
 	defer stop()
+	exitOnError(executeTransfer(ctx, db, transfer{"t1", "ada", "grace", 70}))
+	exitOnError(executeTransfer(ctx, db, transfer{"t1", "grace", "ada", 5}))
 	lastOfDay, err := db.ExecuteBatch(ctx)
 	exitOnError(err)
 	ts := lastOfDay.CommitTS // A real report uses client.NewTimestamp(midnight).
 	exitOnError(db.CreateHold(ctx, "end-of-day", ts, 6*time.Hour))
 
-	_, err = db.ExecuteBatch(ctx, client.AddInt64(getBalanceKey("ada"), 500)) // A deposit on the next day.
+	exitOnError(depositFunds(ctx, db, "ada", 500)) // On the next day.
+	snapshot, err := db.OpenSnapshotAt(ctx, ts)
 	exitOnError(err)
-	total, err := sumBalances(ctx, db, ts)
-	exitOnError(err)
+	defer snapshot.Close()
+	exitOnError(printStatement(ctx, os.Stdout, snapshot, "ada"))
 	exitOnError(db.DeleteHold(ctx, "end-of-day"))
-	fmt.Println("total:", total)
-	// Output: total: 100
+	// Output:
+	// #1: 100 deposit, balance 100
+	// #2: -70 to grace, balance 30
+	// #3: 5 from grace, balance 35
 }

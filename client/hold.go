@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,8 +34,12 @@ const (
 	retentionPollInterval = time.Second
 )
 
-// CreateHold keeps ts readable for ttl, even if this process exits. Calling it again with the same name replaces the
-// hold. A ts below the GC safe point yields ErrSnapshotTooOld, and one ahead of the oracle ErrFutureTimestamp.
+// maxHoldLead bounds the time by which a hold may precede its timestamp. It rejects a Unix time in nanoseconds.
+const maxHoldLead = 366 * 24 * time.Hour
+
+// CreateHold keeps ts readable for ttl, even if this process exits. ts may be a future time, such as the next midnight; ttl then
+// starts at ts. Calling it again with the same name replaces the hold. A ts below the GC safe point yields ErrSnapshotTooOld, and one
+// over 366 days ahead of the oracle ErrFutureTimestamp.
 func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl time.Duration) error {
 	if err := c.checkOpen(); err != nil {
 		return err
@@ -46,10 +51,19 @@ func (c *Client) CreateHold(ctx context.Context, name string, ts Timestamp, ttl 
 	if ttl < time.Millisecond {
 		return newError(ErrInvalidArgument, "hold ttl=%v: expected at least 1ms", ttl)
 	}
-	if err := c.validatePastTimestamp(ctx, ts); err != nil {
+	currentTS, err := c.connection.Meta.GetTimestamp(ctx)
+	if err != nil {
 		return convertError(err)
 	}
-	return convertError(setHold(ctx, c.connection.Meta, holdID{name: name}, kv.Timestamp(ts), ttl))
+	lead := max(ts.GetTime().Sub(kv.GetTime(currentTS)), 0)
+	if lead > maxHoldLead {
+		return newError(ErrFutureTimestamp, "timestamp %d (%s) is over 366 days ahead of the oracle: expected Unix milliseconds << 18",
+			ts, ts.GetTime().UTC().Format(time.RFC3339))
+	}
+	if err := c.validatePastTimestamp(ctx, min(ts, Timestamp(currentTS))); err != nil {
+		return convertError(err)
+	}
+	return convertError(setHold(ctx, c.connection.Meta, holdID{name: name}, kv.Timestamp(ts), lead+min(ttl, math.MaxInt64-lead)))
 }
 
 // DeleteHold removes the hold name. Removing an absent hold succeeds.

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,42 +22,48 @@ const initialBalance = 100
 
 func (f *fixture) createWallets(wallets ...string) {
 	for _, wallet := range wallets {
-		_, err := f.observer.ExecuteBatch(f.ctx, client.AddInt64(getBalanceKey(wallet), initialBalance))
-		f.requireSuccess(err)
+		f.requireSuccess(depositFunds(f.ctx, f.observer, wallet, initialBalance))
 	}
 }
 
-// checkLedgers requires the balance and the ledger entries of each wallet to show exactly paidTransfers.
+// ledgerTotals describes the entries of one wallet.
+type ledgerTotals struct{ entryCount, balance int64 }
+
+// readLedger requires that the statement of wallet has no gap, that its running balance is never negative and follows the amounts,
+// and that it ends at the counter and the balance of snapshot.
+func (f *fixture) readLedger(snapshot *client.Snapshot, wallet string) (totals ledgerTotals) {
+	f.Helper()
+	var statement strings.Builder
+	f.requireSuccess(printStatement(f.ctx, &statement, snapshot, wallet))
+	for line := range strings.Lines(statement.String()) {
+		var number, amount int64
+		_, err := fmt.Sscanf(line, "#%d: %d", &number, &amount)
+		f.requireSuccess(err)
+		totals = ledgerTotals{totals.entryCount + 1, totals.balance + amount}
+		if number != totals.entryCount || totals.balance < 0 || !strings.HasSuffix(line, fmt.Sprintln(", balance", totals.balance)) {
+			f.Errorf("wallet %q has the entry %q: expected %+v", wallet, line, totals)
+		}
+	}
+	f.requireReaderValues(snapshot, string(encodeInt64(totals.entryCount)), string(getKey(wallet, "count")))
+	f.requireReaderValues(snapshot, string(encodeInt64(totals.balance)), string(getKey(wallet, "balance")))
+	return totals
+}
+
+// checkLedgers requires the balance and the ledger entries of each wallet to show exactly its deposit and paidTransfers.
 func (f *fixture) checkLedgers(wallets []string, paidTransfers ...transfer) {
 	f.Helper()
-	type ledger struct{ entryCount, sum int64 }
-	expected, actual := map[string]ledger{}, map[string]ledger{}
-	addEntry := func(ledgers map[string]ledger, wallet string, amount int64) {
-		ledgers[wallet] = ledger{ledgers[wallet].entryCount + 1, ledgers[wallet].sum + amount}
-	}
-	for _, paid := range paidTransfers {
-		addEntry(expected, paid.payer, -paid.amount)
-		addEntry(expected, paid.payee, paid.amount)
-	}
 	snapshot, err := f.observer.OpenSnapshot(f.ctx)
 	f.requireSuccess(err)
 	defer snapshot.Close()
-	for row, err := range snapshot.ScanRange(f.ctx, []byte("ledger/"), []byte("ledger0"), client.ScanOptions{}) {
-		f.requireSuccess(err)
-		wallet := strings.Split(string(row.Key), "/")[1]
-		var amount int64
-		_, err = fmt.Sscan(string(row.Value), &amount)
-		if f.requireSuccess(err); amount != 0 { // Otherwise it is a cancellation record.
-			addEntry(actual, wallet, amount)
-		}
-	}
 	for _, wallet := range wallets {
-		value, _, err := snapshot.GetValue(f.ctx, getBalanceKey(wallet))
-		f.requireSuccess(err)
-		balance := int64(binary.BigEndian.Uint64(value))
-		if actual[wallet] != expected[wallet] || balance != initialBalance+expected[wallet].sum || balance < 0 {
-			f.Errorf("wallet %q has the balance %d and the ledger %+v: expected the ledger %+v",
-				wallet, balance, actual[wallet], expected[wallet])
+		expected := ledgerTotals{1, initialBalance}
+		for _, paid := range paidTransfers {
+			if amount, isParty := map[string]int64{paid.payer: -paid.amount, paid.payee: paid.amount}[wallet]; isParty {
+				expected = ledgerTotals{expected.entryCount + 1, expected.balance + amount}
+			}
+		}
+		if totals := f.readLedger(snapshot, wallet); totals != expected {
+			f.Errorf("wallet %q has the ledger %+v: expected %+v", wallet, totals, expected)
 		}
 	}
 }
@@ -107,11 +112,12 @@ func TestDeclinedTransferNeverPaysThroughDelayedAttempt(t *testing.T) {
 
 func TestEachTransferHasItsOwnLedgerEntries(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
-		wallets := []string{"a", "b", "c"}
+		wallets := []string{"a", "b", "c", "a/b", `a"/transfer/b`}
 		f.createWallets(wallets...)
 		transfers := []transfer{
 			{"1", "a", "c", 1}, {"1", "b", "c", 2}, {"1", "c", "a", 3}, // One id, three payers.
 			{"b/2", "a", "c", 4}, {"b%2F2", "a", "c", 4}, {"2/a", "c", "b", 5}, // The separator.
+			{"2", "a/b", "c", 4}, {"1/a", "c", "b", 5}, {"2", "a", "c", 5}, {"2", wallets[4], "c", 6}, {`b"/transfer/2`, "a", "c", 7},
 		}
 		for range 2 {
 			for _, next := range transfers {
@@ -120,7 +126,6 @@ func TestEachTransferHasItsOwnLedgerEntries(t *testing.T) {
 		}
 		for _, invalid := range []transfer{
 			{"3", "a", "a", 1}, {"4", "a", "b", -500}, {"1", "a", "b", 1}, {strings.Repeat("5", 5000), "a", "b", 1},
-			{"2", "a/b", "c", 4}, {"1/a", "c", "b", 5}, {"2", "a", "c", 5}, // Each shares a key with a paid transfer.
 		} {
 			isPaid, err := settleTransfer(f.ctx, f.client, invalid, time.Second)
 			if isPaid || err == nil || errors.Is(err, client.ErrCommitUnknown) {
@@ -131,26 +136,17 @@ func TestEachTransferHasItsOwnLedgerEntries(t *testing.T) {
 	})
 }
 
-func TestRecipesReadLedgerWhoseCreditKeysLackThePayer(t *testing.T) {
+func TestUpgradeStepMovesABalanceOnce(t *testing.T) {
 	runWithDefaults(t, func(f *fixture) {
-		f.createWallets("a", "b", "c")
-		overwritten := transfer{"1", "a", "b", 1}
-		intact := []transfer{{"1", "c", "a", 2}, {"order 7/é", "a", "b", 3}, {"2", "a", "b", 4}}
-		for _, paid := range append([]transfer{overwritten}, intact...) {
-			_, err := f.client.ExecuteBatch(f.ctx,
-				client.InsertValue([]byte("ledger/"+paid.payer+"/"+paid.id), fmt.Append(nil, -paid.amount, " to ", paid.payee)),
-				client.SetValue([]byte("ledger/"+paid.payee+"/"+paid.id), fmt.Append(nil, paid.amount)))
-			f.requireSuccess(err)
+		oldKey := []byte("balance/ada")
+		f.executeBatch(client.AddInt64(oldKey, initialBalance))
+		for _, expected := range []error{nil, client.ErrConditionFailed} {
+			_, err := f.client.ExecuteBatch(f.ctx, client.RequireKey(oldKey), client.DeleteKey(oldKey),
+				client.InsertValue(getKey("ada", "balance"), nil).AppendResult(0), insertEntry("ada", 0, "opening").AppendResult(0))
+			f.requireError(err, expected)
 		}
-		for _, paid := range intact {
-			if isPaid, err := settleTransfer(f.ctx, f.client, paid, 0); !isPaid { // A timeout of 0 makes no payment.
-				f.Errorf("%+v: is_paid=false err=%v: expected a paid transfer", paid, err)
-			}
-		}
-		_, err := settleTransfer(f.ctx, f.client, overwritten, time.Second)
-		f.requireError(err, client.ErrCommitUnknown)
-		_, err = settleTransfer(f.ctx, f.client, transfer{"2", "b", "c", 5}, time.Second)
-		f.requireError(err, errIDInUse)
+		f.requireInt64(string(getKey("ada", "balance")), initialBalance)
+		f.requireValues("0 opening"+string(encodeInt64(initialBalance)), string(getKey("ada", "entry/"))+string(encodeInt64(1)))
 	})
 }
 
@@ -196,6 +192,7 @@ func (f *fixture) checkPaymentRecipes(seed uint64) {
 	const transferCount, callCount, transferInterval = 400, 3, 45 * time.Millisecond
 	wallets := []string{"a", "b", "c", "d"}
 	f.createWallets(wallets...)
+	f.requireSuccess(f.client.SplitRanges(f.ctx, [][]byte{getKey("b", ""), append(getKey("c", "entry/"), encodeInt64(20)...)}))
 	f.cluster.Network.SetDefaultLink(simnet.Link{Latency: time.Millisecond, Jitter: time.Millisecond})
 	type answer struct {
 		isPaid bool
@@ -242,9 +239,15 @@ func (f *fixture) checkPaymentRecipes(seed uint64) {
 		}
 	}
 	f.checkLedgers(wallets, paidTransfers...)
-	total, err := sumBalances(f.ctx, f.observer, reportTS)
-	if expected := int64(len(wallets)) * initialBalance; err != nil || total != expected {
-		f.Errorf("the report has the total %d, error %v: expected %d", total, err, expected)
+	snapshot, err := f.observer.OpenSnapshotAt(f.ctx, reportTS)
+	f.requireSuccess(err)
+	defer snapshot.Close()
+	var total int64
+	for _, wallet := range wallets {
+		total += f.readLedger(snapshot, wallet).balance
+	}
+	if expected := int64(len(wallets)) * initialBalance; total != expected {
+		f.Errorf("the report has the total %d: expected %d", total, expected)
 	}
 	if paidCount := len(paidTransfers); paidCount == 0 || paidCount == transferCount || unknownCount == 0 {
 		f.Errorf("paid_count=%d unknown_count=%d: expected paid, declined and unknown outcomes", paidCount, unknownCount)

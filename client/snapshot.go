@@ -17,8 +17,9 @@ type KeyValue struct{ Key, Value []byte }
 
 // ScanOptions configures a scan.
 type ScanOptions struct {
-	Limit   int  // 0 means no limit.
-	Reverse bool // Yield the rows in descending key order.
+	Limit    int  // 0 means no limit.
+	Reverse  bool // Yield the rows in descending key order.
+	KeysOnly bool // Yield each row with a nil Value, which the stores then neither read nor send.
 }
 
 // Reader is implemented by *Snapshot and *Transaction, which sees its own writes. The caller owns returned bytes.
@@ -201,7 +202,7 @@ func (s *Snapshot) scanRows(
 	ctx context.Context, start, end []byte, options ScanOptions, yield func(KeyValue, error) bool,
 ) {
 	scan := coordinator.Scan{
-		ReadTS: s.hold.ts, StartKey: start, EndKey: end, Limit: options.Limit, IsReverse: options.Reverse,
+		ReadTS: s.hold.ts, StartKey: start, EndKey: end, Limit: options.Limit, IsReverse: options.Reverse, IsKeyOnly: options.KeysOnly,
 	}
 	ctx = s.priority.applyTo(ctx)
 	ticket, err := s.startRead(ctx, event.CallScan)
@@ -224,7 +225,11 @@ func (s *Snapshot) scanRows(
 			return
 		}
 		for i, key := range page.Keys {
-			if !yield(KeyValue{Key: key, Value: page.Values[i]}, nil) {
+			row := KeyValue{Key: key}
+			if !options.KeysOnly {
+				row.Value = page.Values[i]
+			}
+			if !yield(row, nil) {
 				return
 			}
 		}

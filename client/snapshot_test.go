@@ -115,7 +115,7 @@ func TestNamedHoldKeepsATimestampReadable(t *testing.T) {
 		commitTS, err := transaction.Commit(f.ctx)
 		f.requireSuccess(err)
 		futureTS := client.NewTimestamp(time.Now().Add(time.Hour))
-		f.requireError(f.client.CreateHold(f.ctx, "report", futureTS, time.Hour), client.ErrFutureTimestamp)
+		f.requireError(f.client.CreateHold(f.ctx, "report", client.Timestamp(time.Now().AddDate(30, 0, 0).UnixNano()), time.Hour), client.ErrFutureTimestamp)
 		f.requireError(f.client.CreateHold(f.ctx, "report", commitTS, 0), client.ErrInvalidArgument)
 		_, err = f.client.OpenSnapshotAt(f.ctx, futureTS)
 		f.requireError(err, client.ErrFutureTimestamp)

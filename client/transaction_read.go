@@ -102,7 +102,11 @@ func (m *scanMerger) mergeRow(row KeyValue, err error) bool {
 func (m *scanMerger) emitNextWrite() {
 	write := m.writes[0]
 	m.writes = m.writes[1:]
-	if write.Kind == pb.MutationKind_MUTATION_KIND_PUT {
+	switch {
+	case write.Kind != pb.MutationKind_MUTATION_KIND_PUT:
+	case m.options.KeysOnly:
+		m.emitRow(KeyValue{Key: bytes.Clone(write.Key)})
+	default:
 		key, value := cloneKeyValue(write.Key, write.Value)
 		m.emitRow(KeyValue{Key: key, Value: value})
 	}

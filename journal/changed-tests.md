@@ -95,3 +95,14 @@ The batches of the first four tests could take the fast path, so they no longer 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `TestReadOfAHotWalletNeedsNoExtraRoundTrip` | The p99 is at most 4 round trips for a hot key and 3 for an absent one, instead of a difference of at most 0.25 | The workload is the same. The absent key's p99 [was 4.13](read-attestation.md#latency), so the hot key's limit was 4.38. The old difference held only because the leader's confirmation overlapped the wait for a commit. |
+
+## Sequenced values, and holds for a future time
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestRecipesReadLedgerWhoseCreditKeysLackThePayer` | Removed. `TestUpgradeStepMovesABalanceOnce` covers the upgrade step. | The recipe no longer reads the keys of an earlier one. |
+| `TestEachTransferHasItsOwnLedgerEntries` | Three transfers that had to be declined must now be paid, with two more | They shared a key with another transfer. Wallet names are now quoted, and credits are numbered. |
+| `TestPaymentRecipesAgreeWithLedgersUnderFaults`, and the other users of `checkLedgers` | The new recipe; two splits | Stricter: they also check the numbers and the running balances, at the end and at the report's cut-off. |
+| `ExampleClient_CreateHold` | Now `ExampleInsertSequencedValue` | It prints a statement at the held timestamp instead of a sum. |
+| `TestNamedHoldKeepsATimestampReadable` | The rejected timestamp is a Unix time in nanoseconds, instead of one hour ahead | A future time is now valid. A snapshot at it is still rejected. |
+| `TestRandomFaultsLoseNoCommit`, `TestSeeds` | A share of the calls are sequenced batches and statements, and some splits fall among their keys | Additions. A third of the seeds have none. |

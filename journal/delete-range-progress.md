@@ -27,7 +27,8 @@ Measured with client-go on real processes that shared three busy cores: 20,000 r
 | 20 ms | 0.57 to 0.69 s | 76 to 86 ms |
 | 50 ms | 0.77 to 0.83 s | 134 to 147 ms |
 
-A caller with a timestamp from within its call needs none of this: it gives `spanDeletion` that timestamp as both `boundTS` and `arrivalTS`.
+A caller with a timestamp from within its call needs none of this: it gives `coordinator.SpanDeletion` that timestamp as both `BoundTS` and `ArrivalTS`.
+`Client.DeleteRange` does so. It then reads nothing at that timestamp, so it needs no hold, and may outlast the GC retention.
 
 **Tests.** With the old rule and no pause, `TestDeletionWithACachedEpochNeverKeepsAnEarlierRow`, `TestDeletionBesideSteadyWritesRemovesEveryEarlierRow` and
 `TestDeletionFailsIfNoStorePausesSteadyWrites` fail in 5 of 5 runs. The first replaces `TestDeleteRangeWithTheEpochOfAnAbandonedCallDeletesEveryRow` and the expected failure

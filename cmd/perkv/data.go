@@ -125,11 +125,12 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 }
 
 type scanCommand struct {
-	Start   bytesArgument `arg:"" optional:"" help:"First key. Default: the start of the key space."`
-	End     bytesArgument `arg:"" optional:"" help:"Exclusive bound. Empty or omitted means unbounded."`
-	At      timestampFlag `placeholder:"TS" help:"Read at this timestamp or RFC 3339 time. Default: now."`
-	Limit   uint32        `placeholder:"COUNT" help:"Maximum number of rows. Default: no limit."`
-	Reverse bool          `help:"List in descending key order."`
+	Start    bytesArgument `arg:"" optional:"" help:"First key. Default: the start of the key space."`
+	End      bytesArgument `arg:"" optional:"" help:"Exclusive bound. Empty or omitted means unbounded."`
+	At       timestampFlag `placeholder:"TS" help:"Read at this timestamp or RFC 3339 time. Default: now."`
+	Limit    uint32        `placeholder:"COUNT" help:"Maximum number of rows. Default: no limit."`
+	Reverse  bool          `help:"List in descending key order."`
+	KeysOnly bool          `help:"List the keys without their values."`
 	escapeFlags
 	connectionFlags
 	outputFlags
@@ -162,7 +163,7 @@ func (c *scanCommand) printRows(
 		return err
 	}
 	defer snapshot.Close()
-	encoder, options := json.NewEncoder(output), client.ScanOptions{Limit: int(c.Limit), Reverse: c.Reverse}
+	encoder, options := json.NewEncoder(output), client.ScanOptions{Limit: int(c.Limit), Reverse: c.Reverse, KeysOnly: c.KeysOnly}
 	for row, err := range snapshot.ScanRange(ctx, c.Start.data, c.End.data, options) {
 		if err != nil {
 			return err
@@ -170,6 +171,8 @@ func (c *scanCommand) printRows(
 		timer.Stop() // The reader of the output may be slow.
 		if escaped := newRowOutput(row.Key, row.Value, snapshot); c.JSON {
 			err = encoder.Encode(escaped)
+		} else if c.KeysOnly {
+			_, err = fmt.Fprintln(output, escaped.Key)
 		} else {
 			_, err = fmt.Fprintf(output, "%s\t%s\n", escaped.Key, escaped.Value)
 		}

@@ -30,11 +30,12 @@ type commandLine struct {
 	TiKV    tikvCommand    `cmd:"" name:"tikv" group:"Clusters" help:"Serve TiKV clients in the foreground."`
 	Init    initCommand    `cmd:"" group:"Clusters" help:"Create a cluster from running meta members, once."`
 
-	Get    getCommand    `cmd:"" group:"Data" help:"Print the value of a key. Exit 1 if it is absent."`
-	Put    putCommand    `cmd:"" group:"Data" help:"Set a key and print the commit timestamp."`
-	Delete deleteCommand `cmd:"" group:"Data" help:"Delete a key and print the commit timestamp."`
-	Scan   scanCommand   `cmd:"" group:"Data" help:"List the keys and values of a span at one snapshot."`
-	Watch  watchCommand  `cmd:"" group:"Data" help:"Print the changes of a span in commit order."`
+	Get         getCommand         `cmd:"" group:"Data" help:"Print the value of a key. Exit 1 if it is absent."`
+	Put         putCommand         `cmd:"" group:"Data" help:"Set a key and print the commit timestamp."`
+	Delete      deleteCommand      `cmd:"" group:"Data" help:"Delete a key and print the commit timestamp."`
+	DeleteRange deleteRangeCommand `cmd:"" group:"Data" help:"Delete the keys of a span, not atomically, and print their number."`
+	Scan        scanCommand        `cmd:"" group:"Data" help:"List the keys and values of a span at one snapshot."`
+	Watch       watchCommand       `cmd:"" group:"Data" help:"Print the changes of a span in commit order."`
 
 	Status   statusCommand   `cmd:"" group:"Administration" help:"Show nodes, ranges, locks and the safe point."`
 	Events   eventsCommand   `cmd:"" group:"Administration" help:"List the recent elections, outages, stalls and slow calls."`

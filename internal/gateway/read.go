@@ -105,7 +105,7 @@ func (s *service) scanPages(
 	}
 	return s.useReader(ctx, source, func(reader client.Reader) error {
 		page, size := &pb.ScanResponse{ReadTs: uint64(reader.GetTimestamp())}, 0
-		options := client.ScanOptions{Limit: rowLimit, Reverse: request.Reverse}
+		options := client.ScanOptions{Limit: rowLimit, Reverse: request.Reverse, KeysOnly: request.KeysOnly}
 		for row, err := range reader.ScanRange(ctx, request.StartKey, request.EndKey, options) {
 			if err != nil {
 				return err

@@ -1,7 +1,8 @@
 // Package gateway serves the client API over gRPC and HTTP/JSON. See docs/gateway.md.
 //
 // Invariants:
-//  1. An error with a pb.ErrorDetail whose reason is not REASON_COMMIT_UNKNOWN means that the call commits nothing.
+//  1. An error with a pb.ErrorDetail whose reason is not REASON_COMMIT_UNKNOWN means that the call commits nothing,
+//     unless it is DeleteRange or changes a hold.
 //  2. The gateway reaches the cluster with its own certificate, so it checks the caller's role itself. A procedure
 //     that getRequiredRole does not list requires the client role.
 //  3. Requests in flight, open transactions and the bytes of both are bounded. So are change feeds.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/security"
@@ -30,7 +28,7 @@ func decodeWatchRequest(request *pb.WatchRequest) (feedPosition, error) {
 	return feedPosition{string(request.StartKey), string(request.EndKey), client.WatchOptions{
 		After: client.Timestamp(request.AfterTs), Until: client.Timestamp(request.UntilTs),
 		IncludePreviousValue: request.IncludePreviousValue, HoldName: request.HoldName,
-		HoldTTL: time.Duration(min(request.HoldTtlMs, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond,
+		HoldTTL: convertMilliseconds(request.HoldTtlMs),
 	}, request.SkipCount}, nil
 }
 

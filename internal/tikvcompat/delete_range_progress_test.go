@@ -55,7 +55,7 @@ func (f *deletionFixture) requireNoRowUpTo(maxCommitTS uint64) {
 	f.Helper()
 	readTS, err := f.service.fetchTimestamp(f.Context(), time.Second)
 	f.requireSuccess(err)
-	keys, err := (&spanDeletion{Config: &f.service.Config, arrivalTS: maxCommitTS}).listKeys(f.Context(), readTS)
+	keys, err := listKeys(f.Context(), f.service, coordinator.Scan{ReadTS: readTS, MaxCommitTS: maxCommitTS})
 	if err != nil || len(keys) > 0 {
 		f.Fatalf("the rows %.10q precede the call and remain (error %v): expected none", keys, err)
 	}

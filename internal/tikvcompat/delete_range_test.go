@@ -1,6 +1,7 @@
 package tikvcompat
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admission"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/transport"
@@ -41,20 +44,18 @@ func TestDeletionPassesOverwrittenRowsWithoutConflicts(t *testing.T) {
 			return result.CommitTS
 		}
 		boundTS := uint64(writeRows(1))
-		deletion := spanDeletion{
-			Config: &service.Config, boundTS: boundTS, arrivalTS: boundTS, keyLimit: deleteKeyCount,
-			turn: &deletionTurn{},
-		}
+		deletion := coordinator.SpanDeletion{BoundTS: boundTS, ArrivalTS: boundTS, StepTimeout: service.RequestTimeout}
 		writeRows(2)
 		startTime := time.Now()
-		if err := deletion.deleteRows(t.Context()); err != nil || time.Since(startTime) > 200*time.Millisecond {
+		err := service.Cluster.Coordinator.DeleteSpan(admission.WithPriority(t.Context(), admission.PriorityNormal), deletion)
+		if err != nil || time.Since(startTime) > 200*time.Millisecond {
 			t.Fatalf("the deletion ended after %s with error %v: expected a few round trips", time.Since(startTime), err)
 		}
 		readTS, err := service.fetchTimestamp(t.Context(), time.Second)
 		if err != nil {
 			t.Fatal(err)
 		}
-		keys, err := (&spanDeletion{Config: &service.Config, keyLimit: rowCount}).listKeys(t.Context(), readTS)
+		keys, err := listKeys(t.Context(), service, coordinator.Scan{ReadTS: readTS})
 		if err != nil || len(keys) != rowCount/2 {
 			t.Fatalf("%d rows remain (error %v): expected the %d overwritten ones", len(keys), err, rowCount/2)
 		}
@@ -66,7 +67,7 @@ func TestConcurrentDeletionsOfOneSpanDoNotAbortEachOther(t *testing.T) {
 		service, database := startService(t, cluster, 10*time.Second), cluster.MustNewClient(t)
 		defer service.Cluster.Close()
 		var operations []client.Operation
-		for index := range 8 * deleteKeyCount {
+		for index := range 8 * coordinator.DeletionKeyCount {
 			operations = append(operations, client.SetValue(fmt.Append(nil, index), nil))
 		}
 		if _, err := database.ExecuteBatch(t.Context(), operations...); err != nil {
@@ -92,4 +93,14 @@ func TestConcurrentDeletionsOfOneSpanDoNotAbortEachOther(t *testing.T) {
 			t.Fatalf("the attempts sent %d prewrites: expected at most two for each of 8 transactions", requestCount.Load())
 		}
 	})
+}
+
+func listKeys(ctx context.Context, service *storeService, scan coordinator.Scan) (keys [][]byte, err error) {
+	for page, err := range service.Cluster.Coordinator.ScanPages(ctx, scan) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, page.Keys...)
+	}
+	return keys, nil
 }

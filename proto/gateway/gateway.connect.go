@@ -59,6 +59,12 @@ const (
 	GatewayWatchChangesProcedure = "/perkv.v1.Gateway/WatchChanges"
 	// GatewayWatchPageProcedure is the fully-qualified name of the Gateway's WatchPage RPC.
 	GatewayWatchPageProcedure = "/perkv.v1.Gateway/WatchPage"
+	// GatewayCreateHoldProcedure is the fully-qualified name of the Gateway's CreateHold RPC.
+	GatewayCreateHoldProcedure = "/perkv.v1.Gateway/CreateHold"
+	// GatewayDeleteHoldProcedure is the fully-qualified name of the Gateway's DeleteHold RPC.
+	GatewayDeleteHoldProcedure = "/perkv.v1.Gateway/DeleteHold"
+	// GatewayDeleteRangeProcedure is the fully-qualified name of the Gateway's DeleteRange RPC.
+	GatewayDeleteRangeProcedure = "/perkv.v1.Gateway/DeleteRange"
 	// GatewayExecuteCallsProcedure is the fully-qualified name of the Gateway's ExecuteCalls RPC.
 	GatewayExecuteCallsProcedure = "/perkv.v1.Gateway/ExecuteCalls"
 )
@@ -87,6 +93,13 @@ type GatewayClient interface {
 	WatchChanges(context.Context, *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error)
 	// WatchPage returns the next message of that stream. Its after_ts tells the hold what the caller has processed.
 	WatchPage(context.Context, *WatchRequest) (*WatchResponse, error)
+	// CreateHold keeps a timestamp readable beyond the GC retention. It replaces a hold of the same name.
+	CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error)
+	// DeleteHold ends a hold. Deleting an absent one succeeds.
+	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
+	// DeleteRange deletes the rows of a span that were committed before the call, in many transactions of low priority. After an
+	// error with any reason, a part of them may be deleted.
+	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
 	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
 	// HTTP request for each. The calls are neither ordered nor atomic together.
 	ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error)
@@ -169,6 +182,24 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(gatewayMethods.ByName("WatchPage")),
 			connect.WithClientOptions(opts...),
 		),
+		createHold: connect.NewClient[CreateHoldRequest, CreateHoldResponse](
+			httpClient,
+			baseURL+GatewayCreateHoldProcedure,
+			connect.WithSchema(gatewayMethods.ByName("CreateHold")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteHold: connect.NewClient[DeleteHoldRequest, DeleteHoldResponse](
+			httpClient,
+			baseURL+GatewayDeleteHoldProcedure,
+			connect.WithSchema(gatewayMethods.ByName("DeleteHold")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteRange: connect.NewClient[DeleteRangeRequest, DeleteRangeResponse](
+			httpClient,
+			baseURL+GatewayDeleteRangeProcedure,
+			connect.WithSchema(gatewayMethods.ByName("DeleteRange")),
+			connect.WithClientOptions(opts...),
+		),
 		executeCalls: connect.NewClient[ExecuteCallsRequest, ExecuteCallsResponse](
 			httpClient,
 			baseURL+GatewayExecuteCallsProcedure,
@@ -191,6 +222,9 @@ type gatewayClient struct {
 	resolveCommit       *connect.Client[ResolveCommitRequest, ResolveCommitResponse]
 	watchChanges        *connect.Client[WatchRequest, WatchResponse]
 	watchPage           *connect.Client[WatchRequest, WatchResponse]
+	createHold          *connect.Client[CreateHoldRequest, CreateHoldResponse]
+	deleteHold          *connect.Client[DeleteHoldRequest, DeleteHoldResponse]
+	deleteRange         *connect.Client[DeleteRangeRequest, DeleteRangeResponse]
 	executeCalls        *connect.Client[ExecuteCallsRequest, ExecuteCallsResponse]
 }
 
@@ -285,6 +319,33 @@ func (c *gatewayClient) WatchPage(ctx context.Context, req *WatchRequest) (*Watc
 	return nil, err
 }
 
+// CreateHold calls perkv.v1.Gateway.CreateHold.
+func (c *gatewayClient) CreateHold(ctx context.Context, req *CreateHoldRequest) (*CreateHoldResponse, error) {
+	response, err := c.createHold.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteHold calls perkv.v1.Gateway.DeleteHold.
+func (c *gatewayClient) DeleteHold(ctx context.Context, req *DeleteHoldRequest) (*DeleteHoldResponse, error) {
+	response, err := c.deleteHold.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteRange calls perkv.v1.Gateway.DeleteRange.
+func (c *gatewayClient) DeleteRange(ctx context.Context, req *DeleteRangeRequest) (*DeleteRangeResponse, error) {
+	response, err := c.deleteRange.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ExecuteCalls calls perkv.v1.Gateway.ExecuteCalls.
 func (c *gatewayClient) ExecuteCalls(ctx context.Context, req *ExecuteCallsRequest) (*ExecuteCallsResponse, error) {
 	response, err := c.executeCalls.CallUnary(ctx, connect.NewRequest(req))
@@ -318,6 +379,13 @@ type GatewayHandler interface {
 	WatchChanges(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error
 	// WatchPage returns the next message of that stream. Its after_ts tells the hold what the caller has processed.
 	WatchPage(context.Context, *WatchRequest) (*WatchResponse, error)
+	// CreateHold keeps a timestamp readable beyond the GC retention. It replaces a hold of the same name.
+	CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error)
+	// DeleteHold ends a hold. Deleting an absent one succeeds.
+	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
+	// DeleteRange deletes the rows of a span that were committed before the call, in many transactions of low priority. After an
+	// error with any reason, a part of them may be deleted.
+	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
 	// ExecuteCalls runs up to 128 independent calls concurrently, and answers when all have ended. It saves the cost of an
 	// HTTP request for each. The calls are neither ordered nor atomic together.
 	ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error)
@@ -396,6 +464,24 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(gatewayMethods.ByName("WatchPage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayCreateHoldHandler := connect.NewUnaryHandlerSimple(
+		GatewayCreateHoldProcedure,
+		svc.CreateHold,
+		connect.WithSchema(gatewayMethods.ByName("CreateHold")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayDeleteHoldHandler := connect.NewUnaryHandlerSimple(
+		GatewayDeleteHoldProcedure,
+		svc.DeleteHold,
+		connect.WithSchema(gatewayMethods.ByName("DeleteHold")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayDeleteRangeHandler := connect.NewUnaryHandlerSimple(
+		GatewayDeleteRangeProcedure,
+		svc.DeleteRange,
+		connect.WithSchema(gatewayMethods.ByName("DeleteRange")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayExecuteCallsHandler := connect.NewUnaryHandlerSimple(
 		GatewayExecuteCallsProcedure,
 		svc.ExecuteCalls,
@@ -426,6 +512,12 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 			gatewayWatchChangesHandler.ServeHTTP(w, r)
 		case GatewayWatchPageProcedure:
 			gatewayWatchPageHandler.ServeHTTP(w, r)
+		case GatewayCreateHoldProcedure:
+			gatewayCreateHoldHandler.ServeHTTP(w, r)
+		case GatewayDeleteHoldProcedure:
+			gatewayDeleteHoldHandler.ServeHTTP(w, r)
+		case GatewayDeleteRangeProcedure:
+			gatewayDeleteRangeHandler.ServeHTTP(w, r)
 		case GatewayExecuteCallsProcedure:
 			gatewayExecuteCallsHandler.ServeHTTP(w, r)
 		default:
@@ -479,6 +571,18 @@ func (UnimplementedGatewayHandler) WatchChanges(context.Context, *WatchRequest, 
 
 func (UnimplementedGatewayHandler) WatchPage(context.Context, *WatchRequest) (*WatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.WatchPage is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) CreateHold(context.Context, *CreateHoldRequest) (*CreateHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.CreateHold is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.DeleteHold is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perkv.v1.Gateway.DeleteRange is not implemented"))
 }
 
 func (UnimplementedGatewayHandler) ExecuteCalls(context.Context, *ExecuteCallsRequest) (*ExecuteCallsResponse, error) {

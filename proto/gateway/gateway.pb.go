@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// With any reason other than REASON_COMMIT_UNKNOWN, the failed call commits nothing.
+// With any reason other than REASON_COMMIT_UNKNOWN, the failed call commits nothing. DeleteRange and holds are exceptions: repeat them.
 type Reason int32
 
 const (
@@ -407,6 +407,7 @@ type ScanRequest struct {
 	//	*ScanRequest_ReadTs
 	//	*ScanRequest_TransactionId
 	Source        isScanRequest_Source `protobuf_oneof:"source"`
+	KeysOnly      bool                 `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"` // The rows have no values.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +493,13 @@ func (x *ScanRequest) GetTransactionId() string {
 		}
 	}
 	return ""
+}
+
+func (x *ScanRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
 }
 
 type isScanRequest_Source interface {
@@ -1934,6 +1942,342 @@ func (x *WatchResponse) GetPendingCount() uint32 {
 	return 0
 }
 
+type CreateHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Default: now. It may be up to 366 days in the future, such as the next midnight.
+	//
+	// Types that are valid to be assigned to Time:
+	//
+	//	*CreateHoldRequest_ReadTs
+	//	*CreateHoldRequest_UnixTimeMs
+	Time          isCreateHoldRequest_Time `protobuf_oneof:"time"`
+	TtlMs         uint64                   `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // Required. It counts from the held time if that is in the future.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateHoldRequest) Reset() {
+	*x = CreateHoldRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateHoldRequest) ProtoMessage() {}
+
+func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
+func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CreateHoldRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetTime() isCreateHoldRequest_Time {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *CreateHoldRequest) GetReadTs() uint64 {
+	if x != nil {
+		if x, ok := x.Time.(*CreateHoldRequest_ReadTs); ok {
+			return x.ReadTs
+		}
+	}
+	return 0
+}
+
+func (x *CreateHoldRequest) GetUnixTimeMs() int64 {
+	if x != nil {
+		if x, ok := x.Time.(*CreateHoldRequest_UnixTimeMs); ok {
+			return x.UnixTimeMs
+		}
+	}
+	return 0
+}
+
+func (x *CreateHoldRequest) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+type isCreateHoldRequest_Time interface {
+	isCreateHoldRequest_Time()
+}
+
+type CreateHoldRequest_ReadTs struct {
+	ReadTs uint64 `protobuf:"varint,2,opt,name=read_ts,json=readTs,proto3,oneof"`
+}
+
+type CreateHoldRequest_UnixTimeMs struct {
+	UnixTimeMs int64 `protobuf:"varint,3,opt,name=unix_time_ms,json=unixTimeMs,proto3,oneof"`
+}
+
+func (*CreateHoldRequest_ReadTs) isCreateHoldRequest_Time() {}
+
+func (*CreateHoldRequest_UnixTimeMs) isCreateHoldRequest_Time() {}
+
+type CreateHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"` // For reads, once that time has come.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateHoldResponse) Reset() {
+	*x = CreateHoldResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateHoldResponse) ProtoMessage() {}
+
+func (x *CreateHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateHoldResponse.ProtoReflect.Descriptor instead.
+func (*CreateHoldResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CreateHoldResponse) GetReadTs() uint64 {
+	if x != nil {
+		return x.ReadTs
+	}
+	return 0
+}
+
+type DeleteHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteHoldRequest) Reset() {
+	*x = DeleteHoldRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteHoldRequest) ProtoMessage() {}
+
+func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
+func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DeleteHoldRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteHoldResponse) Reset() {
+	*x = DeleteHoldResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteHoldResponse) ProtoMessage() {}
+
+func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteHoldResponse.ProtoReflect.Descriptor instead.
+func (*DeleteHoldResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+type DeleteRangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Exclusive. Required unless is_unbounded is set.
+	IsUnbounded   bool                   `protobuf:"varint,3,opt,name=is_unbounded,json=isUnbounded,proto3" json:"is_unbounded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRangeRequest) Reset() {
+	*x = DeleteRangeRequest{}
+	mi := &file_gateway_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeRequest) ProtoMessage() {}
+
+func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRangeRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DeleteRangeRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetIsUnbounded() bool {
+	if x != nil {
+		return x.IsUnbounded
+	}
+	return false
+}
+
+type DeleteRangeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeletedCount  uint64                 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"` // Not empty if the call has run out of time. Repeat it with this start_key.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRangeResponse) Reset() {
+	*x = DeleteRangeResponse{}
+	mi := &file_gateway_gateway_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeResponse) ProtoMessage() {}
+
+func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_gateway_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeResponse.ProtoReflect.Descriptor instead.
+func (*DeleteRangeResponse) Descriptor() ([]byte, []int) {
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *DeleteRangeResponse) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *DeleteRangeResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Request:
@@ -1953,7 +2297,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2309,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[27]
+	mi := &file_gateway_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2322,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{27}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -2132,7 +2476,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2488,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[28]
+	mi := &file_gateway_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2501,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{28}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CallResult) GetResponse() isCallResult_Response {
@@ -2317,7 +2661,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2673,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[29]
+	mi := &file_gateway_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2686,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{29}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CallError) GetMessage() string {
@@ -2368,7 +2712,7 @@ type ExecuteCallsRequest struct {
 
 func (x *ExecuteCallsRequest) Reset() {
 	*x = ExecuteCallsRequest{}
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2724,7 @@ func (x *ExecuteCallsRequest) String() string {
 func (*ExecuteCallsRequest) ProtoMessage() {}
 
 func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[30]
+	mi := &file_gateway_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2737,7 @@ func (x *ExecuteCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteCallsRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteCallsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{30}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExecuteCallsRequest) GetCalls() []*Call {
@@ -2412,7 +2756,7 @@ type ExecuteCallsResponse struct {
 
 func (x *ExecuteCallsResponse) Reset() {
 	*x = ExecuteCallsResponse{}
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2768,7 @@ func (x *ExecuteCallsResponse) String() string {
 func (*ExecuteCallsResponse) ProtoMessage() {}
 
 func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[31]
+	mi := &file_gateway_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2781,7 @@ func (x *ExecuteCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteCallsResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteCallsResponse) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{31}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExecuteCallsResponse) GetResults() []*CallResult {
@@ -2458,7 +2802,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_gateway_gateway_proto_msgTypes[32]
+	mi := &file_gateway_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2814,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[32]
+	mi := &file_gateway_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2827,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{32}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ErrorDetail) GetReason() Reason {
@@ -2518,7 +2862,7 @@ type FailedOperation struct {
 
 func (x *FailedOperation) Reset() {
 	*x = FailedOperation{}
-	mi := &file_gateway_gateway_proto_msgTypes[33]
+	mi := &file_gateway_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2874,7 @@ func (x *FailedOperation) String() string {
 func (*FailedOperation) ProtoMessage() {}
 
 func (x *FailedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_gateway_proto_msgTypes[33]
+	mi := &file_gateway_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2887,7 @@ func (x *FailedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedOperation.ProtoReflect.Descriptor instead.
 func (*FailedOperation) Descriptor() ([]byte, []int) {
-	return file_gateway_gateway_proto_rawDescGZIP(), []int{33}
+	return file_gateway_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FailedOperation) GetIndex() uint32 {
@@ -2586,14 +2930,15 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x06source\"U\n" +
 	"\x11GetValuesResponse\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12'\n" +
-	"\x06values\x18\x02 \x03(\v2\x0f.perkv.v1.ValueR\x06values\"\xc1\x01\n" +
+	"\x06values\x18\x02 \x03(\v2\x0f.perkv.v1.ValueR\x06values\"\xde\x01\n" +
 	"\vScanRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
 	"\areverse\x18\x04 \x01(\bR\areverse\x12\x19\n" +
 	"\aread_ts\x18\x05 \x01(\x04H\x00R\x06readTs\x12'\n" +
-	"\x0etransaction_id\x18\x06 \x01(\tH\x00R\rtransactionIdB\b\n" +
+	"\x0etransaction_id\x18\x06 \x01(\tH\x00R\rtransactionId\x12\x1b\n" +
+	"\tkeys_only\x18\a \x01(\bR\bkeysOnlyB\b\n" +
 	"\x06source\"n\n" +
 	"\fScanResponse\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12&\n" +
@@ -2696,7 +3041,27 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x10.perkv.v1.ChangeR\achanges\x12\x1f\n" +
 	"\vresolved_ts\x18\x02 \x01(\x04R\n" +
 	"resolvedTs\x12#\n" +
-	"\rpending_count\x18\x03 \x01(\rR\fpendingCount\"\xe4\x04\n" +
+	"\rpending_count\x18\x03 \x01(\rR\fpendingCount\"\x85\x01\n" +
+	"\x11CreateHoldRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\aread_ts\x18\x02 \x01(\x04H\x00R\x06readTs\x12\"\n" +
+	"\funix_time_ms\x18\x03 \x01(\x03H\x00R\n" +
+	"unixTimeMs\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMsB\x06\n" +
+	"\x04time\"-\n" +
+	"\x12CreateHoldResponse\x12\x17\n" +
+	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\"'\n" +
+	"\x11DeleteHoldRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12DeleteHoldResponse\"m\n" +
+	"\x12DeleteRangeRequest\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12!\n" +
+	"\fis_unbounded\x18\x03 \x01(\bR\visUnbounded\"Y\n" +
+	"\x13DeleteRangeResponse\x12#\n" +
+	"\rdeleted_count\x18\x01 \x01(\x04R\fdeletedCount\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\"\xe4\x04\n" +
 	"\x04Call\x12;\n" +
 	"\n" +
 	"get_values\x18\x01 \x01(\v2\x1a.perkv.v1.GetValuesRequestH\x00R\tgetValues\x124\n" +
@@ -2753,7 +3118,7 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x17REASON_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12 \n" +
 	"\x1cREASON_TRANSACTION_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xae\a\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\x8c\t\n" +
 	"\aGateway\x12D\n" +
 	"\tGetValues\x12\x1a.perkv.v1.GetValuesRequest\x1a\x1b.perkv.v1.GetValuesResponse\x12<\n" +
 	"\tScanRange\x12\x15.perkv.v1.ScanRequest\x1a\x16.perkv.v1.ScanResponse0\x01\x129\n" +
@@ -2765,7 +3130,12 @@ const file_gateway_gateway_proto_rawDesc = "" +
 	"\x13RollbackTransaction\x12$.perkv.v1.RollbackTransactionRequest\x1a%.perkv.v1.RollbackTransactionResponse\x12P\n" +
 	"\rResolveCommit\x12\x1e.perkv.v1.ResolveCommitRequest\x1a\x1f.perkv.v1.ResolveCommitResponse\x12A\n" +
 	"\fWatchChanges\x12\x16.perkv.v1.WatchRequest\x1a\x17.perkv.v1.WatchResponse0\x01\x12<\n" +
-	"\tWatchPage\x12\x16.perkv.v1.WatchRequest\x1a\x17.perkv.v1.WatchResponse\x12M\n" +
+	"\tWatchPage\x12\x16.perkv.v1.WatchRequest\x1a\x17.perkv.v1.WatchResponse\x12G\n" +
+	"\n" +
+	"CreateHold\x12\x1b.perkv.v1.CreateHoldRequest\x1a\x1c.perkv.v1.CreateHoldResponse\x12G\n" +
+	"\n" +
+	"DeleteHold\x12\x1b.perkv.v1.DeleteHoldRequest\x1a\x1c.perkv.v1.DeleteHoldResponse\x12J\n" +
+	"\vDeleteRange\x12\x1c.perkv.v1.DeleteRangeRequest\x1a\x1d.perkv.v1.DeleteRangeResponse\x12M\n" +
 	"\fExecuteCalls\x12\x1d.perkv.v1.ExecuteCallsRequest\x1a\x1e.perkv.v1.ExecuteCallsResponseB0Z.github.com/perkv/perkv/proto/gateway;gatewaypbb\x06proto3"
 
 var (
@@ -2781,7 +3151,7 @@ func file_gateway_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_gateway_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_gateway_gateway_proto_goTypes = []any{
 	(Reason)(0),                         // 0: perkv.v1.Reason
 	(*Empty)(nil),                       // 1: perkv.v1.Empty
@@ -2811,13 +3181,19 @@ var file_gateway_gateway_proto_goTypes = []any{
 	(*WatchRequest)(nil),                // 25: perkv.v1.WatchRequest
 	(*Change)(nil),                      // 26: perkv.v1.Change
 	(*WatchResponse)(nil),               // 27: perkv.v1.WatchResponse
-	(*Call)(nil),                        // 28: perkv.v1.Call
-	(*CallResult)(nil),                  // 29: perkv.v1.CallResult
-	(*CallError)(nil),                   // 30: perkv.v1.CallError
-	(*ExecuteCallsRequest)(nil),         // 31: perkv.v1.ExecuteCallsRequest
-	(*ExecuteCallsResponse)(nil),        // 32: perkv.v1.ExecuteCallsResponse
-	(*ErrorDetail)(nil),                 // 33: perkv.v1.ErrorDetail
-	(*FailedOperation)(nil),             // 34: perkv.v1.FailedOperation
+	(*CreateHoldRequest)(nil),           // 28: perkv.v1.CreateHoldRequest
+	(*CreateHoldResponse)(nil),          // 29: perkv.v1.CreateHoldResponse
+	(*DeleteHoldRequest)(nil),           // 30: perkv.v1.DeleteHoldRequest
+	(*DeleteHoldResponse)(nil),          // 31: perkv.v1.DeleteHoldResponse
+	(*DeleteRangeRequest)(nil),          // 32: perkv.v1.DeleteRangeRequest
+	(*DeleteRangeResponse)(nil),         // 33: perkv.v1.DeleteRangeResponse
+	(*Call)(nil),                        // 34: perkv.v1.Call
+	(*CallResult)(nil),                  // 35: perkv.v1.CallResult
+	(*CallError)(nil),                   // 36: perkv.v1.CallError
+	(*ExecuteCallsRequest)(nil),         // 37: perkv.v1.ExecuteCallsRequest
+	(*ExecuteCallsResponse)(nil),        // 38: perkv.v1.ExecuteCallsResponse
+	(*ErrorDetail)(nil),                 // 39: perkv.v1.ErrorDetail
+	(*FailedOperation)(nil),             // 40: perkv.v1.FailedOperation
 }
 var file_gateway_gateway_proto_depIdxs = []int32{
 	2,  // 0: perkv.v1.GetValuesResponse.values:type_name -> perkv.v1.Value
@@ -2854,12 +3230,12 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	20, // 31: perkv.v1.CallResult.commit_transaction:type_name -> perkv.v1.CommitTransactionResponse
 	22, // 32: perkv.v1.CallResult.rollback_transaction:type_name -> perkv.v1.RollbackTransactionResponse
 	24, // 33: perkv.v1.CallResult.resolve_commit:type_name -> perkv.v1.ResolveCommitResponse
-	30, // 34: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
-	33, // 35: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
-	28, // 36: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
-	29, // 37: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
+	36, // 34: perkv.v1.CallResult.error:type_name -> perkv.v1.CallError
+	39, // 35: perkv.v1.CallError.detail:type_name -> perkv.v1.ErrorDetail
+	34, // 36: perkv.v1.ExecuteCallsRequest.calls:type_name -> perkv.v1.Call
+	35, // 37: perkv.v1.ExecuteCallsResponse.results:type_name -> perkv.v1.CallResult
 	0,  // 38: perkv.v1.ErrorDetail.reason:type_name -> perkv.v1.Reason
-	34, // 39: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
+	40, // 39: perkv.v1.ErrorDetail.failed_operation:type_name -> perkv.v1.FailedOperation
 	2,  // 40: perkv.v1.FailedOperation.value:type_name -> perkv.v1.Value
 	4,  // 41: perkv.v1.Gateway.GetValues:input_type -> perkv.v1.GetValuesRequest
 	6,  // 42: perkv.v1.Gateway.ScanRange:input_type -> perkv.v1.ScanRequest
@@ -2872,21 +3248,27 @@ var file_gateway_gateway_proto_depIdxs = []int32{
 	23, // 49: perkv.v1.Gateway.ResolveCommit:input_type -> perkv.v1.ResolveCommitRequest
 	25, // 50: perkv.v1.Gateway.WatchChanges:input_type -> perkv.v1.WatchRequest
 	25, // 51: perkv.v1.Gateway.WatchPage:input_type -> perkv.v1.WatchRequest
-	31, // 52: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
-	5,  // 53: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
-	7,  // 54: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
-	7,  // 55: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
-	13, // 56: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
-	16, // 57: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
-	18, // 58: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
-	20, // 59: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
-	22, // 60: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
-	24, // 61: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
-	27, // 62: perkv.v1.Gateway.WatchChanges:output_type -> perkv.v1.WatchResponse
-	27, // 63: perkv.v1.Gateway.WatchPage:output_type -> perkv.v1.WatchResponse
-	32, // 64: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
-	53, // [53:65] is the sub-list for method output_type
-	41, // [41:53] is the sub-list for method input_type
+	28, // 52: perkv.v1.Gateway.CreateHold:input_type -> perkv.v1.CreateHoldRequest
+	30, // 53: perkv.v1.Gateway.DeleteHold:input_type -> perkv.v1.DeleteHoldRequest
+	32, // 54: perkv.v1.Gateway.DeleteRange:input_type -> perkv.v1.DeleteRangeRequest
+	37, // 55: perkv.v1.Gateway.ExecuteCalls:input_type -> perkv.v1.ExecuteCallsRequest
+	5,  // 56: perkv.v1.Gateway.GetValues:output_type -> perkv.v1.GetValuesResponse
+	7,  // 57: perkv.v1.Gateway.ScanRange:output_type -> perkv.v1.ScanResponse
+	7,  // 58: perkv.v1.Gateway.ScanPage:output_type -> perkv.v1.ScanResponse
+	13, // 59: perkv.v1.Gateway.ExecuteBatch:output_type -> perkv.v1.ExecuteBatchResponse
+	16, // 60: perkv.v1.Gateway.BeginTransaction:output_type -> perkv.v1.BeginTransactionResponse
+	18, // 61: perkv.v1.Gateway.BufferMutations:output_type -> perkv.v1.BufferMutationsResponse
+	20, // 62: perkv.v1.Gateway.CommitTransaction:output_type -> perkv.v1.CommitTransactionResponse
+	22, // 63: perkv.v1.Gateway.RollbackTransaction:output_type -> perkv.v1.RollbackTransactionResponse
+	24, // 64: perkv.v1.Gateway.ResolveCommit:output_type -> perkv.v1.ResolveCommitResponse
+	27, // 65: perkv.v1.Gateway.WatchChanges:output_type -> perkv.v1.WatchResponse
+	27, // 66: perkv.v1.Gateway.WatchPage:output_type -> perkv.v1.WatchResponse
+	29, // 67: perkv.v1.Gateway.CreateHold:output_type -> perkv.v1.CreateHoldResponse
+	31, // 68: perkv.v1.Gateway.DeleteHold:output_type -> perkv.v1.DeleteHoldResponse
+	33, // 69: perkv.v1.Gateway.DeleteRange:output_type -> perkv.v1.DeleteRangeResponse
+	38, // 70: perkv.v1.Gateway.ExecuteCalls:output_type -> perkv.v1.ExecuteCallsResponse
+	56, // [56:71] is the sub-list for method output_type
+	41, // [41:56] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name
@@ -2928,6 +3310,10 @@ func file_gateway_gateway_proto_init() {
 	file_gateway_gateway_proto_msgTypes[18].OneofWrappers = []any{}
 	file_gateway_gateway_proto_msgTypes[25].OneofWrappers = []any{}
 	file_gateway_gateway_proto_msgTypes[27].OneofWrappers = []any{
+		(*CreateHoldRequest_ReadTs)(nil),
+		(*CreateHoldRequest_UnixTimeMs)(nil),
+	}
+	file_gateway_gateway_proto_msgTypes[33].OneofWrappers = []any{
 		(*Call_GetValues)(nil),
 		(*Call_ScanPage)(nil),
 		(*Call_ExecuteBatch)(nil),
@@ -2937,7 +3323,7 @@ func file_gateway_gateway_proto_init() {
 		(*Call_RollbackTransaction)(nil),
 		(*Call_ResolveCommit)(nil),
 	}
-	file_gateway_gateway_proto_msgTypes[28].OneofWrappers = []any{
+	file_gateway_gateway_proto_msgTypes[34].OneofWrappers = []any{
 		(*CallResult_GetValues)(nil),
 		(*CallResult_ScanPage)(nil),
 		(*CallResult_ExecuteBatch)(nil),
@@ -2954,7 +3340,7 @@ func file_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_gateway_proto_rawDesc), len(file_gateway_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/coordinator"
+	pb "github.com/perkv/perkv/proto/gateway"
+)
+
+// This file has the calls that decide how long data stays: holds, and the deletion of spans.
+
+func (s *service) CreateHold(ctx context.Context, request *pb.CreateHoldRequest) (*pb.CreateHoldResponse, error) {
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var ts client.Timestamp
+	switch selected := request.Time.(type) {
+	case *pb.CreateHoldRequest_ReadTs:
+		ts = client.Timestamp(selected.ReadTs)
+	case *pb.CreateHoldRequest_UnixTimeMs:
+		if ts = client.NewTimestamp(time.UnixMilli(selected.UnixTimeMs)); ts.GetTime().UnixMilli() != selected.UnixTimeMs {
+			return nil, fmt.Errorf("%w: unix_time_ms=%d is out of range: expected milliseconds since 1970",
+				client.ErrInvalidArgument, selected.UnixTimeMs)
+		}
+	default:
+		snapshot, err := database.OpenSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer snapshot.Close()
+		ts = snapshot.GetTimestamp()
+	}
+	return &pb.CreateHoldResponse{ReadTs: uint64(ts)}, database.CreateHold(ctx, request.Name, ts, convertMilliseconds(request.TtlMs))
+}
+
+// convertMilliseconds limits its result to the longest time.Duration.
+func convertMilliseconds(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+}
+
+func (s *service) DeleteHold(ctx context.Context, request *pb.DeleteHoldRequest) (*pb.DeleteHoldResponse, error) {
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.DeleteHoldResponse{}, database.DeleteHold(ctx, request.Name)
+}
+
+// DeleteRange stops after the first transaction that ends in the second half of its time, so that a long deletion continues without an error.
+func (s *service) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	if request.IsUnbounded != (len(request.EndKey) == 0) {
+		return nil, fmt.Errorf("%w: end_key has %d bytes and is_unbounded=%t: expected exactly one of the two",
+			client.ErrInvalidArgument, len(request.EndKey), request.IsUnbounded)
+	}
+	database, err := s.getClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deadline, _ := ctx.Deadline() // limitTime has set it.
+	stopTime := deadline.Add(-time.Until(deadline) / 2)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	response := &pb.DeleteRangeResponse{}
+	err = database.DeleteRange(coordinator.WithDeletionObserver(ctx, func(keyCount int, nextKey []byte) {
+		response.DeletedCount += uint64(keyCount)
+		if time.Now().After(stopTime) {
+			response.ResumeKey = nextKey
+			cancel()
+		}
+	}), request.StartKey, request.EndKey)
+	if err == nil {
+		response.ResumeKey = nil
+	} else if response.ResumeKey == nil {
+		return nil, err
+	}
+	return response, nil
+}

@@ -13,3 +13,37 @@ a packet almost nothing. There they gave 1.0 to 1.3 times the release's throughp
 
 The smallest cluster in which a transfer's ranges rarely share a store is a fifth of Dover's: 12 stores of 4 vCPUs in 3 zones, 8 million
 wallets, 1,600 ranges and 16,000 transfers/s, with 3 meta members and 12 client processes on 3 machines.
+
+## 12 stores
+
+Commit `32609ad` and the release ran on the same machines, alternately, for 25 s each. The round trip is a TCP connect from the clients
+during the run. Hosts stole up to 2 of a store's 4 vCPUs, and up to 4 of a client's 8. Latencies are p50 / p99 in ms. No run had a violation.
+
+| Load | Build | Transfer | Busiest merchant's p99 | Read | Round trip | Server CPU, µs | Packets from the stores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16,000/s | Release | 82/379, 87/402, 92/406 | 609, 718, 633 | 23/79, 26/108, 37/233 | 4.2/22, 4.7/51, 8.2/93 | 1,100 | 38 to 41 |
+| | New | 53/297, 48/205, 49/195 | 565, 417, 282 | 17/72, 15/88, 16/62 | 4.7/24, 4.8/31, 5.0/27 | 990 | 29 to 32 |
+| 16,000/s, uniform skew | Release | 69/238 | | 21/68 | 3.6/23 | 1,096 | 41 |
+| | New | 44/180 | | 15/91 | 4.8/31 | 952 | 27 |
+| Closed loop: 23,916/s | Release | 125/930 | 2,363 | 37/129 | 5.5/34 | 807 | 25 |
+| Closed loop: 33,490/s | New | 110/627 | 934 | 23/68 | 4.8/19 | 591 | 14 |
+| 1,600/s | New | 24/110 | 92 | 12/51 | 3.0/25 | | |
+
+1. The median is 0.56 times the release's and the p99 0.51 times, against targets of a half and a third. An unloaded transfer takes 8 round
+   trips and a read 4, not 5 and 2, because writes, syncs and timestamp requests each wait for their pacing interval.
+2. Two stores on busy hosts, with a normal median and tails of 20 to 80 ms, were named by most slow calls. A hot key's group waits for them.
+   With 400 ranges on a store, a transfer takes 11.4 Raft messages instead of 6.25, since few of them merge. The stores sent 31 packets for
+   7.4 socket writes, and their logs wrote 6 KB.
+3. Node health rarely marked those two stores. It marked one meta member, 7 to 17 ms late, whose state changed every few seconds.
+4. After a power loss on all 15 nodes under load, the stores served within 4.5 s of their start, without an operator, and the ledger check
+   found every acknowledged transfer. The full rate returned after 12 s.
+
+| Fault at 16,000/s | Slowest transfer, `32609ad` | At `8af9c5a` |
+| --- | --- | --- |
+| Power loss on a store | 1.8 s | |
+| A store paused | 2.6 s | 1.6 s |
+| The oracle leader killed | Invalid: the script also killed its successor | 1.1 s |
+| A zone cut off | 5.3 s | 3.8 s |
+| A store 60 ms late | The p99 of a second stayed at 260 to 680 ms, as it was before and after. | |
+
+No call failed in these faults, apart from the invalid one.

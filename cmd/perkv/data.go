@@ -29,7 +29,7 @@ func newRowOutput(key, value []byte, snapshot *client.Snapshot) rowOutput {
 
 type getCommand struct {
 	Key       bytesArgument `arg:""`
-	At        timestampFlag `placeholder:"TS" help:"Read at this timestamp or RFC 3339 time. Default: now."`
+	At        timestampFlag `placeholder:"TS" help:"Read at this timestamp or time. Default: now."`
 	NoNewline bool          `help:"Print the value without a trailing newline."`
 	escapeFlags
 	connectionFlags
@@ -127,7 +127,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 type scanCommand struct {
 	Start    bytesArgument `arg:"" optional:"" help:"First key. Default: the start of the key space."`
 	End      bytesArgument `arg:"" optional:"" help:"Exclusive bound. Empty or omitted means unbounded."`
-	At       timestampFlag `placeholder:"TS" help:"Read at this timestamp or RFC 3339 time. Default: now."`
+	At       timestampFlag `placeholder:"TS" help:"Read at this timestamp or time. Default: now."`
 	Limit    uint32        `placeholder:"COUNT" help:"Maximum number of rows. Default: no limit."`
 	Reverse  bool          `help:"List in descending key order."`
 	KeysOnly bool          `help:"List the keys without their values."`

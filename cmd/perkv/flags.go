@@ -16,7 +16,6 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
-	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
@@ -182,35 +181,6 @@ func (s *byteSize) Decode(ctx *kong.DecodeContext) error {
 	}
 	*s = byteSize(size)
 	return nil
-}
-
-// timestampFlag is a timestamp, or the first timestamp of an RFC 3339 time. Its zero value means "now".
-type timestampFlag struct {
-	value client.Timestamp
-	isSet bool
-}
-
-func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
-	text, err := popText(ctx, "timestamp")
-	if err != nil {
-		return err
-	}
-	text = strings.TrimSpace(text)
-	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
-		*f = timestampFlag{client.Timestamp(value), true}
-	} else if wallTime, err := time.Parse(time.RFC3339, text); err == nil {
-		*f = timestampFlag{client.NewTimestamp(wallTime), true}
-	} else {
-		return fmt.Errorf("got %q: expected a timestamp or a time such as 2030-01-31T00:00:00Z", text)
-	}
-	return nil
-}
-
-func (f timestampFlag) openSnapshot(ctx context.Context, database *client.Client) (*client.Snapshot, error) {
-	if f.isSet {
-		return database.OpenSnapshotAt(ctx, f.value)
-	}
-	return database.OpenSnapshot(ctx)
 }
 
 // bytesArgument is a key or a value, byte for byte.

@@ -30,7 +30,7 @@ func (n *holdName) Decode(ctx *kong.DecodeContext) error {
 
 type snapshotHoldCommand struct {
 	Name holdName      `arg:"" help:"Name of the hold. An existing hold of that name is replaced."`
-	At   timestampFlag `placeholder:"TS" help:"Timestamp or RFC 3339 time to hold. Default: now."`
+	At   timestampFlag `placeholder:"TS" help:"Timestamp or time to hold. Default: now."`
 	TTL  time.Duration `default:"24h" help:"Time after which the hold expires."`
 	connectionFlags
 	outputFlags

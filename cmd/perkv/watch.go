@@ -33,8 +33,8 @@ type resolvedOutput struct {
 type watchCommand struct {
 	Start         bytesArgument `arg:"" optional:"" help:"First key. Default: the start of the key space."`
 	End           bytesArgument `arg:"" optional:"" help:"Exclusive bound. Empty or omitted means unbounded."`
-	After         timestampFlag `placeholder:"TS" help:"Print the commits after this timestamp or RFC 3339 time. Default: now."`
-	Until         timestampFlag `placeholder:"TS" help:"Exit once this timestamp or RFC 3339 time is resolved. Default: never."`
+	After         timestampFlag `placeholder:"TS" help:"Print the commits after this timestamp or time. Default: now."`
+	Until         timestampFlag `placeholder:"TS" help:"Exit once this timestamp or time is resolved. Default: never."`
 	PreviousValue bool          `help:"Also print the value that each change has replaced."`
 	escapeFlags
 	connectionFlags

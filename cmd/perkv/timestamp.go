@@ -1,0 +1,74 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/perkv/perkv/client"
+)
+
+var (
+	// numericTimestampPattern matches a timestamp, also with the time that the commands print after it.
+	numericTimestampPattern = regexp.MustCompile(`^(\d+)( \(.*\))?$`)
+	// timePattern matches the date, the hours and minutes, the seconds and the zone of a time in uppercase.
+	timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:(?:T| +)(\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)?)? *(.*)$`)
+	// zonePattern matches the hours and minutes of an offset, or a name of UTC.
+	zonePattern = regexp.MustCompile(`^(?:Z|UTC|GMT|(?:UTC|GMT)?([+-]\d\d):?(\d\d)?(?: [A-Z]+)?)$`)
+)
+
+// timestampFlag is a timestamp, or the first timestamp of a time. Its zero value means "now".
+type timestampFlag struct {
+	value client.Timestamp
+	isSet bool
+}
+
+func (f *timestampFlag) Decode(ctx *kong.DecodeContext) error {
+	text, err := popText(ctx, "timestamp")
+	if err != nil {
+		return err
+	}
+	f.value, err = parseTimestamp(text, time.Now())
+	f.isSet = true
+	return err
+}
+
+// parseTimestamp accepts a timestamp, a time with its zone, and a duration before currentTime such as "10m ago". It rejects a time
+// without a zone, because a guess could be wrong by hours.
+func parseTimestamp(text string, currentTime time.Time) (client.Timestamp, error) {
+	text = strings.TrimSpace(text)
+	if parts := numericTimestampPattern.FindStringSubmatch(text); parts != nil {
+		if value, err := strconv.ParseUint(parts[1], 10, 64); err == nil {
+			return client.Timestamp(value), nil
+		}
+	}
+	if durationText, isRelative := strings.CutSuffix(text, " ago"); isRelative {
+		duration, err := parseDuration(durationText)
+		return client.NewTimestamp(currentTime.Add(-duration)), err
+	}
+	if parts := timePattern.FindStringSubmatch(strings.ToUpper(text)); parts != nil {
+		zone := zonePattern.FindStringSubmatch(parts[4])
+		if zone == nil {
+			return 0, fmt.Errorf("got %q, without a known time zone: expected a timestamp, or a time that ends with Z, UTC or an offset such as +01:00", text)
+		}
+		wallTime, err := time.Parse(time.RFC3339, fmt.Sprintf("%sT%05s%s%s:%s", parts[1], cmp.Or(parts[2], "00:00"), cmp.Or(parts[3], ":00"),
+			cmp.Or(zone[1], "+00"), cmp.Or(zone[2], "00")))
+		if err == nil {
+			return client.NewTimestamp(wallTime), nil
+		}
+	}
+	return 0, fmt.Errorf(`got %q: expected a timestamp or a time such as 2030-01-31T00:00:00Z, "2030-01-31 14:30 +01:00" or "10m ago"`, text)
+}
+
+func (f timestampFlag) openSnapshot(ctx context.Context, database *client.Client) (*client.Snapshot, error) {
+	if f.isSet {
+		return database.OpenSnapshotAt(ctx, f.value)
+	}
+	return database.OpenSnapshot(ctx)
+}

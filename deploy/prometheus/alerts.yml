@@ -100,6 +100,22 @@ groups:
           summary: "The oracle's timestamps differ from the meta members' clocks by {{ $value | humanizeDuration }}."
           description: "Synchronize the clocks. An oracle that is ahead stays so until the clocks have caught up."
 
+      - alert: PerkvBackupLagging
+        expr: max by (job) (max_over_time(perkv_meta_backup_lag_seconds[1m])) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A continuous backup lacks the commits of the last {{ $value | humanizeDuration }}."
+          description: "`perkv status` names the backup and the cause. Check the `perkv backup --follow` process and its storage."
+
+      - alert: PerkvStandbyLagging
+        expr: max by (job) (max_over_time(perkv_meta_standby_lag_seconds[1m])) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby lacks the commits of the last {{ $value | humanizeDuration }}."
+          description: "`perkv status` on the standby names the cause. Check the `perkv restore --follow` process and the backup."
+
       - alert: PerkvDiskSpaceLow
         expr: perkv_store_available_bytes / (perkv_store_available_bytes + perkv_storage_disk_bytes) < 0.2
         for: 10m

@@ -35,6 +35,10 @@ tests:
       - {series: 'perkv_meta_unacknowledged_incidents{job="perkv-faulty",instance="follower"}', values: 0+0x1700}
       - {series: 'perkv_meta_lagging_members{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_lagging_members{job="perkv-faulty"}', values: 1+0x1700}
+      - {series: 'perkv_meta_backup_lag_seconds{job="perkv-healthy"}', values: 5+0x1700}
+      - {series: 'perkv_meta_backup_lag_seconds{job="perkv-faulty"}', values: 61+0x1700}
+      - {series: 'perkv_meta_standby_lag_seconds{job="perkv-healthy"}', values: 5+0x1700}
+      - {series: 'perkv_meta_standby_lag_seconds{job="perkv-faulty"}', values: 61+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-healthy"}', values: 0+0x1700}
       - {series: 'perkv_meta_down_stores{job="perkv-faulty"}', values: 1+0x1700}
       - {series: 'perkv_meta_slow_node_excess_seconds{job="perkv-healthy",address="s1:7400"}', values: 0+0x1700}
@@ -85,6 +89,8 @@ tests:
           - {labels: '{alertname="PerkvRangesUnderReplicated",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvZoneLossNotSurvivable",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvOracleClockOffset",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvBackupLagging",alertstate="firing",job="perkv-faulty"}', value: 1}
+          - {labels: '{alertname="PerkvStandbyLagging",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvDiskSpaceLow",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvOverloaded",alertstate="firing",job="perkv-faulty"}', value: 1}
           - {labels: '{alertname="PerkvSlowLogSync",alertstate="firing",job="perkv-faulty"}', value: 1}

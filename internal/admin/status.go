@@ -43,6 +43,8 @@ type Status struct {
 	MetaMembers               []Node       `json:"meta_members"`
 	Stores                    []Node       `json:"stores"`
 	Holds                     []Hold       `json:"holds"`
+	Backups                   []Backup     `json:"backups"`
+	Restore                   *Restore     `json:"restore,omitempty"` // Of a standby, or of the last restore of a continuous backup.
 	Incidents                 []Incident   `json:"incidents"`
 	HottestRanges             []Range      `json:"hottest_ranges"`
 	HottestKeys               []HotKey     `json:"hottest_keys"`
@@ -124,6 +126,7 @@ func ConvertStatus(response *pb.GetStatusResponse) *Status {
 		Holds: convertSlice(response.Holds, func(hold *pb.Hold) Hold {
 			return Hold{Name: hold.Name, Timestamp: hold.Timestamp, RemainingTTLMS: hold.TtlMs}
 		}),
+		Backups: convertSlice(response.Backups, convertBackup), Restore: convertRestore(response.Restore),
 		Incidents:     convertSlice(response.Incidents, convertIncident),
 		HottestRanges: convertSlice(response.HottestRanges, convertRange),
 		HottestKeys: convertSlice(response.HottestKeys, func(key *pb.HotKey) HotKey {

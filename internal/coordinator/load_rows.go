@@ -40,7 +40,9 @@ func (c *Coordinator) LoadRows(ctx context.Context, load RowLoad) error {
 			key, value := load.GetRow(index)
 			block, call.LastKey = kv.AppendRow(block, key, value), key
 		}
-		call.Request = &pb.LoadRowsRequest{ReadTs: load.ReadTS, Rows: block, FillsCache: load.FillsCache, IsLowPriority: admission.IsLowPriority(ctx)}
+		call.Request = &pb.LoadRowsRequest{
+			ReadTs: load.ReadTS, Rows: block, FillsCache: load.FillsCache, IsLowPriority: admission.IsLowPriority(ctx), IsRestore: hasRestoreAccess(ctx),
+		}
 		// A store reports a lock only after it has waited for it.
 		switch err := c.router.Send(ctx, &call); {
 		case err == nil:

@@ -196,7 +196,7 @@ func (c *Coordinator) readPage(ctx context.Context, cursor *scanCursor) (*pb.Sca
 	request := &pb.ScanRequest{
 		ReadTs: cursor.ReadTS, StartKey: cursor.StartKey, EndKey: cursor.EndKey, MaxCommitTs: cursor.MaxCommitTS,
 		IsReverse: cursor.IsReverse, IsKeyOnly: cursor.IsKeyOnly, IsBackground: cursor.isBulk(),
-		IsLowPriority: admission.IsLowPriority(ctx), PriorRowCount: uint64(cursor.rowCount),
+		IsLowPriority: admission.IsLowPriority(ctx), PriorRowCount: uint64(cursor.rowCount), IsRestore: hasRestoreAccess(ctx),
 	}
 	if cursor.Limit > 0 {
 		request.Limit = uint32(min(cursor.Limit-cursor.rowCount, math.MaxInt32))

@@ -53,6 +53,8 @@ func (s *Server) registerHandlers() {
 	transport.HandleFunc(s.listener, transport.MethodMaintainNode, requireLeader(s, (*leader).maintainNode))
 	transport.HandleFunc(s.listener, transport.MethodReportIncident, requireLeader(s, (*leader).receiveIncidentReport))
 	transport.HandleFunc(s.listener, transport.MethodAcknowledgeIncidents, requireLeader(s, (*leader).acknowledgeIncidents))
+	transport.HandleFunc(s.listener, transport.MethodReportBackup, requireLeader(s, (*leader).receiveBackupReport))
+	transport.HandleFunc(s.listener, transport.MethodReportRestore, requireLeader(s, (*leader).receiveRestoreReport))
 	transport.HandleFunc(s.listener, transport.MethodScatterRanges, requireUnwitnessedLeader(s, (*leader).scatterRanges))
 	transport.HandleFunc(s.listener, transport.MethodGetHistory, requireHistory(s, (*eventHistory).getHistory))
 	transport.HandleFunc(s.listener, transport.MethodPullHistory, requireHistory(s, (*eventHistory).servePull))

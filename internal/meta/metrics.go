@@ -68,6 +68,15 @@ func newMetrics(s *Server) *metrics {
 			safePoint := cmp.Or(current.GcSafePoint, estimateCreationTimestamp(current))
 			return kv.GetTime(safePoint).Sub(time.Unix(0, 0)).Seconds()
 		})
+	addLeaderGauge("backup_lag_seconds", "The age of the newest restorable timestamp of the continuous backup that lags most.",
+		func(l *leader) (lagSeconds float64) {
+			for _, record := range l.listBackups(l.getState()) {
+				lagSeconds = max(lagSeconds, float64(record.LagMs)/1000)
+			}
+			return lagSeconds
+		})
+	addLeaderGauge("standby_lag_seconds", "On a standby, the age of the last commits that it has applied.",
+		func(l *leader) float64 { return float64(l.describeRestore(l.getState()).GetLagMs()) / 1000 })
 	addLeaderGauge("is_upgrade_pending", "1 until the cluster version of this binary is finalized.", func(l *leader) float64 {
 		if l.getState().GetVersion().Active < s.config.GetMaxClusterVersion() {
 			return 1

@@ -81,5 +81,6 @@ func (l *leader) getStatus(ctx context.Context, _ *pb.Empty, response *pb.GetSta
 		}
 	}
 	b.addIncidents()
+	b.addBackups(l.listBackups(b.current), l.describeRestore(b.current))
 	return nil
 }

@@ -89,7 +89,7 @@ func splitDescriptor(parent *pb.RangeDescriptor, command *pb.SplitCommand) (left
 	for i, rangeID := range command.RangeIds {
 		right = append(right, &pb.RangeDescriptor{
 			RangeId: rangeID, StartKey: boundaries[i], EndKey: boundaries[i+1], Version: left.Version, Membership: parent.Membership,
-			RecoveryWindows: parent.RecoveryWindows,
+			RecoveryWindows: parent.RecoveryWindows, Restore: parent.Restore,
 		})
 	}
 	return left, right

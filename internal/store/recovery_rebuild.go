@@ -101,6 +101,7 @@ func selectParts(log *inspectedLog, ranges []*pb.RebuiltRange, safePoint kv.Time
 				rebuilt.SourceRangeId, part.StartKey, part.EndKey, rebuilt.SourceEntry)
 		}
 		part = part.CloneVT()
+		part.Restore = source.Restore
 		for _, window := range source.RecoveryWindows {
 			if window.RebuildTs >= safePoint {
 				part.RecoveryWindows = append(part.RecoveryWindows, window)

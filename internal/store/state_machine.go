@@ -21,6 +21,8 @@ const (
 	commandBarrier   byte = 8  // Empty. It raises the range version.
 	commandIngest    byte = 9  // The result of mvcc.Range.EvaluateIngestion.
 	commandIdleMark  byte = 30 // pb.IdleMarkCommand.
+
+	commandRestoreState byte = 60 // pb.RestoreState.
 )
 
 // commandAppliers applies the payload of each kind but commandEffects, whose payloads are applied together.
@@ -39,6 +41,8 @@ var commandAppliers = map[byte]func(r *replica, payload []byte) error{
 	},
 	commandIngest:   (*replica).applyIngestion,
 	commandIdleMark: newMessageApplier((*replica).applyIdleMark),
+
+	commandRestoreState: newMessageApplier((*replica).applyRestoreState),
 }
 
 // newMessageApplier returns a function that decodes a payload and passes it to apply.

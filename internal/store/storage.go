@@ -52,6 +52,7 @@ func (s *store) startStorage() {
 	transport.HandleFunc(s.listener, transport.MethodCheckRange, s.serveCheckRange)
 	transport.HandleFunc(s.listener, transport.MethodGetChecksum, s.serveGetChecksum)
 	transport.HandleFunc(s.listener, transport.MethodRaiseSafePoint, s.serveRaiseSafePoint)
+	transport.HandleFunc(s.listener, transport.MethodSetRestoreState, s.serveSetRestoreState)
 	s.runPeriodically(spaceCheckInterval, s.checkDiskSpace)
 	s.runReplicaScans(safePointInterval, s.collectGarbage)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/mvcc"
 	"github.com/perkv/perkv/internal/syncutil"
 	"github.com/perkv/perkv/internal/transport"
@@ -46,7 +47,7 @@ func (s *store) serveCachedGet(request *pb.GetRequest, responder transport.Respo
 		return false
 	}
 	view := s.replicas.findByKey(request.Keys[0])
-	if view == nil || !view.isReady() {
+	if view == nil || !view.isReady() || view.isLoadingRestore() {
 		return false
 	}
 	reply := acquireCachedReply()
@@ -89,6 +90,9 @@ func (s *store) serveGet(
 	for {
 		view, err := s.findLeader(ctx, request.Keys...)
 		if err != nil {
+			return err
+		}
+		if err := view.checkRestoreRead(len(request.Keys) == 1 && kv.IsRestoreMarker(request.Keys[0])); err != nil {
 			return err
 		}
 		var sample requestSample

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -53,7 +54,7 @@ func (s *store) serveLoadRows(ctx context.Context, request *pb.LoadRowsRequest, 
 		if err != nil {
 			return err
 		}
-		if err := s.admitWrite(view, len(load.rows)); err != nil {
+		if err := cmp.Or(view.checkRestoreWrite(request.IsRestore), s.admitWrite(view, len(load.rows))); err != nil {
 			return err
 		}
 		if delay := minServingTime + s.GetExpectedLockTime() - time.Since(view.resumeTime); delay > 0 {
@@ -92,6 +93,9 @@ func (v *rangeView) ingestRows(load *rowLoad) error {
 	s, current := v.store, v.view.Load()
 	if !current.leadership.IsServing || current.leadership.Term != v.leadership.Term {
 		return errViewChanged
+	}
+	if err := current.checkRestoreWrite(load.request.IsRestore); err != nil {
+		return err
 	}
 	options := mvcc.IngestionOptions{ReadTS: load.request.ReadTs, FillsCache: load.request.FillsCache}
 	for _, timestamp := range []*kv.Timestamp{&options.StartTS, &options.CommitTS} {

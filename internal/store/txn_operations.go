@@ -117,6 +117,9 @@ func (c *operationsCall) rejectKey(key []byte) error {
 // evaluateOperations is the evaluator of the request. A failed operation has no effects, so executeWrite confirms it as a read.
 func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effects) error {
 	c.response.Reset()
+	if err := view.checkRestoreWrite(false); err != nil {
+		return err
+	}
 	values := c.valueArray[:len(c.keys)]
 	if err := c.readValues(view, values); err != nil {
 		return err

@@ -49,6 +49,9 @@ func (s *store) scanRange(
 	if view != located {
 		return errViewChanged
 	}
+	if err := view.checkRestoreRead(request.IsRestore); err != nil {
+		return err
+	}
 	clamped, boundary := clampScan(request, view.descriptor)
 	var sample requestSample
 	if !request.IsBackground {
@@ -71,6 +74,7 @@ func (s *store) scanRange(
 	response.IsUnconfirmed, response.VoterList, err = view.runAttestedRead(ctx, request, memory, options, read)
 	if err == nil {
 		view.recordScanPage(clamped, &response.ScanResponse)
+		view.hideRestoreMarker(&response.ScanResponse)
 	}
 	if err == nil && !response.HasMore && boundary != nil {
 		response.HasMore, response.ResumeKey = true, boundary

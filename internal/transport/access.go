@@ -36,11 +36,12 @@ func getRequiredRole(method Method) security.Role {
 	case MethodPrewrite, MethodCommit, MethodRollback, MethodResolveLocks, MethodCheckStatus, MethodKeepAlive,
 		MethodResolveBatch, MethodExecuteBatch, MethodCommitOnePhase, MethodPrewriteOperations, MethodCommitOperations,
 		MethodReserveKeys, MethodReleaseKeys, MethodSplitRange,
-		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory, MethodPauseWrites:
+		MethodScatterRanges, MethodLoadRows, MethodReserveLockMemory, MethodPauseWrites, MethodReportBackup:
 		return security.RoleClient
 	case MethodInit, MethodAdvanceOracle, MethodRemoveNode, MethodChangeReplicas, MethodTransferLeader,
 		MethodCheckRange, MethodRaiseSafePoint, MethodDeclareNodeLost, MethodDeclareMemberLost,
-		MethodChangeSetting, MethodMaintainNode, MethodAcknowledgeIncidents, MethodFinalizeUpgrade:
+		MethodChangeSetting, MethodMaintainNode, MethodAcknowledgeIncidents, MethodFinalizeUpgrade,
+		MethodSetRestoreState, MethodReportRestore:
 		return security.RoleAdmin
 	case MethodInspectStore, MethodRebuildRanges, MethodScanTransactions, MethodSealStore, MethodRecordRecovery, MethodInspectMember,
 		MethodRebuildMeta:

@@ -29,6 +29,8 @@ const (
 
 	MethodReadChanges Method = 53 // ReadChangesRequest, ReadChangesResponse.
 
+	MethodSetRestoreState Method = 58 // SetRestoreStateRequest, SetRestoreStateResponse.
+
 	MethodRelayTimestamps  Method = 30 // GetTimestampsRequest, GetTimestampsResponse.
 	MethodProbeStore       Method = 29 // Empty, NodeRecord: the address and registration token of the store.
 	MethodGetMetaPositions Method = 31 // MetaPositionsRequest, LogPositions.
@@ -96,6 +98,9 @@ const (
 	MethodReportIncident       Method = 97  // IncidentReport, Empty.
 	MethodAcknowledgeIncidents Method = 98  // AcknowledgeIncidentsRequest, Empty.
 	MethodFinalizeUpgrade      Method = 104 // Empty, ClusterVersion.
+
+	MethodReportBackup  Method = 110 // ReportBackupRequest, Empty.
+	MethodReportRestore Method = 111 // RestoreRecord, Empty.
 )
 
 // Methods from FirstMetaPeerMethod up are defined by package meta, and those from FirstRaftMethod up by package

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RestorePhase int32
+
+const (
+	RestorePhase_RESTORE_PHASE_NONE     RestorePhase = 0
+	RestorePhase_RESTORE_PHASE_LOADING  RestorePhase = 1 // Only the restore reads and writes.
+	RestorePhase_RESTORE_PHASE_STANDBY  RestorePhase = 2 // Only the restore writes.
+	RestorePhase_RESTORE_PHASE_FINISHED RestorePhase = 3
+)
+
+// Enum value maps for RestorePhase.
+var (
+	RestorePhase_name = map[int32]string{
+		0: "RESTORE_PHASE_NONE",
+		1: "RESTORE_PHASE_LOADING",
+		2: "RESTORE_PHASE_STANDBY",
+		3: "RESTORE_PHASE_FINISHED",
+	}
+	RestorePhase_value = map[string]int32{
+		"RESTORE_PHASE_NONE":     0,
+		"RESTORE_PHASE_LOADING":  1,
+		"RESTORE_PHASE_STANDBY":  2,
+		"RESTORE_PHASE_FINISHED": 3,
+	}
+)
+
+func (x RestorePhase) Enum() *RestorePhase {
+	p := new(RestorePhase)
+	*p = x
+	return p
+}
+
+func (x RestorePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_perkvpb_common_proto_enumTypes[0].Descriptor()
+}
+
+func (RestorePhase) Type() protoreflect.EnumType {
+	return &file_perkvpb_common_proto_enumTypes[0]
+}
+
+func (x RestorePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePhase.Descriptor instead.
+func (RestorePhase) EnumDescriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{0}
+}
+
 type Code int32
 
 const (
@@ -116,11 +168,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_perkvpb_common_proto_enumTypes[0].Descriptor()
+	return file_perkvpb_common_proto_enumTypes[1].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_perkvpb_common_proto_enumTypes[0]
+	return &file_perkvpb_common_proto_enumTypes[1]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -129,7 +181,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{0}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{1}
 }
 
 type Empty struct {
@@ -263,6 +315,7 @@ type RangeDescriptor struct {
 	Version         uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`            // Increases with every split and bulk load. Both halves get the same value; the left keeps range_id.
 	Membership      *Membership            `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	RecoveryWindows []*RecoveryWindow      `protobuf:"bytes,250,rep,name=recovery_windows,json=recoveryWindows,proto3" json:"recovery_windows,omitempty"` // Of the recoveries that have rebuilt these keys. Splits inherit them.
+	Restore         *RestoreState          `protobuf:"bytes,310,opt,name=restore,proto3" json:"restore,omitempty"`                                        // Absent unless a restore has protected these keys. Splits inherit it.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -339,6 +392,66 @@ func (x *RangeDescriptor) GetRecoveryWindows() []*RecoveryWindow {
 	return nil
 }
 
+func (x *RangeDescriptor) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// RestoreState is ordered by restore_ts, and then by phase.
+type RestoreState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreTs     uint64                 `protobuf:"varint,1,opt,name=restore_ts,json=restoreTs,proto3" json:"restore_ts,omitempty"` // The start of the first run of the restore.
+	Phase         RestorePhase           `protobuf:"varint,2,opt,name=phase,proto3,enum=perkv.cluster.RestorePhase" json:"phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_perkvpb_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreState) GetRestoreTs() uint64 {
+	if x != nil {
+		return x.RestoreTs
+	}
+	return 0
+}
+
+func (x *RestoreState) GetPhase() RestorePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return RestorePhase_RESTORE_PHASE_NONE
+}
+
 // RecoveryWindow holds the timestamps (complete_ts, rebuild_ts], whose commits a recovery may have changed.
 type RecoveryWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +463,7 @@ type RecoveryWindow struct {
 
 func (x *RecoveryWindow) Reset() {
 	*x = RecoveryWindow{}
-	mi := &file_perkvpb_common_proto_msgTypes[3]
+	mi := &file_perkvpb_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +475,7 @@ func (x *RecoveryWindow) String() string {
 func (*RecoveryWindow) ProtoMessage() {}
 
 func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[3]
+	mi := &file_perkvpb_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +488,7 @@ func (x *RecoveryWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWindow.ProtoReflect.Descriptor instead.
 func (*RecoveryWindow) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryWindow) GetCompleteTs() uint64 {
@@ -405,7 +518,7 @@ type RangeRoute struct {
 
 func (x *RangeRoute) Reset() {
 	*x = RangeRoute{}
-	mi := &file_perkvpb_common_proto_msgTypes[4]
+	mi := &file_perkvpb_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +530,7 @@ func (x *RangeRoute) String() string {
 func (*RangeRoute) ProtoMessage() {}
 
 func (x *RangeRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[4]
+	mi := &file_perkvpb_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +543,7 @@ func (x *RangeRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRoute.ProtoReflect.Descriptor instead.
 func (*RangeRoute) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{4}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeRoute) GetRange() *RangeDescriptor {
@@ -471,7 +584,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_perkvpb_common_proto_msgTypes[5]
+	mi := &file_perkvpb_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +596,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[5]
+	mi := &file_perkvpb_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +609,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{5}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -523,7 +636,7 @@ type KeySpan struct {
 
 func (x *KeySpan) Reset() {
 	*x = KeySpan{}
-	mi := &file_perkvpb_common_proto_msgTypes[6]
+	mi := &file_perkvpb_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +648,7 @@ func (x *KeySpan) String() string {
 func (*KeySpan) ProtoMessage() {}
 
 func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[6]
+	mi := &file_perkvpb_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +661,7 @@ func (x *KeySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
 func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{6}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeySpan) GetStartKey() []byte {
@@ -578,7 +691,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_perkvpb_common_proto_msgTypes[7]
+	mi := &file_perkvpb_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +703,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[7]
+	mi := &file_perkvpb_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +716,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{7}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogPosition) GetNodeId() uint32 {
@@ -649,7 +762,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_perkvpb_common_proto_msgTypes[8]
+	mi := &file_perkvpb_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +774,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[8]
+	mi := &file_perkvpb_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +787,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{8}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterSettings) GetReplicaCount() uint32 {
@@ -732,7 +845,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_perkvpb_common_proto_msgTypes[9]
+	mi := &file_perkvpb_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +857,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[9]
+	mi := &file_perkvpb_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +870,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{9}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Error) GetCode() Code {
@@ -836,7 +949,7 @@ type LogPositions struct {
 
 func (x *LogPositions) Reset() {
 	*x = LogPositions{}
-	mi := &file_perkvpb_common_proto_msgTypes[10]
+	mi := &file_perkvpb_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +961,7 @@ func (x *LogPositions) String() string {
 func (*LogPositions) ProtoMessage() {}
 
 func (x *LogPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[10]
+	mi := &file_perkvpb_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +974,7 @@ func (x *LogPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositions.ProtoReflect.Descriptor instead.
 func (*LogPositions) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{10}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogPositions) GetPositions() []*LogPosition {
@@ -913,7 +1026,7 @@ type MetaPositionsRequest struct {
 
 func (x *MetaPositionsRequest) Reset() {
 	*x = MetaPositionsRequest{}
-	mi := &file_perkvpb_common_proto_msgTypes[11]
+	mi := &file_perkvpb_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1038,7 @@ func (x *MetaPositionsRequest) String() string {
 func (*MetaPositionsRequest) ProtoMessage() {}
 
 func (x *MetaPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[11]
+	mi := &file_perkvpb_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1051,7 @@ func (x *MetaPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaPositionsRequest.ProtoReflect.Descriptor instead.
 func (*MetaPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{11}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MetaPositionsRequest) GetNodeId() uint32 {
@@ -987,7 +1100,7 @@ type EntryId struct {
 
 func (x *EntryId) Reset() {
 	*x = EntryId{}
-	mi := &file_perkvpb_common_proto_msgTypes[12]
+	mi := &file_perkvpb_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1112,7 @@ func (x *EntryId) String() string {
 func (*EntryId) ProtoMessage() {}
 
 func (x *EntryId) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[12]
+	mi := &file_perkvpb_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1125,7 @@ func (x *EntryId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryId.ProtoReflect.Descriptor instead.
 func (*EntryId) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{12}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryId) GetTerm() uint64 {
@@ -1045,7 +1158,7 @@ type FinalLog struct {
 
 func (x *FinalLog) Reset() {
 	*x = FinalLog{}
-	mi := &file_perkvpb_common_proto_msgTypes[13]
+	mi := &file_perkvpb_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1170,7 @@ func (x *FinalLog) String() string {
 func (*FinalLog) ProtoMessage() {}
 
 func (x *FinalLog) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[13]
+	mi := &file_perkvpb_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1183,7 @@ func (x *FinalLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalLog.ProtoReflect.Descriptor instead.
 func (*FinalLog) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{13}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinalLog) GetGroupId() uint64 {
@@ -1131,7 +1244,7 @@ type FinalLogs struct {
 
 func (x *FinalLogs) Reset() {
 	*x = FinalLogs{}
-	mi := &file_perkvpb_common_proto_msgTypes[14]
+	mi := &file_perkvpb_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1256,7 @@ func (x *FinalLogs) String() string {
 func (*FinalLogs) ProtoMessage() {}
 
 func (x *FinalLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[14]
+	mi := &file_perkvpb_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1269,7 @@ func (x *FinalLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalLogs.ProtoReflect.Descriptor instead.
 func (*FinalLogs) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{14}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinalLogs) GetLogs() []*FinalLog {
@@ -1180,7 +1293,7 @@ type ResumptionRecord struct {
 
 func (x *ResumptionRecord) Reset() {
 	*x = ResumptionRecord{}
-	mi := &file_perkvpb_common_proto_msgTypes[15]
+	mi := &file_perkvpb_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1305,7 @@ func (x *ResumptionRecord) String() string {
 func (*ResumptionRecord) ProtoMessage() {}
 
 func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[15]
+	mi := &file_perkvpb_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1318,7 @@ func (x *ResumptionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumptionRecord.ProtoReflect.Descriptor instead.
 func (*ResumptionRecord) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{15}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumptionRecord) GetIncarnationOffset() uint64 {
@@ -1247,7 +1360,7 @@ type RecoveryEpochs struct {
 
 func (x *RecoveryEpochs) Reset() {
 	*x = RecoveryEpochs{}
-	mi := &file_perkvpb_common_proto_msgTypes[16]
+	mi := &file_perkvpb_common_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1372,7 @@ func (x *RecoveryEpochs) String() string {
 func (*RecoveryEpochs) ProtoMessage() {}
 
 func (x *RecoveryEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[16]
+	mi := &file_perkvpb_common_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1385,7 @@ func (x *RecoveryEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryEpochs.ProtoReflect.Descriptor instead.
 func (*RecoveryEpochs) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{16}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveryEpochs) GetStoreEpoch() uint32 {
@@ -1302,7 +1415,7 @@ type RangeRecovery struct {
 
 func (x *RangeRecovery) Reset() {
 	*x = RangeRecovery{}
-	mi := &file_perkvpb_common_proto_msgTypes[17]
+	mi := &file_perkvpb_common_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1427,7 @@ func (x *RangeRecovery) String() string {
 func (*RangeRecovery) ProtoMessage() {}
 
 func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[17]
+	mi := &file_perkvpb_common_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1440,7 @@ func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecovery.ProtoReflect.Descriptor instead.
 func (*RangeRecovery) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{17}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeRecovery) GetStoreEpoch() uint32 {
@@ -1369,7 +1482,7 @@ type RecoveryBounds struct {
 
 func (x *RecoveryBounds) Reset() {
 	*x = RecoveryBounds{}
-	mi := &file_perkvpb_common_proto_msgTypes[18]
+	mi := &file_perkvpb_common_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1494,7 @@ func (x *RecoveryBounds) String() string {
 func (*RecoveryBounds) ProtoMessage() {}
 
 func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_common_proto_msgTypes[18]
+	mi := &file_perkvpb_common_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1507,7 @@ func (x *RecoveryBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryBounds.ProtoReflect.Descriptor instead.
 func (*RecoveryBounds) Descriptor() ([]byte, []int) {
-	return file_perkvpb_common_proto_rawDescGZIP(), []int{18}
+	return file_perkvpb_common_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryBounds) GetCompleteTs() uint64 {
@@ -1424,7 +1537,7 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x03 \x03(\x04R\x0eoutgoingVoters\x12#\n" +
 	"\rnext_learners\x18\x04 \x03(\x04R\fnextLearners\x12.\n" +
 	"\x13next_replica_number\x18\x05 \x01(\rR\x11nextReplicaNumber\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"\x82\x02\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"\xba\x02\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1433,7 +1546,12 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x19.perkv.cluster.MembershipR\n" +
 	"membership\x12I\n" +
-	"\x10recovery_windows\x18\xfa\x01 \x03(\v2\x1d.perkv.cluster.RecoveryWindowR\x0frecoveryWindows\"P\n" +
+	"\x10recovery_windows\x18\xfa\x01 \x03(\v2\x1d.perkv.cluster.RecoveryWindowR\x0frecoveryWindows\x126\n" +
+	"\arestore\x18\xb6\x02 \x01(\v2\x1b.perkv.cluster.RestoreStateR\arestore\"`\n" +
+	"\fRestoreState\x12\x1d\n" +
+	"\n" +
+	"restore_ts\x18\x01 \x01(\x04R\trestoreTs\x121\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1b.perkv.cluster.RestorePhaseR\x05phase\"P\n" +
 	"\x0eRecoveryWindow\x12\x1f\n" +
 	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
 	"completeTs\x12\x1d\n" +
@@ -1523,7 +1641,12 @@ const file_perkvpb_common_proto_rawDesc = "" +
 	"\x0eRecoveryBounds\x12\x1f\n" +
 	"\vcomplete_ts\x18\x01 \x01(\x04R\n" +
 	"completeTs\x12$\n" +
-	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs*\xa1\x04\n" +
+	"\x0elast_commit_ts\x18\x02 \x01(\x04R\flastCommitTs*x\n" +
+	"\fRestorePhase\x12\x16\n" +
+	"\x12RESTORE_PHASE_NONE\x10\x00\x12\x19\n" +
+	"\x15RESTORE_PHASE_LOADING\x10\x01\x12\x19\n" +
+	"\x15RESTORE_PHASE_STANDBY\x10\x02\x12\x1a\n" +
+	"\x16RESTORE_PHASE_FINISHED\x10\x03*\xa1\x04\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x1a\n" +
@@ -1562,50 +1685,54 @@ func file_perkvpb_common_proto_rawDescGZIP() []byte {
 	return file_perkvpb_common_proto_rawDescData
 }
 
-var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_perkvpb_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_perkvpb_common_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_perkvpb_common_proto_goTypes = []any{
-	(Code)(0),                    // 0: perkv.cluster.Code
-	(*Empty)(nil),                // 1: perkv.cluster.Empty
-	(*Membership)(nil),           // 2: perkv.cluster.Membership
-	(*RangeDescriptor)(nil),      // 3: perkv.cluster.RangeDescriptor
-	(*RecoveryWindow)(nil),       // 4: perkv.cluster.RecoveryWindow
-	(*RangeRoute)(nil),           // 5: perkv.cluster.RangeRoute
-	(*NodeAddress)(nil),          // 6: perkv.cluster.NodeAddress
-	(*KeySpan)(nil),              // 7: perkv.cluster.KeySpan
-	(*LogPosition)(nil),          // 8: perkv.cluster.LogPosition
-	(*ClusterSettings)(nil),      // 9: perkv.cluster.ClusterSettings
-	(*Error)(nil),                // 10: perkv.cluster.Error
-	(*LogPositions)(nil),         // 11: perkv.cluster.LogPositions
-	(*MetaPositionsRequest)(nil), // 12: perkv.cluster.MetaPositionsRequest
-	(*EntryId)(nil),              // 13: perkv.cluster.EntryId
-	(*FinalLog)(nil),             // 14: perkv.cluster.FinalLog
-	(*FinalLogs)(nil),            // 15: perkv.cluster.FinalLogs
-	(*ResumptionRecord)(nil),     // 16: perkv.cluster.ResumptionRecord
-	(*RecoveryEpochs)(nil),       // 17: perkv.cluster.RecoveryEpochs
-	(*RangeRecovery)(nil),        // 18: perkv.cluster.RangeRecovery
-	(*RecoveryBounds)(nil),       // 19: perkv.cluster.RecoveryBounds
+	(RestorePhase)(0),            // 0: perkv.cluster.RestorePhase
+	(Code)(0),                    // 1: perkv.cluster.Code
+	(*Empty)(nil),                // 2: perkv.cluster.Empty
+	(*Membership)(nil),           // 3: perkv.cluster.Membership
+	(*RangeDescriptor)(nil),      // 4: perkv.cluster.RangeDescriptor
+	(*RestoreState)(nil),         // 5: perkv.cluster.RestoreState
+	(*RecoveryWindow)(nil),       // 6: perkv.cluster.RecoveryWindow
+	(*RangeRoute)(nil),           // 7: perkv.cluster.RangeRoute
+	(*NodeAddress)(nil),          // 8: perkv.cluster.NodeAddress
+	(*KeySpan)(nil),              // 9: perkv.cluster.KeySpan
+	(*LogPosition)(nil),          // 10: perkv.cluster.LogPosition
+	(*ClusterSettings)(nil),      // 11: perkv.cluster.ClusterSettings
+	(*Error)(nil),                // 12: perkv.cluster.Error
+	(*LogPositions)(nil),         // 13: perkv.cluster.LogPositions
+	(*MetaPositionsRequest)(nil), // 14: perkv.cluster.MetaPositionsRequest
+	(*EntryId)(nil),              // 15: perkv.cluster.EntryId
+	(*FinalLog)(nil),             // 16: perkv.cluster.FinalLog
+	(*FinalLogs)(nil),            // 17: perkv.cluster.FinalLogs
+	(*ResumptionRecord)(nil),     // 18: perkv.cluster.ResumptionRecord
+	(*RecoveryEpochs)(nil),       // 19: perkv.cluster.RecoveryEpochs
+	(*RangeRecovery)(nil),        // 20: perkv.cluster.RangeRecovery
+	(*RecoveryBounds)(nil),       // 21: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_common_proto_depIdxs = []int32{
-	2,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
-	4,  // 1: perkv.cluster.RangeDescriptor.recovery_windows:type_name -> perkv.cluster.RecoveryWindow
-	3,  // 2: perkv.cluster.RangeRoute.range:type_name -> perkv.cluster.RangeDescriptor
-	6,  // 3: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
-	0,  // 4: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
-	5,  // 5: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
-	8,  // 6: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
-	13, // 7: perkv.cluster.LogPositions.witnessed_entry:type_name -> perkv.cluster.EntryId
-	8,  // 8: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
-	13, // 9: perkv.cluster.MetaPositionsRequest.witnessed_entry:type_name -> perkv.cluster.EntryId
-	14, // 10: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
-	13, // 11: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
-	15, // 12: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
-	19, // 13: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: perkv.cluster.RangeDescriptor.membership:type_name -> perkv.cluster.Membership
+	6,  // 1: perkv.cluster.RangeDescriptor.recovery_windows:type_name -> perkv.cluster.RecoveryWindow
+	5,  // 2: perkv.cluster.RangeDescriptor.restore:type_name -> perkv.cluster.RestoreState
+	0,  // 3: perkv.cluster.RestoreState.phase:type_name -> perkv.cluster.RestorePhase
+	4,  // 4: perkv.cluster.RangeRoute.range:type_name -> perkv.cluster.RangeDescriptor
+	8,  // 5: perkv.cluster.RangeRoute.nodes:type_name -> perkv.cluster.NodeAddress
+	1,  // 6: perkv.cluster.Error.code:type_name -> perkv.cluster.Code
+	7,  // 7: perkv.cluster.Error.routes:type_name -> perkv.cluster.RangeRoute
+	10, // 8: perkv.cluster.LogPositions.positions:type_name -> perkv.cluster.LogPosition
+	15, // 9: perkv.cluster.LogPositions.witnessed_entry:type_name -> perkv.cluster.EntryId
+	10, // 10: perkv.cluster.MetaPositionsRequest.positions:type_name -> perkv.cluster.LogPosition
+	15, // 11: perkv.cluster.MetaPositionsRequest.witnessed_entry:type_name -> perkv.cluster.EntryId
+	16, // 12: perkv.cluster.FinalLogs.logs:type_name -> perkv.cluster.FinalLog
+	15, // 13: perkv.cluster.ResumptionRecord.vote_floor:type_name -> perkv.cluster.EntryId
+	17, // 14: perkv.cluster.ResumptionRecord.final_logs:type_name -> perkv.cluster.FinalLogs
+	21, // 15: perkv.cluster.RangeRecovery.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_common_proto_init() }
@@ -1618,8 +1745,8 @@ func file_perkvpb_common_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_common_proto_rawDesc), len(file_perkvpb_common_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -668,6 +668,8 @@ type MetaState struct {
 	Padding                      []byte                 `protobuf:"bytes,70,opt,name=padding,proto3" json:"padding,omitempty"`                                      // Only in the state file, where it reserves disk space.
 	ClusterVersion               *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent until the first finalization.
 	RangeRecovery                *RangeRecovery         `protobuf:"bytes,245,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`    // The last one.
+	Backups                      []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
+	Restore                      *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -936,6 +938,20 @@ func (x *MetaState) GetClusterVersion() *ClusterVersion {
 func (x *MetaState) GetRangeRecovery() *RangeRecovery {
 	if x != nil {
 		return x.RangeRecovery
+	}
+	return nil
+}
+
+func (x *MetaState) GetBackups() []*BackupRecord {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *MetaState) GetRestore() *RestoreRecord {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -1401,6 +1417,8 @@ type MetaCommand struct {
 	//	*MetaCommand_SetWitnesses
 	//	*MetaCommand_RaiseClusterVersion
 	//	*MetaCommand_RecordRecovery
+	//	*MetaCommand_ReportBackup
+	//	*MetaCommand_ReportRestore
 	Command       isMetaCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1677,6 +1695,24 @@ func (x *MetaCommand) GetRecordRecovery() *RecordRecoveryRequest {
 	return nil
 }
 
+func (x *MetaCommand) GetReportBackup() *ReportBackupRequest {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_ReportBackup); ok {
+			return x.ReportBackup
+		}
+	}
+	return nil
+}
+
+func (x *MetaCommand) GetReportRestore() *RestoreRecord {
+	if x != nil {
+		if x, ok := x.Command.(*MetaCommand_ReportRestore); ok {
+			return x.ReportRestore
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Command interface {
 	isMetaCommand_Command()
 }
@@ -1785,6 +1821,14 @@ type MetaCommand_RecordRecovery struct {
 	RecordRecovery *RecordRecoveryRequest `protobuf:"bytes,245,opt,name=record_recovery,json=recordRecovery,proto3,oneof"`
 }
 
+type MetaCommand_ReportBackup struct {
+	ReportBackup *ReportBackupRequest `protobuf:"bytes,310,opt,name=report_backup,json=reportBackup,proto3,oneof"`
+}
+
+type MetaCommand_ReportRestore struct {
+	ReportRestore *RestoreRecord `protobuf:"bytes,311,opt,name=report_restore,json=reportRestore,proto3,oneof"`
+}
+
 func (*MetaCommand_Tick) isMetaCommand_Command() {}
 
 func (*MetaCommand_RaiseOracleBound) isMetaCommand_Command() {}
@@ -1836,6 +1880,10 @@ func (*MetaCommand_SetWitnesses) isMetaCommand_Command() {}
 func (*MetaCommand_RaiseClusterVersion) isMetaCommand_Command() {}
 
 func (*MetaCommand_RecordRecovery) isMetaCommand_Command() {}
+
+func (*MetaCommand_ReportBackup) isMetaCommand_Command() {}
+
+func (*MetaCommand_ReportRestore) isMetaCommand_Command() {}
 
 type ProbeMemberRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2292,7 +2340,7 @@ var File_perkvpb_meta_state_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\n" +
-	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xd0\x02\n" +
+	"\x18perkvpb/meta_state.proto\x12\rperkv.cluster\x1a\x14perkvpb/backup.proto\x1a\x14perkvpb/common.proto\x1a\x13perkvpb/fence.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x1aperkvpb/meta_cluster.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x1bperkvpb/meta_settings.proto\x1a\x15perkvpb/version.proto\"\xd0\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -2336,7 +2384,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0ePlacementLayer\x125\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementGroupR\x06groups\"H\n" +
 	"\x0fPlacementLayout\x125\n" +
-	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xf2\r\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1d.perkv.cluster.PlacementLayerR\x06layers\"\xe3\x0e\n" +
 	"\tMetaState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x129\n" +
@@ -2376,7 +2424,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\x0foutcome_samples\x18\x98\x01 \x03(\v2\x1e.perkv.cluster.TimestampSampleR\x0eoutcomeSamples\x12\x18\n" +
 	"\apadding\x18F \x01(\fR\apadding\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x12D\n" +
-	"\x0erange_recovery\x18\xf5\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecoveryJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
+	"\x0erange_recovery\x18\xf5\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x126\n" +
+	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
+	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestoreJ\x04\b \x10!J\x04\b!\x10\"\"\x85\x01\n" +
 	"\vWitnessSets\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\"\n" +
 	"\rnext_node_ids\x18\x02 \x03(\rR\vnextNodeIds\x12\x16\n" +
@@ -2414,7 +2464,7 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\bincident\x18\x01 \x01(\v2\x17.perkv.cluster.IncidentR\bincident\x12J\n" +
 	"\x0fdiscarded_state\x18\x02 \x01(\v2!.perkv.cluster.DiscardedMetaStateR\x0ediscardedState\"I\n" +
 	"\x0eIncidentOutbox\x127\n" +
-	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xa5\f\n" +
+	"\areports\x18\x01 \x03(\v2\x1d.perkv.cluster.IncidentReportR\areports\"\xb9\r\n" +
 	"\vMetaCommand\x12-\n" +
 	"\x04tick\x18\x01 \x01(\v2\x17.perkv.cluster.MetaTickH\x00R\x04tick\x12.\n" +
 	"\x12raise_oracle_bound\x18\x02 \x01(\x04H\x00R\x10raiseOracleBound\x12/\n" +
@@ -2446,7 +2496,9 @@ const file_perkvpb_meta_state_proto_rawDesc = "" +
 	"\abarrier\x18  \x01(\bH\x00R\abarrier\x12A\n" +
 	"\rset_witnesses\x18! \x01(\v2\x1a.perkv.cluster.WitnessSetsH\x00R\fsetWitnesses\x12S\n" +
 	"\x15raise_cluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionH\x00R\x13raiseClusterVersion\x12P\n" +
-	"\x0frecord_recovery\x18\xf5\x01 \x01(\v2$.perkv.cluster.RecordRecoveryRequestH\x00R\x0erecordRecoveryB\t\n" +
+	"\x0frecord_recovery\x18\xf5\x01 \x01(\v2$.perkv.cluster.RecordRecoveryRequestH\x00R\x0erecordRecovery\x12J\n" +
+	"\rreport_backup\x18\xb6\x02 \x01(\v2\".perkv.cluster.ReportBackupRequestH\x00R\freportBackup\x12F\n" +
+	"\x0ereport_restore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordH\x00R\rreportRestoreB\t\n" +
 	"\acommand\"\xd6\x01\n" +
 	"\x12ProbeMemberRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
@@ -2554,15 +2606,18 @@ var file_perkvpb_meta_state_proto_goTypes = []any{
 	(*FenceRecord)(nil),                 // 29: perkv.cluster.FenceRecord
 	(*ClusterVersion)(nil),              // 30: perkv.cluster.ClusterVersion
 	(*RangeRecovery)(nil),               // 31: perkv.cluster.RangeRecovery
-	(*NodeVersion)(nil),                 // 32: perkv.cluster.NodeVersion
-	(*Hold)(nil),                        // 33: perkv.cluster.Hold
-	(*AdministrationChange)(nil),        // 34: perkv.cluster.AdministrationChange
-	(*AcknowledgeIncidentsRequest)(nil), // 35: perkv.cluster.AcknowledgeIncidentsRequest
-	(*UpdateFencesRequest)(nil),         // 36: perkv.cluster.UpdateFencesRequest
-	(*GetClusterResponse)(nil),          // 37: perkv.cluster.GetClusterResponse
-	(*HealthReport)(nil),                // 38: perkv.cluster.HealthReport
-	(*EntryId)(nil),                     // 39: perkv.cluster.EntryId
-	(*RecoveryBounds)(nil),              // 40: perkv.cluster.RecoveryBounds
+	(*BackupRecord)(nil),                // 32: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),               // 33: perkv.cluster.RestoreRecord
+	(*NodeVersion)(nil),                 // 34: perkv.cluster.NodeVersion
+	(*Hold)(nil),                        // 35: perkv.cluster.Hold
+	(*AdministrationChange)(nil),        // 36: perkv.cluster.AdministrationChange
+	(*AcknowledgeIncidentsRequest)(nil), // 37: perkv.cluster.AcknowledgeIncidentsRequest
+	(*UpdateFencesRequest)(nil),         // 38: perkv.cluster.UpdateFencesRequest
+	(*ReportBackupRequest)(nil),         // 39: perkv.cluster.ReportBackupRequest
+	(*GetClusterResponse)(nil),          // 40: perkv.cluster.GetClusterResponse
+	(*HealthReport)(nil),                // 41: perkv.cluster.HealthReport
+	(*EntryId)(nil),                     // 42: perkv.cluster.EntryId
+	(*RecoveryBounds)(nil),              // 43: perkv.cluster.RecoveryBounds
 }
 var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	0,  // 0: perkv.cluster.NodeRecord.phase:type_name -> perkv.cluster.NodePhase
@@ -2588,51 +2643,55 @@ var file_perkvpb_meta_state_proto_depIdxs = []int32{
 	5,  // 20: perkv.cluster.MetaState.outcome_samples:type_name -> perkv.cluster.TimestampSample
 	30, // 21: perkv.cluster.MetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
 	31, // 22: perkv.cluster.MetaState.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	5,  // 23: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
-	26, // 24: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
-	6,  // 25: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
-	1,  // 26: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
-	32, // 27: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 28: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
-	33, // 29: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
-	30, // 30: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
-	22, // 31: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
-	25, // 32: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
-	14, // 33: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
-	15, // 34: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
-	12, // 35: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
-	13, // 36: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
-	3,  // 37: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
-	27, // 38: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
-	9,  // 39: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
-	34, // 40: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
-	1,  // 41: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
-	4,  // 42: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
-	15, // 43: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
-	35, // 44: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
-	36, // 45: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
-	11, // 46: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
-	30, // 47: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
-	21, // 48: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
-	32, // 49: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
-	1,  // 50: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
-	2,  // 51: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
-	37, // 52: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
-	1,  // 53: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
-	26, // 54: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
-	38, // 55: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
-	10, // 56: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
-	39, // 57: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
-	39, // 58: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
-	32, // 59: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
-	2,  // 60: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
-	25, // 61: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
-	40, // 62: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	32, // 23: perkv.cluster.MetaState.backups:type_name -> perkv.cluster.BackupRecord
+	33, // 24: perkv.cluster.MetaState.restore:type_name -> perkv.cluster.RestoreRecord
+	5,  // 25: perkv.cluster.MetaTick.sample:type_name -> perkv.cluster.TimestampSample
+	26, // 26: perkv.cluster.MetaTick.positions:type_name -> perkv.cluster.LogPosition
+	6,  // 27: perkv.cluster.MetaTick.down_stores:type_name -> perkv.cluster.DownStore
+	1,  // 28: perkv.cluster.NodeRegistration.node:type_name -> perkv.cluster.NodeRecord
+	34, // 29: perkv.cluster.NodeRegistration.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 30: perkv.cluster.DiscardedMetaState.nodes:type_name -> perkv.cluster.NodeRecord
+	35, // 31: perkv.cluster.DiscardedMetaState.holds:type_name -> perkv.cluster.Hold
+	30, // 32: perkv.cluster.DiscardedMetaState.cluster_version:type_name -> perkv.cluster.ClusterVersion
+	22, // 33: perkv.cluster.DiscardedMetaState.setting_request_ts:type_name -> perkv.cluster.DiscardedMetaState.SettingRequestTsEntry
+	25, // 34: perkv.cluster.IncidentReport.incident:type_name -> perkv.cluster.Incident
+	14, // 35: perkv.cluster.IncidentReport.discarded_state:type_name -> perkv.cluster.DiscardedMetaState
+	15, // 36: perkv.cluster.IncidentOutbox.reports:type_name -> perkv.cluster.IncidentReport
+	12, // 37: perkv.cluster.MetaCommand.tick:type_name -> perkv.cluster.MetaTick
+	13, // 38: perkv.cluster.MetaCommand.register_node:type_name -> perkv.cluster.NodeRegistration
+	3,  // 39: perkv.cluster.MetaCommand.set_hold:type_name -> perkv.cluster.HoldRecord
+	27, // 40: perkv.cluster.MetaCommand.set_first_range:type_name -> perkv.cluster.RangeDescriptor
+	9,  // 41: perkv.cluster.MetaCommand.set_layout:type_name -> perkv.cluster.PlacementLayout
+	36, // 42: perkv.cluster.MetaCommand.change_administration:type_name -> perkv.cluster.AdministrationChange
+	1,  // 43: perkv.cluster.MetaCommand.reinstate_store:type_name -> perkv.cluster.NodeRecord
+	4,  // 44: perkv.cluster.MetaCommand.change_hold:type_name -> perkv.cluster.HoldChange
+	15, // 45: perkv.cluster.MetaCommand.record_incident:type_name -> perkv.cluster.IncidentReport
+	37, // 46: perkv.cluster.MetaCommand.acknowledge_incidents:type_name -> perkv.cluster.AcknowledgeIncidentsRequest
+	38, // 47: perkv.cluster.MetaCommand.update_fences:type_name -> perkv.cluster.UpdateFencesRequest
+	11, // 48: perkv.cluster.MetaCommand.set_witnesses:type_name -> perkv.cluster.WitnessSets
+	30, // 49: perkv.cluster.MetaCommand.raise_cluster_version:type_name -> perkv.cluster.ClusterVersion
+	21, // 50: perkv.cluster.MetaCommand.record_recovery:type_name -> perkv.cluster.RecordRecoveryRequest
+	39, // 51: perkv.cluster.MetaCommand.report_backup:type_name -> perkv.cluster.ReportBackupRequest
+	33, // 52: perkv.cluster.MetaCommand.report_restore:type_name -> perkv.cluster.RestoreRecord
+	34, // 53: perkv.cluster.ProbeMemberRequest.version:type_name -> perkv.cluster.NodeVersion
+	1,  // 54: perkv.cluster.ProbeMemberResponse.member:type_name -> perkv.cluster.NodeRecord
+	2,  // 55: perkv.cluster.ProbeMemberResponse.genesis:type_name -> perkv.cluster.Genesis
+	40, // 56: perkv.cluster.ProbeMemberResponse.cluster:type_name -> perkv.cluster.GetClusterResponse
+	1,  // 57: perkv.cluster.ProbeMemberResponse.caller:type_name -> perkv.cluster.NodeRecord
+	26, // 58: perkv.cluster.ProbeMemberResponse.caller_positions:type_name -> perkv.cluster.LogPosition
+	41, // 59: perkv.cluster.ProbeMemberResponse.health_report:type_name -> perkv.cluster.HealthReport
+	10, // 60: perkv.cluster.ProbeMemberResponse.logged_state:type_name -> perkv.cluster.MetaState
+	42, // 61: perkv.cluster.ProbeMemberResponse.witnessed_entry:type_name -> perkv.cluster.EntryId
+	42, // 62: perkv.cluster.ProbeMemberResponse.last_entry:type_name -> perkv.cluster.EntryId
+	34, // 63: perkv.cluster.ProbeMemberResponse.version:type_name -> perkv.cluster.NodeVersion
+	2,  // 64: perkv.cluster.JoinClusterResponse.genesis:type_name -> perkv.cluster.Genesis
+	25, // 65: perkv.cluster.RecordRecoveryRequest.incident:type_name -> perkv.cluster.Incident
+	43, // 66: perkv.cluster.RecordRecoveryRequest.unreported_bounds:type_name -> perkv.cluster.RecoveryBounds
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_state_proto_init() }
@@ -2640,6 +2699,7 @@ func file_perkvpb_meta_state_proto_init() {
 	if File_perkvpb_meta_state_proto != nil {
 		return
 	}
+	file_perkvpb_backup_proto_init()
 	file_perkvpb_common_proto_init()
 	file_perkvpb_fence_proto_init()
 	file_perkvpb_health_proto_init()
@@ -2675,6 +2735,8 @@ func file_perkvpb_meta_state_proto_init() {
 		(*MetaCommand_SetWitnesses)(nil),
 		(*MetaCommand_RaiseClusterVersion)(nil),
 		(*MetaCommand_RecordRecovery)(nil),
+		(*MetaCommand_ReportBackup)(nil),
+		(*MetaCommand_ReportRestore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

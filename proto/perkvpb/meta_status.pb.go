@@ -274,6 +274,8 @@ type GetStatusResponse struct {
 	ClusterVersion            *ClusterVersion        `protobuf:"bytes,100,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Absent if the leader runs a release without negotiation.
 	Epochs                    *RecoveryEpochs        `protobuf:"bytes,245,opt,name=epochs,proto3" json:"epochs,omitempty"`
 	RangeRecovery             *RangeRecovery         `protobuf:"bytes,246,opt,name=range_recovery,json=rangeRecovery,proto3" json:"range_recovery,omitempty"`
+	Backups                   []*BackupRecord        `protobuf:"bytes,310,rep,name=backups,proto3" json:"backups,omitempty"`
+	Restore                   *RestoreRecord         `protobuf:"bytes,311,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -483,6 +485,20 @@ func (x *GetStatusResponse) GetRangeRecovery() *RangeRecovery {
 	return nil
 }
 
+func (x *GetStatusResponse) GetBackups() []*BackupRecord {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRestore() *RestoreRecord {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 type ListRangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -583,7 +599,7 @@ var File_perkvpb_meta_status_proto protoreflect.FileDescriptor
 
 const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x85\x04\n" +
+	"\x19perkvpb/meta_status.proto\x12\rperkv.cluster\x1a\x14perkvpb/backup.proto\x1a\x14perkvpb/common.proto\x1a\x14perkvpb/health.proto\x1a\x16perkvpb/incident.proto\x1a\x18perkvpb/meta_holds.proto\x1a\x19perkvpb/meta_ranges.proto\x1a\x15perkvpb/version.proto\"\x85\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
@@ -610,7 +626,8 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\x01R\x04load\x12&\n" +
 	"\x0fdisk_size_bytes\x18\x04 \x01(\x04R\rdiskSizeBytes\x12!\n" +
-	"\fis_available\x18< \x01(\bR\visAvailable\"\xfd\t\n" +
+	"\fis_available\x18< \x01(\bR\visAvailable\"\xee\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
@@ -641,7 +658,9 @@ const file_perkvpb_meta_status_proto_rawDesc = "" +
 	"creationTs\x12F\n" +
 	"\x0fcluster_version\x18d \x01(\v2\x1d.perkv.cluster.ClusterVersionR\x0eclusterVersion\x126\n" +
 	"\x06epochs\x18\xf5\x01 \x01(\v2\x1d.perkv.cluster.RecoveryEpochsR\x06epochs\x12D\n" +
-	"\x0erange_recovery\x18\xf6\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\"F\n" +
+	"\x0erange_recovery\x18\xf6\x01 \x01(\v2\x1c.perkv.cluster.RangeRecoveryR\rrangeRecovery\x126\n" +
+	"\abackups\x18\xb6\x02 \x03(\v2\x1b.perkv.cluster.BackupRecordR\abackups\x127\n" +
+	"\arestore\x18\xb7\x02 \x01(\v2\x1c.perkv.cluster.RestoreRecordR\arestore\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"H\n" +
@@ -678,6 +697,8 @@ var file_perkvpb_meta_status_proto_goTypes = []any{
 	(*ClusterVersion)(nil),     // 13: perkv.cluster.ClusterVersion
 	(*RecoveryEpochs)(nil),     // 14: perkv.cluster.RecoveryEpochs
 	(*RangeRecovery)(nil),      // 15: perkv.cluster.RangeRecovery
+	(*BackupRecord)(nil),       // 16: perkv.cluster.BackupRecord
+	(*RestoreRecord)(nil),      // 17: perkv.cluster.RestoreRecord
 }
 var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	5,  // 0: perkv.cluster.NodeStatus.statistics:type_name -> perkv.cluster.StoreStatistics
@@ -694,12 +715,14 @@ var file_perkvpb_meta_status_proto_depIdxs = []int32{
 	13, // 11: perkv.cluster.GetStatusResponse.cluster_version:type_name -> perkv.cluster.ClusterVersion
 	14, // 12: perkv.cluster.GetStatusResponse.epochs:type_name -> perkv.cluster.RecoveryEpochs
 	15, // 13: perkv.cluster.GetStatusResponse.range_recovery:type_name -> perkv.cluster.RangeRecovery
-	1,  // 14: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 14: perkv.cluster.GetStatusResponse.backups:type_name -> perkv.cluster.BackupRecord
+	17, // 15: perkv.cluster.GetStatusResponse.restore:type_name -> perkv.cluster.RestoreRecord
+	1,  // 16: perkv.cluster.ListRangesResponse.ranges:type_name -> perkv.cluster.RangeStatus
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_meta_status_proto_init() }
@@ -707,6 +730,7 @@ func file_perkvpb_meta_status_proto_init() {
 	if File_perkvpb_meta_status_proto != nil {
 		return
 	}
+	file_perkvpb_backup_proto_init()
 	file_perkvpb_common_proto_init()
 	file_perkvpb_health_proto_init()
 	file_perkvpb_incident_proto_init()

@@ -309,6 +309,7 @@ type ScanRequest struct {
 	IsConfirmedByCaller bool                   `protobuf:"varint,261,opt,name=is_confirmed_by_caller,json=isConfirmedByCaller,proto3" json:"is_confirmed_by_caller,omitempty"`
 	IsLowPriority       bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
 	PriorRowCount       uint64                 `protobuf:"varint,271,opt,name=prior_row_count,json=priorRowCount,proto3" json:"prior_row_count,omitempty"` // The rows of the scan's earlier pages. A store serves shorter scans first.
+	IsRestore           bool                   `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // The caller is the restore that has protected the range.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -425,6 +426,13 @@ func (x *ScanRequest) GetPriorRowCount() uint64 {
 		return x.PriorRowCount
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -1572,6 +1580,7 @@ type LoadRowsRequest struct {
 	Rows          []byte                 `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`                                             // Strictly ascending keys, each followed by its value, both with uvarint lengths.
 	FillsCache    bool                   `protobuf:"varint,3,opt,name=fills_cache,json=fillsCache,proto3" json:"fills_cache,omitempty"`              // Small rows enter the version cache, as those of a transaction do.
 	IsLowPriority bool                   `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	IsRestore     bool                   `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // As in ScanRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1643,13 @@ func (x *LoadRowsRequest) GetIsLowPriority() bool {
 	return false
 }
 
+func (x *LoadRowsRequest) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
+	}
+	return false
+}
+
 var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_txn_proto_rawDesc = "" +
@@ -1654,7 +1670,7 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x05found\x18\x02 \x03(\bR\x05found\x12&\n" +
 	"\x0eis_unconfirmed\x18\x84\x02 \x01(\bR\risUnconfirmed\x12=\n" +
 	"\n" +
-	"voter_list\x18\x85\x02 \x01(\v2\x1d.perkv.cluster.RangeVoterListR\tvoterList\"\xa7\x03\n" +
+	"voter_list\x18\x85\x02 \x01(\v2\x1d.perkv.cluster.RangeVoterListR\tvoterList\"\xc7\x03\n" +
 	"\vScanRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -1668,7 +1684,9 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\rvoter_list_id\x18\x84\x02 \x01(\x06R\vvoterListId\x124\n" +
 	"\x16is_confirmed_by_caller\x18\x85\x02 \x01(\bR\x13isConfirmedByCaller\x12'\n" +
 	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12'\n" +
-	"\x0fprior_row_count\x18\x8f\x02 \x01(\x04R\rpriorRowCount\"\xdb\x01\n" +
+	"\x0fprior_row_count\x18\x8f\x02 \x01(\x04R\rpriorRowCount\x12\x1e\n" +
+	"\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\"\xdb\x01\n" +
 	"\fScanResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +
@@ -1763,13 +1781,15 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\bbatch_id\x18\x02 \x01(\x04R\abatchId\"O\n" +
 	"\x14ResolveBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x04R\bcommitTs\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x88\x01\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"\xa8\x01\n" +
 	"\x0fLoadRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1f\n" +
 	"\vfills_cache\x18\x03 \x01(\bR\n" +
 	"fillsCache\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority*p\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12\x1e\n" +
+	"\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore*p\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x16\n" +

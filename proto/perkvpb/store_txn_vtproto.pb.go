@@ -98,6 +98,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IsConfirmedByCaller = m.IsConfirmedByCaller
 	r.IsLowPriority = m.IsLowPriority
 	r.PriorRowCount = m.PriorRowCount
+	r.IsRestore = m.IsRestore
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -541,6 +542,7 @@ func (m *LoadRowsRequest) CloneVT() *LoadRowsRequest {
 	r.ReadTs = m.ReadTs
 	r.FillsCache = m.FillsCache
 	r.IsLowPriority = m.IsLowPriority
+	r.IsRestore = m.IsRestore
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -680,6 +682,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if this.PriorRowCount != that.PriorRowCount {
+		return false
+	}
+	if this.IsRestore != that.IsRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1231,6 +1236,9 @@ func (this *LoadRowsRequest) EqualVT(that *LoadRowsRequest) bool {
 	if this.IsLowPriority != that.IsLowPriority {
 		return false
 	}
+	if this.IsRestore != that.IsRestore {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1448,6 +1456,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRestore {
+		i--
+		if m.IsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.PriorRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PriorRowCount))
@@ -2613,6 +2633,18 @@ func (m *LoadRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestore {
+		i--
+		if m.IsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsLowPriority {
 		i--
 		if m.IsLowPriority {
@@ -2753,6 +2785,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	}
 	if m.PriorRowCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PriorRowCount))
+	}
+	if m.IsRestore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3167,6 +3202,9 @@ func (m *LoadRowsRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLowPriority {
+		n += 3
+	}
+	if m.IsRestore {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3857,6 +3895,26 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6391,6 +6449,26 @@ func (m *LoadRowsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7089,6 +7167,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9591,6 +9689,26 @@ func (m *LoadRowsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

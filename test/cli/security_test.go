@@ -167,11 +167,12 @@ func TestEveryPortEnforcesCertificatesAndRoles(t *testing.T) {
 	adminMethods := []transport.Method{
 		transport.MethodInit, transport.MethodAdvanceOracle, transport.MethodRemoveNode, transport.MethodChangeReplicas,
 		transport.MethodTransferLeader, transport.MethodCheckRange, transport.MethodRaiseSafePoint,
+		transport.MethodSetRestoreState, transport.MethodReportRestore,
 	}
 	writeMethods := []transport.Method{
 		transport.MethodPrewrite, transport.MethodCommit, transport.MethodRollback, transport.MethodResolveLocks,
 		transport.MethodCheckStatus, transport.MethodKeepAlive, transport.MethodExecuteBatch, transport.MethodResolveBatch,
-		transport.MethodReserveKeys, transport.MethodSplitRange, transport.MethodScatterRanges,
+		transport.MethodReserveKeys, transport.MethodSplitRange, transport.MethodScatterRanges, transport.MethodReportBackup,
 		transport.MethodLoadRows, transport.MethodCommitOnePhase, transport.MethodPrewriteOperations, transport.MethodCommitOperations,
 	}
 	requireMethodsDenied(t, cluster, adminTLS, nodeMethods)

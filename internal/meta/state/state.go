@@ -68,6 +68,7 @@ func (s State) NewDraft(index, term uint64) Draft {
 		Witnesses:      s.Witnesses,
 		ClusterVersion: s.ClusterVersion,
 		RangeRecovery:  s.RangeRecovery,
+		Backups:        s.Backups, Restore: s.Restore,
 	}}}
 }
 
@@ -124,6 +125,10 @@ func (d Draft) ApplyCommand(command *pb.MetaCommand) error {
 		d.raiseClusterVersion(command.RaiseClusterVersion)
 	case *pb.MetaCommand_RecordRecovery:
 		return d.recordRecovery(command.RecordRecovery)
+	case *pb.MetaCommand_ReportBackup:
+		return d.recordBackup(command.ReportBackup)
+	case *pb.MetaCommand_ReportRestore:
+		d.recordRestore(command.ReportRestore)
 	case *pb.MetaCommand_Barrier:
 	case *pb.MetaCommand_SetWitnesses:
 		d.Witnesses = command.SetWitnesses

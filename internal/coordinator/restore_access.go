@@ -1,0 +1,13 @@
+package coordinator
+
+import "context"
+
+type restoreAccessKey struct{}
+
+// WithRestoreAccess marks the scans and loads under the returned context as those of a restore, which the ranges that it has
+// protected still serve.
+func WithRestoreAccess(ctx context.Context) context.Context {
+	return context.WithValue(ctx, restoreAccessKey{}, true)
+}
+
+func hasRestoreAccess(ctx context.Context) bool { return ctx.Value(restoreAccessKey{}) != nil }

@@ -1,0 +1,19 @@
+package kv
+
+import (
+	"cmp"
+
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// RestoreMarkerKey has a value while a restore is unfinished, which includes the life of a standby. It is the primary key of each
+// transaction of that restore.
+const RestoreMarkerKey = "\x00perkv/unfinished-restore"
+
+// IsRestoreMarker reports whether key is RestoreMarkerKey.
+func IsRestoreMarker(key []byte) bool { return string(key) == RestoreMarkerKey }
+
+// CompareRestoreStates orders a and b, which may be nil, as a range passes through them.
+func CompareRestoreStates(a, b *pb.RestoreState) int {
+	return cmp.Or(cmp.Compare(a.GetRestoreTs(), b.GetRestoreTs()), cmp.Compare(a.GetPhase(), b.GetPhase()))
+}

@@ -1,0 +1,96 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/meta/state"
+	"github.com/perkv/perkv/internal/version"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxBackupReportSize = 8 << 10
+	// maxBackupLagMs is the lag at which a backup or a standby counts as a problem.
+	maxBackupLagMs = 60_000
+)
+
+func (l *leader) receiveBackupReport(ctx context.Context, request *pb.ReportBackupRequest, _ *pb.Empty) error {
+	if err := l.checkBackupReport(request.Record.GetRunTs(), request.SizeVT()); err != nil {
+		return err
+	}
+	request.HoldTtlMs = min(request.HoldTtlMs, maxDurationMs)
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReportBackup{ReportBackup: request}})
+}
+
+func (l *leader) receiveRestoreReport(ctx context.Context, request *pb.RestoreRecord, _ *pb.Empty) error {
+	if err := l.checkBackupReport(request.RunTs, request.SizeVT()); err != nil {
+		return err
+	}
+	return l.proposeCommand(ctx, &pb.MetaCommand{Command: &pb.MetaCommand_ReportRestore{ReportRestore: request}})
+}
+
+func (l *leader) checkBackupReport(runTS kv.Timestamp, size int) error {
+	switch current := l.getState(); {
+	case !current.IsActive(version.ContinuousBackup):
+		return newRejection("continuous backups need a finalized upgrade: upgrade every node, and then run `perkv upgrade finalize`")
+	case runTS == 0 || runTS > current.OracleBound:
+		return newRejection("run_ts=%d: expected a timestamp from the oracle", runTS)
+	case size > maxBackupReportSize:
+		return newRejection("the report has %d bytes: expected at most %d", size, maxBackupReportSize)
+	}
+	return nil
+}
+
+// computeLagMs returns the age of ts, which may be 0. An oracle that is ahead of its clock stands still, so the age is at least the
+// uptime since ts last rose.
+func (l *leader) computeLagMs(ts kv.Timestamp, progressUptimeMs uint64) uint64 {
+	uptimeMs := l.clock.readUptimeMs()
+	lagMs := uptimeMs - min(uptimeMs, progressUptimeMs)
+	if ts == 0 {
+		return lagMs
+	}
+	return max(lagMs, uint64(max(kv.GetTime(l.oracle.GetLastTimestamp()).Sub(kv.GetTime(ts)).Milliseconds(), 0)))
+}
+
+// listBackups returns the backups of current with their lags.
+func (l *leader) listBackups(current state.State) (records []*pb.BackupRecord) {
+	for _, record := range current.Backups {
+		record = record.CloneVT()
+		record.LagMs, records = l.computeLagMs(record.RestorableTs, record.ProgressUptimeMs), append(records, record)
+	}
+	return records
+}
+
+// describeRestore returns the restore of current with its lag, or nil.
+func (l *leader) describeRestore(current state.State) *pb.RestoreRecord {
+	record := current.Restore.CloneVT()
+	if record == nil {
+		return nil
+	}
+	if record.ReportAgeMs = l.computeLagMs(0, record.ReportUptimeMs); record.State.GetPhase() == pb.RestorePhase_RESTORE_PHASE_STANDBY {
+		record.LagMs = l.computeLagMs(record.AppliedTs, record.ProgressUptimeMs)
+	}
+	return record
+}
+
+func (b statusBuilder) addBackups(backups []*pb.BackupRecord, restore *pb.RestoreRecord) {
+	b.Backups, b.Restore = backups, restore
+	formatLag := func(lagMs uint64) time.Duration { return time.Duration(lagMs/1000) * time.Second }
+	for _, record := range backups {
+		if record.LagMs >= maxBackupLagMs {
+			b.addProblem("the backup to %s lags by %s: %s", record.Location, formatLag(record.LagMs), cmp.Or(record.Failure,
+				"run `perkv backup --follow` again unless it is taking a base backup or catching up, or end it with `perkv backup --unregister`"))
+		}
+	}
+	if restore.GetLagMs() >= maxBackupLagMs {
+		b.addProblem("this standby lags by %s: %s", formatLag(restore.LagMs), cmp.Or(restore.Failure,
+			"check that `perkv restore --follow` runs here and `perkv backup --follow` on the primary cluster, or finish `perkv promote`"))
+	}
+	if restore.GetState().GetPhase() == pb.RestorePhase_RESTORE_PHASE_LOADING && restore.ReportAgeMs >= maxBackupLagMs {
+		b.addProblem("the restore from %s stopped %s ago, and the cluster serves no request until it has finished: run `perkv restore` again",
+			restore.Location, formatLag(restore.ReportAgeMs))
+	}
+}

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	maxBackupCount   = 16
+	backupHoldPrefix = "backup/"
+)
+
+// recordBackup applies request. Only progress renews the hold, so a backup that cannot upload stops holding back GC after the TTL,
+// however often it is restarted.
+func (d Draft) recordBackup(request *pb.ReportBackupRequest) error {
+	record := request.Record.CloneVT()
+	var others, replaced []*pb.BackupRecord
+	for _, existing := range d.Backups {
+		switch {
+		case existing.BackupId != record.BackupId && existing.Location != record.Location:
+			others = append(others, existing)
+		case existing.RunTs > record.RunTs:
+			return kv.NewError(pb.Code_CODE_KEY_EXISTS, "another process has taken over the backup to %s", existing.Location)
+		default:
+			replaced = append(replaced, existing)
+		}
+	}
+	switch {
+	case request.IsRemoval && len(replaced) == 0:
+		return kv.NewError(pb.Code_CODE_NOT_FOUND, "the cluster has no continuous backup to %s: `perkv status` lists the locations", record.Location)
+	case len(others) >= maxBackupCount:
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "the cluster has %d continuous backups, which is the limit: remove one with "+
+			"`perkv backup --unregister`", maxBackupCount)
+	}
+	previous := &pb.BackupRecord{ProgressUptimeMs: d.UptimeMs}
+	for _, existing := range replaced {
+		if existing.BackupId == record.BackupId && !request.IsRemoval {
+			previous = existing
+		} else {
+			d.deleteHold(backupHoldPrefix + existing.BackupId)
+		}
+	}
+	if d.Backups = others; request.IsRemoval {
+		return nil
+	}
+	if record.CursorTs > previous.CursorTs {
+		// The backup learns from its feed that the safe point has passed its cursor.
+		_ = d.setHold(&pb.HoldRecord{Name: backupHoldPrefix + record.BackupId, Timestamp: record.CursorTs, ExpiryUptimeMs: d.UptimeMs + request.HoldTtlMs})
+	}
+	if record.ProgressUptimeMs = previous.ProgressUptimeMs; record.RestorableTs > previous.RestorableTs {
+		record.ProgressUptimeMs = d.UptimeMs
+	}
+	record.CursorTs = max(record.CursorTs, previous.CursorTs)
+	d.Backups = append(others, record)
+	slices.SortFunc(d.Backups, func(a, b *pb.BackupRecord) int { return cmp.Compare(a.Location, b.Location) })
+	return nil
+}
+
+// recordRestore applies report, unless a later run or phase has been reported.
+func (d Draft) recordRestore(report *pb.RestoreRecord) {
+	previous, stateOrder := d.Restore, kv.CompareRestoreStates(report.State, d.Restore.GetState())
+	if cmp.Or(stateOrder, cmp.Compare(report.RunTs, previous.GetRunTs()), cmp.Compare(report.AppliedTs, previous.GetAppliedTs())) < 0 {
+		return
+	}
+	d.Restore = report.CloneVT()
+	d.Restore.Location = cmp.Or(report.Location, previous.GetLocation())
+	d.Restore.ReportUptimeMs, d.Restore.ProgressUptimeMs = d.UptimeMs, previous.GetProgressUptimeMs()
+	if stateOrder > 0 || report.AppliedTs > previous.GetAppliedTs() {
+		d.Restore.ProgressUptimeMs = d.UptimeMs
+	}
+}

@@ -65,6 +65,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [rolling-upgrades](rolling-upgrades.md): One cluster version, finalized in two steps.
 - [live-settings](live-settings.md): Settings of a running cluster, and node maintenance.
 - [backup](backup.md): Backup and restore at one snapshot.
+- [continuous-backup](continuous-backup.md): The log of a continuous backup, restore to a time, and the standby.
 - [dashboard](dashboard.md): The read-only status page.
 - [local-cluster](local-cluster.md): Finding the processes of a local cluster.
 

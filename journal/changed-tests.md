@@ -106,3 +106,8 @@ The batches of the first four tests could take the fast path, so they no longer 
 | `ExampleClient_CreateHold` | Now `ExampleInsertSequencedValue` | It prints a statement at the held timestamp instead of a sum. |
 | `TestNamedHoldKeepsATimestampReadable` | The rejected timestamp is a Unix time in nanoseconds, instead of one hour ahead | A future time is now valid. A snapshot at it is still rejected. |
 | `TestRandomFaultsLoseNoCommit`, `TestSeeds` | A share of the calls are sequenced batches and statements, and some splits fall among their keys | Additions. A third of the seeds have none. |
+## Continuous backup
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestPathFlagsRefuseNonLocalPaths` | `backup --output` and `restore --input` no longer have to refuse `s3://` URLs | They now mean a bucket. Both commands must refuse every other form, where only `backup` had to. No directory may appear, as before. |

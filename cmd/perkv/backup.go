@@ -4,86 +4,74 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
-	"github.com/perkv/perkv/internal/process"
-	"github.com/perkv/perkv/internal/workload"
 )
 
+// These equal the defaults of the flags.
 const (
-	maxBulkConcurrency = 1024
-	bulkHeapSize       = 1 << 30 // Page faults on its buffers otherwise take most of the time of a short job.
+	defaultFullInterval    = 24 * time.Hour
+	defaultBackupRetention = 840 * time.Hour
+	defaultBackupHoldTTL   = 24 * time.Hour
 )
-
-// bulkFlags is embedded in backup and restore.
-type bulkFlags struct {
-	Concurrency  int           `placeholder:"COUNT" help:"Ranges in progress at once. Default: 4 for each store, up to 32."`
-	RetryTimeout time.Duration `default:"2m" help:"Time without progress after which the command fails."`
-	connectionFlags
-	outputFlags
-}
-
-// runJob calls run and prints its summary after verb.
-func (f *bulkFlags) runJob(directory, verb string, run func(backup.Options) (backup.Summary, error)) error {
-	if f.Concurrency < 0 || f.Concurrency > maxBulkConcurrency {
-		return fmt.Errorf("--concurrency is %d: expected 0 (automatic) to %d", f.Concurrency, maxBulkConcurrency)
-	}
-	if f.RetryTimeout <= 0 {
-		return fmt.Errorf("--retry-timeout is %s: expected a positive duration", f.RetryTimeout)
-	}
-	process.AdviseHugePages(bulkHeapSize)
-	progress, startTime := newProgressPrinter(), time.Now()
-	summary, err := run(backup.Options{
-		FS: backup.NewDiskFS(), Directory: directory, Concurrency: f.Concurrency, RetryTimeout: f.RetryTimeout,
-		ReportProgress: func(phase string, completedSize, totalSize int64) {
-			totalMB := totalSize/1e6 + 1
-			completedMB := int64(float64(completedSize) / float64(max(totalSize, 1)) * float64(totalMB))
-			progress.printPhase(workload.Phase(phase+" (MB)"), completedMB, totalMB)
-		},
-	})
-	if err != nil {
-		return err
-	}
-	seconds := time.Since(startTime).Seconds()
-	report := struct {
-		backup.Summary
-		Seconds     float64 `json:"seconds"`
-		MBPerSecond float64 `json:"mb_per_second"`
-	}{summary, seconds, float64(summary.DataSize) / 1e6 / seconds}
-	return f.printLine(report, "%s %d rows at timestamp %d: %s in %d files of %s, in %.1f s (%.0f MB/s).",
-		verb, summary.RowCount, summary.Timestamp, humanize.Bytes(uint64(summary.DataSize)), summary.FileCount,
-		humanize.Bytes(uint64(summary.FileSize)), seconds, report.MBPerSecond)
-}
 
 type backupCommand struct {
-	Output string        `required:"" type:"path" placeholder:"DIR" help:"Absent or empty directory for the backup."`
-	At     timestampFlag `placeholder:"TS" help:"Timestamp or RFC 3339 time to back up. Default: now."`
+	Output       locationFlag  `required:"" placeholder:"URL" help:"Directory or s3://BUCKET/PREFIX: an empty one, or that of the backup to resume."`
+	At           timestampFlag `placeholder:"TS" help:"Timestamp or time to back up. Default: now."`
+	Follow       bool          `help:"Go on with every later change, until a signal. Run again, it resumes."`
+	FullInterval time.Duration `default:"24h" help:"With --follow, the time between two base backups."`
+	Retention    time.Duration `default:"840h" help:"With --follow, how far back a restore can go. Older objects are deleted."`
+	HoldTTL      time.Duration `name:"hold-ttl" default:"24h" help:"With --follow, how long the cluster keeps its changes for a backup that makes no progress."`
+	Unregister   bool          `help:"Make the cluster forget a stopped continuous backup, and release its hold. The objects remain."`
 	bulkFlags
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	return c.runJob(c.Output, "Backed up", func(options backup.Options) (summary backup.Summary, err error) {
-		err = c.runRetryingSession(ctx, c.RetryTimeout, func(session *admin.Session) error {
-			openContext, cancel := context.WithTimeout(ctx, c.RetryTimeout)
-			defer cancel()
-			snapshot, err := c.At.openSnapshot(openContext, session.Client)
-			if err != nil {
-				return describeBulkError(err, "no backup was made")
-			}
-			defer snapshot.Close()
-			if err := c.checkTimestamp(openContext, session, snapshot); err != nil {
-				return describeBulkError(err, "no backup was made")
-			}
-			summary, err = backup.CreateBackup(ctx, session, snapshot, options)
+	switch {
+	case c.Follow && c.At.isSet:
+		return errors.New("--follow starts now, and --at selects a single snapshot: expected one of them")
+	case c.Unregister && (c.Follow || c.At.isSet):
+		return errors.New("--unregister makes no backup: omit --follow and --at")
+	case !c.Follow && (c.FullInterval != defaultFullInterval || c.Retention != defaultBackupRetention || c.HoldTTL != defaultBackupHoldTTL):
+		return errors.New("--full-interval, --retention and --hold-ttl apply to a continuous backup: add --follow")
+	case min(c.FullInterval, c.Retention, c.HoldTTL) < time.Second:
+		return fmt.Errorf("--full-interval is %s, --retention %s and --hold-ttl %s: expected at least 1s each", c.FullInterval, c.Retention, c.HoldTTL)
+	case c.Unregister:
+		return c.unregisterBackup(ctx)
+	}
+	options, err := c.buildOptions(c.Output)
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	return c.runRetryingSession(ctx, c.RetryTimeout, func(session *admin.Session) error {
+		if c.Follow {
+			return c.followCluster(ctx, session, options)
+		}
+		summary, err := c.copySnapshot(ctx, session, options)
+		if err != nil {
 			return describeBulkError(err, "no backup was made")
-		})
-		return summary, err
+		}
+		return c.printSummary("Backed up", summary, startTime)
 	})
+}
+
+func (c *backupCommand) copySnapshot(ctx context.Context, session *admin.Session, options backup.Options) (backup.Summary, error) {
+	openContext, cancel := context.WithTimeout(ctx, c.RetryTimeout)
+	defer cancel()
+	snapshot, err := c.At.openSnapshot(openContext, session.Client)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer snapshot.Close()
+	if err := c.checkTimestamp(openContext, session, snapshot); err != nil {
+		return backup.Summary{}, err
+	}
+	return backup.CreateBackup(ctx, session, snapshot, options)
 }
 
 // checkTimestamp refuses an --at before the cluster's creation. The safe point does so only after the first GC round.
@@ -102,35 +90,52 @@ func (c *backupCommand) checkTimestamp(ctx context.Context, session *admin.Sessi
 		formatTimestamp(uint64(c.At.value)), formatTimestamp(status.CreationTS))
 }
 
-type restoreCommand struct {
-	Input      string `required:"" type:"path" placeholder:"DIR" help:"Output of 'perkv backup'."`
-	VerifyOnly bool   `help:"Check every file of the backup, without connecting to a cluster."`
-	bulkFlags
+func (c *backupCommand) followCluster(ctx context.Context, session *admin.Session, options backup.Options) error {
+	restorableTS, err := backup.RunContinuousBackup(ctx, session, backup.ContinuousOptions{
+		Options: options, FullInterval: c.FullInterval, Retention: c.Retention, HoldTTL: c.HoldTTL,
+	})
+	if err != nil {
+		return describeBulkError(err, "run the same command again to continue")
+	}
+	report := struct {
+		Timestamp uint64 `json:"timestamp,string"`
+	}{restorableTS}
+	return c.printLine(report, "Stopped with every commit up to %s. Run the same command to resume, or add --unregister instead of "+
+		"--follow to end the backup for good.", backup.FormatTimestamp(restorableTS))
 }
 
-func (c *restoreCommand) Run(ctx context.Context) error {
-	if c.VerifyOnly {
-		return c.runJob(c.Input, "Verified", func(options backup.Options) (backup.Summary, error) {
-			return backup.VerifyBackup(ctx, options)
-		})
-	}
-	return c.runJob(c.Input, "Restored", func(options backup.Options) (summary backup.Summary, err error) {
-		err = c.runRetryingSession(ctx, c.RetryTimeout, func(session *admin.Session) error {
-			summary, err = backup.RestoreBackup(ctx, session, options)
-			return describeBulkError(err, "run the same command again to continue")
-		})
-		return summary, err
+func (c *backupCommand) unregisterBackup(ctx context.Context) error {
+	return c.runOperation(ctx, func(ctx context.Context, session *admin.Session) error {
+		if err := backup.UnregisterBackup(ctx, session, string(c.Output)); err != nil {
+			return err
+		}
+		return c.printLine(map[string]any{"location": c.Output}, "The cluster no longer waits for the backup to %s.", c.Output)
 	})
 }
 
-// describeBulkError adds remedy to an interruption or a timeout. It does not wrap such an error, because runSession
-// would then name --timeout, which does not apply.
-func describeBulkError(err error, remedy string) error {
-	switch {
-	case errors.Is(err, context.Canceled):
-		return fmt.Errorf("interrupted (%v): %s", err, remedy)
-	case errors.Is(err, context.DeadlineExceeded):
-		return fmt.Errorf("no progress within --retry-timeout (%v): check `perkv status`: %s", err, remedy)
+// printBackups prints the lines of `perkv status` about continuous backups and a standby.
+func printBackups(writer io.Writer, status *admin.Status) {
+	formatLag := func(seconds float64, failure string) string {
+		if failure != "" {
+			return fmt.Sprintf("lag %.1fs, failing: %s", seconds, admin.EscapeBytes([]byte(failure)))
+		}
+		return fmt.Sprintf("lag %.1fs", seconds)
 	}
-	return err
+	for _, record := range status.Backups {
+		state := "without a base yet"
+		if record.RestorableTS != 0 {
+			state = "restorable up to " + formatTimestamp(record.RestorableTS)
+		}
+		fmt.Fprintf(writer, "Backup:\t%s, %s, %s\n", admin.EscapeBytes([]byte(record.Location)), state, formatLag(record.LagSeconds, record.Failure))
+	}
+	switch restore := status.Restore; {
+	case restore == nil:
+	case restore.State == admin.RestoreStandby:
+		fmt.Fprintf(writer, "Standby:\tread-only, of cluster %s at %s, %s\n", restore.SourceClusterID, formatTimestamp(restore.AppliedTS),
+			formatLag(restore.LagSeconds, restore.Failure))
+	case restore.State == admin.RestoreLoading:
+		fmt.Fprintf(writer, "Restore:\tloading %s, and serving no request\n", admin.EscapeBytes([]byte(restore.Location)))
+	default:
+		fmt.Fprintf(writer, "Restored:\tfrom cluster %s at %s\n", restore.SourceClusterID, formatTimestamp(restore.AppliedTS))
+	}
 }

@@ -45,8 +45,9 @@ type commandLine struct {
 	Upgrade  upgradeCommand  `cmd:"" group:"Administration" help:"Show the nodes' versions, and finalize a rolling upgrade."`
 	Incident incidentCommand `cmd:"" group:"Administration" help:"List and acknowledge events that may have lost data."`
 	Snapshot snapshotCommand `cmd:"" group:"Administration" help:"Keep old timestamps readable."`
-	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy one snapshot of the cluster to a directory."`
-	Restore  restoreCommand  `cmd:"" group:"Administration" help:"Load a backup into an empty cluster."`
+	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy the cluster to a directory or to S3, once or continuously."`
+	Restore  restoreCommand  `cmd:"" group:"Administration" help:"Load a backup into an empty cluster, or make that a standby."`
+	Promote  promoteCommand  `cmd:"" group:"Administration" help:"Make a standby cluster writable."`
 	Recover  recoverCommand  `cmd:"" group:"Administration" help:"Rebuild ranges or meta after a majority of their disks is lost."`
 
 	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`

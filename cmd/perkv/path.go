@@ -19,15 +19,20 @@ var nonLocalPath = regexp.MustCompile(`://` + // A URL, even after a directory t
 // decodePath decodes every flag with type:"path" to an absolute path.
 func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
 	path, err := popName(ctx, "path")
+	if err == nil {
+		path, err = expandPath(path)
+	}
+	target.SetString(path)
+	return err
+}
+
+func expandPath(path string) (string, error) {
 	switch {
-	case err != nil:
-		return err
 	case path == "":
-		return errors.New(`got "": expected a path, such as "." for the working directory`)
+		return "", errors.New(`got "": expected a path, such as "." for the working directory`)
 	case nonLocalPath.MatchString(path):
-		return fmt.Errorf("got %q: expected a path in a mounted file system: URLs, remote hosts and standard streams "+
+		return "", fmt.Errorf("got %q: expected a path in a mounted file system: URLs, remote hosts and standard streams "+
 			"are not supported: use a local path and copy it, or prefix ./ if this is a local name", path)
 	}
-	target.SetString(kong.ExpandPath(path))
-	return nil
+	return kong.ExpandPath(path), nil
 }

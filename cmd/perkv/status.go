@@ -56,6 +56,7 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	if status.StoreEpoch > 0 || status.MetaEpoch > 0 {
 		fmt.Fprintf(writer, "Recovery epochs:\tstores %d, meta %d\n", status.StoreEpoch, status.MetaEpoch)
 	}
+	printBackups(writer, status)
 	printSettingsProgress(writer, status)
 	printClusterVersion(writer, status.Upgrade)
 

@@ -4,11 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/objectstore"
 )
+
+const (
+	dataSuffix     = ".data"
+	cleanupTimeout = 10 * time.Second
+)
+
+var errUnfinishedSource = errors.New("the cluster holds an unfinished restore, or is a standby: finish it with `perkv restore` or `perkv promote`")
 
 // span is the part of the key space that one worker copies.
 type span struct {
@@ -18,40 +29,75 @@ type span struct {
 }
 
 type backupJob struct {
-	Options
-	snapshot    *client.Snapshot
-	manifest    manifest
-	addProgress func(size int64)
-	builders    sync.Pool
+	*Options
+	snapshot *client.Snapshot
+	manifest manifest
+	counter  progressCounter
+	builders sync.Pool
 }
 
-// CreateBackup writes snapshot, which the caller keeps open to hold back GC, to the absent or empty options.Directory.
+// CreateBackup writes snapshot, which the caller keeps open to hold back GC, to the absent or empty options.Store.
 // It only reads the cluster. After a failure it deletes the files that it wrote.
-func CreateBackup(
-	ctx context.Context, session *admin.Session, snapshot *client.Snapshot, options Options,
-) (Summary, error) {
-	job := &backupJob{Options: options, snapshot: snapshot}
-	job.builders.New = func() any { return &fileBuilder{} }
-	status, err := job.loadStatus(ctx, session)
+func CreateBackup(ctx context.Context, session *admin.Session, snapshot *client.Snapshot, options Options) (Summary, error) {
+	options.startJob()
+	if _, err := options.loadStatus(ctx, session); err != nil {
+		return Summary{}, err
+	}
+	releaseStore, err := options.claimStore(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
-	job.manifest = manifest{
-		FormatVersion: FormatVersion, ClusterID: status.ClusterID, Timestamp: uint64(snapshot.GetTimestamp()),
+	defer releaseStore()
+	return options.copySnapshot(ctx, session, snapshot, "")
+}
+
+// claimStore requires the store to be empty, and excludes other backups until releaseStore is called. They would overwrite or
+// delete each other's files.
+func (o *Options) claimStore(ctx context.Context) (releaseStore func(), err error) {
+	if err := o.Store.CreateRoot(); err != nil {
+		return nil, err
 	}
-	var spans []span
-	err = job.retryStep(ctx, func(ctx context.Context) (err error) {
-		spans, err = listSpans(ctx, session)
+	err = o.retryStorage(ctx, func(ctx context.Context) (err error) {
+		releaseStore, err = o.Store.AcquireLock(ctx)
 		return err
 	})
+	if errors.Is(err, objectstore.ErrLocked) {
+		return nil, fmt.Errorf("%s is in use by another backup: choose another directory, or empty it if that backup was killed (%w)",
+			o.Store.GetLocation(), err)
+	} else if err != nil {
+		return nil, err
+	}
+	names, err := o.listDirectory(ctx, "", "")
+	names = slices.DeleteFunc(names, func(name string) bool { return name == objectstore.LockName })
+	if slices.Contains(names, descriptorName) {
+		err = fmt.Errorf("%s holds a continuous backup: expected an empty or absent directory, or --follow to resume it", o.Store.GetLocation())
+	} else if len(names) > 0 {
+		err = o.newOccupiedError(names[0])
+	}
+	if err != nil {
+		releaseStore()
+		return nil, err
+	}
+	return releaseStore, nil
+}
+
+func (o *Options) newOccupiedError(name string) error {
+	return fmt.Errorf("%s holds %q: expected an empty or absent directory", o.Store.GetLocation(), strings.TrimSuffix(name, "/"))
+}
+
+// copySnapshot writes snapshot as a base in directory.
+func (o *Options) copySnapshot(ctx context.Context, session *admin.Session, snapshot *client.Snapshot, directory string) (Summary, error) {
+	job := &backupJob{Options: o, snapshot: snapshot, manifest: manifest{
+		FormatVersion: baseFormatVersion, ClusterID: getClusterID(session), Timestamp: uint64(snapshot.GetTimestamp()), directory: directory,
+	}}
+	job.builders.New = func() any { return &fileBuilder{} }
+	if err := o.checkSource(ctx, snapshot); err != nil {
+		return Summary{}, err
+	}
+	spans, err := o.listSpans(ctx, session)
 	if err != nil {
 		return Summary{}, err
 	}
-	releaseDirectory, err := claimDirectory(job.FS, job.Directory)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer releaseDirectory()
 	if err := job.copySpans(ctx, spans); err != nil {
 		job.removeFiles(spans)
 		return Summary{}, err
@@ -59,9 +105,28 @@ func CreateBackup(
 	return job.manifest.summarizeFiles(), nil
 }
 
+func getClusterID(session *admin.Session) string {
+	return admin.FormatClusterID(session.Meta.GetCluster().ClusterId)
+}
+
+// checkSource rejects a snapshot of a cluster that is being restored.
+func (o *Options) checkSource(ctx context.Context, snapshot *client.Snapshot) error {
+	return o.retryStep(ctx, func(ctx context.Context) error {
+		_, hasMarker, err := snapshot.GetValue(ctx, []byte(MarkerKey))
+		if hasMarker {
+			return errUnfinishedSource
+		}
+		return err
+	})
+}
+
 // listSpans partitions the key space at the start keys of the ranges. A stale directory only costs parallelism.
-func listSpans(ctx context.Context, session *admin.Session) ([]span, error) {
-	ranges, err := session.ListRanges(ctx)
+func (o *Options) listSpans(ctx context.Context, session *admin.Session) ([]span, error) {
+	var ranges []admin.Range
+	err := o.retryStep(ctx, func(ctx context.Context) (err error) {
+		ranges, err = session.ListRanges(ctx)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +146,10 @@ func listSpans(ctx context.Context, session *admin.Session) ([]span, error) {
 }
 
 func (j *backupJob) copySpans(ctx context.Context, spans []span) error {
-	var totalSize int64
+	j.counter.report, j.counter.phase = j.ReportProgress, PhaseBackup
 	for _, listed := range spans {
-		totalSize += listed.estimatedSize
+		j.counter.totalWeight += listed.estimatedSize
 	}
-	j.addProgress = j.newProgressCounter(PhaseBackup, totalSize)
 	err := runInParallel(ctx, j.Concurrency, len(spans), func(ctx context.Context, index int) error {
 		return j.copySpan(ctx, index, &spans[index])
 	})
@@ -95,7 +159,7 @@ func (j *backupJob) copySpans(ctx context.Context, spans []span) error {
 	for _, copied := range spans {
 		j.manifest.Files = append(j.manifest.Files, copied.files...)
 	}
-	return writeManifest(j.FS, j.Directory, &j.manifest)
+	return j.writeManifest(ctx, &j.manifest)
 }
 
 func (j *backupJob) copySpan(ctx context.Context, spanIndex int, source *span) error {
@@ -103,18 +167,15 @@ func (j *backupJob) copySpan(ctx context.Context, spanIndex int, source *span) e
 	builder := j.builders.Get().(*fileBuilder)
 	remainingSize := source.estimatedSize
 	flushFile := func() error {
-		name := fmt.Sprintf("%06d-%04d.data", spanIndex, len(source.files))
+		name := fmt.Sprintf("%06d-%04d"+dataSuffix, spanIndex, len(source.files))
 		entry, content := builder.finishFile(name, j.manifest.formatFileHeader())
 		source.files = append(source.files, entry)
 		reportedSize := min(entry.DataSize, remainingSize-1)
 		remainingSize -= reportedSize
-		j.addProgress(reportedSize)
-		return writeFile(j.FS, j.FS.PathJoin(j.Directory, name), content)
+		j.counter.addProgress(reportedSize, entry.DataSize)
+		return j.putObject(ctx, j.manifest.directory+name, content)
 	}
 	err := j.scanSpan(ctx, j.snapshot, source.startKey, source.endKey, func(row client.KeyValue) error {
-		if string(row.Key) == MarkerKey {
-			return errors.New("the cluster holds an unfinished restore: finish it with `perkv restore`")
-		}
 		if builder.addRow(row); len(builder.block) >= targetBlockSize {
 			return flushFile()
 		}
@@ -127,20 +188,22 @@ func (j *backupJob) copySpan(ctx context.Context, spanIndex int, source *span) e
 		return err
 	}
 	j.builders.Put(builder)
-	j.addProgress(remainingSize)
+	j.counter.addProgress(remainingSize, 0)
 	return nil
 }
 
 // removeFiles ignores failures, because a directory without a manifest is refused in any case.
 func (j *backupJob) removeFiles(spans []span) {
-	names := []string{manifestName, manifestName + ".tmp"}
+	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
+	defer cancel()
+	names := []string{manifestName}
 	for _, copied := range spans {
 		for _, file := range copied.files {
 			names = append(names, file.Name)
 		}
 	}
 	for _, name := range names {
-		_ = j.FS.Remove(j.FS.PathJoin(j.Directory, name))
+		_ = j.Store.DeleteObject(ctx, j.manifest.directory+name)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -109,7 +109,7 @@ func createBackup(
 	t *testing.T,
 	load func(*testing.T, *admin.Session),
 ) (options backup.Options, rows map[string]string) {
-	options = backup.Options{FS: vfs.NewMem(), Directory: directoryName}
+	options = backup.Options{Store: objectstore.NewDirectory(vfs.NewMem(), directoryName)}
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		load(t, session)
 		snapshot := openSnapshot(t, session.Client)
@@ -120,13 +120,17 @@ func createBackup(
 	return options, rows
 }
 
+func restoreBackup(ctx context.Context, session *admin.Session, options backup.Options) (backup.Summary, error) {
+	return backup.RestoreBackup(ctx, session, backup.RestoreOptions{Options: options})
+}
+
 func loadFewRows(t *testing.T, session *admin.Session) { loadRows(t, session.Client, 20) }
 
 // onFirstProgress returns options that run two ranges at a time, and call action after the first step of phase.
 func onFirstProgress(options backup.Options, phase string, action func()) backup.Options {
 	var hasRun atomic.Bool
-	options.ReportProgress = func(reportedPhase string, _, _ int64) {
-		if reportedPhase == phase && !hasRun.Swap(true) {
+	options.ReportProgress = func(progress backup.Progress) {
+		if progress.Phase == phase && !hasRun.Swap(true) {
 			action()
 		}
 	}
@@ -138,7 +142,7 @@ func TestBackupUnderLoadSurvivesStoreKillsAndGarbageCollection(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const rowCount = 600
 	fs := vfs.NewCrashableMem()
-	options := backup.Options{FS: fs, Directory: directoryName}
+	options := backup.Options{Store: objectstore.NewDirectory(fs, directoryName)}
 	var expected map[string]string
 	var summary backup.Summary
 	settings := &pb.ClusterSettings{GcRetentionMs: 1000}
@@ -173,9 +177,9 @@ func TestBackupUnderLoadSurvivesStoreKillsAndGarbageCollection(t *testing.T) {
 	if summary.RowCount != int64(len(expected)) {
 		t.Fatalf("row_count=%d: expected %d", summary.RowCount, len(expected))
 	}
-	options.FS = fs.CrashClone(vfs.CrashCloneCfg{}) // Only synced data remains.
+	options.Store = objectstore.NewDirectory(fs.CrashClone(vfs.CrashCloneCfg{}), directoryName) // Only synced data remains.
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
-		restored, err := backup.RestoreBackup(t.Context(), session,
+		restored, err := restoreBackup(t.Context(), session,
 			onFirstProgress(options, backup.PhaseRestore, cluster.ListStores()[1].Kill))
 		if requireSuccess(t, err); restored != summary {
 			t.Fatalf("restored %+v: expected %+v", restored, summary)
@@ -196,7 +200,7 @@ func TestRestoreWithStoreDownAdvancesTimestamps(t *testing.T) {
 	})
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
 		cluster.ListStores()[0].Kill()
-		summary, err := backup.RestoreBackup(t.Context(), session, options)
+		summary, err := restoreBackup(t.Context(), session, options)
 		requireSuccess(t, err)
 		leader, err := cluster.FindMetaLeader(t.Context())
 		requireSuccess(t, err)
@@ -219,7 +223,7 @@ func TestEmptyClusterAndLargestValuesAreRestored(t *testing.T) {
 			}
 		})
 		runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
-			summary, err := backup.RestoreBackup(t.Context(), session, options)
+			summary, err := restoreBackup(t.Context(), session, options)
 			if requireSuccess(t, err); summary.FileCount != (valueCount+3)/4 || len(expected) != valueCount {
 				t.Fatalf("%d values are in %d files: expected %d, 4 to a file", len(expected), summary.FileCount, valueCount)
 			}
@@ -228,51 +232,52 @@ func TestEmptyClusterAndLargestValuesAreRestored(t *testing.T) {
 	}
 }
 
-func writeFile(t *testing.T, fs vfs.FS, path string, content []byte) {
+func writeObject(t *testing.T, store objectstore.Store, name string, content []byte) {
 	t.Helper()
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	requireSuccess(t, store.PutObject(t.Context(), name, bytes.Clone(content)))
+}
+
+func readObject(t *testing.T, store objectstore.Store, name string) []byte {
+	t.Helper()
+	content, err := store.GetObject(t.Context(), name, 1<<30, nil)
 	requireSuccess(t, err)
-	_, err = file.Write(bytes.Clone(content)) // A vfs.File may overwrite its argument.
-	requireSuccess(t, errors.Join(err, file.Close()))
+	return content
 }
 
 func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 	options, expected := createBackup(t, loadFewRows)
-	names, err := options.FS.List(directoryName)
+	names, err := options.Store.ListDirectory(t.Context(), "", "")
 	if requireSuccess(t, err); len(names) <= rangeCount {
 		t.Fatalf("the backup has the files %q: expected a manifest and one for each range", names)
 	}
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
 		requireRefusal := func(name, damage string) {
-			_, err := backup.RestoreBackup(t.Context(), session, options)
+			_, err := restoreBackup(t.Context(), session, options)
 			if !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), name) {
 				t.Fatalf("%s with %s: error is %v: expected ErrDamaged with the file name", name, damage, err)
 			}
 		}
 		for _, name := range names {
-			path := options.FS.PathJoin(directoryName, name)
-			file, err := options.FS.Open(path)
-			requireSuccess(t, err)
-			content, err := io.ReadAll(file)
-			requireSuccess(t, errors.Join(err, file.Close(), options.FS.Remove(path)))
+			content := readObject(t, options.Store, name)
+			requireSuccess(t, options.Store.DeleteObject(t.Context(), name))
 			requireRefusal(name, "no file")
-			writeFile(t, options.FS, path, content[:len(content)-2])
+			writeObject(t, options.Store, name, content[:len(content)-2])
 			requireRefusal(name, "truncation")
-			writeFile(t, options.FS, path, []byte(string(content)+"x"))
+			writeObject(t, options.Store, name, []byte(string(content)+"x"))
 			requireRefusal(name, "an extra byte")
 			altered := []byte(string(content))
 			altered[len(altered)/2] ^= 1
-			writeFile(t, options.FS, path, altered)
+			writeObject(t, options.Store, name, altered)
 			requireRefusal(name, "a flipped bit")
-			writeFile(t, options.FS, path, content)
+			writeObject(t, options.Store, name, content)
 		}
 		requireRows(t, session.Client, nil)
 		if routes, err := cluster.ListRanges(t.Context()); err != nil || len(routes) != 1 {
 			t.Fatalf("the cluster has %d ranges, error %v: expected 1", len(routes), err)
 		}
-		_, err := backup.RestoreBackup(t.Context(), session, options)
+		_, err := restoreBackup(t.Context(), session, options)
 		requireSuccess(t, err)
-		_, err = backup.RestoreBackup(t.Context(), session, options)
+		_, err = restoreBackup(t.Context(), session, options)
 		requireError(t, err, "cluster is not empty")
 		_, err = backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), options)
 		requireError(t, err, "expected an empty or absent directory")
@@ -284,7 +289,7 @@ func interruptRestore(t *testing.T, session *admin.Session, options backup.Optio
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := backup.RestoreBackup(ctx, session, onFirstProgress(options, backup.PhaseRestore, cancel))
+	_, err := restoreBackup(ctx, session, onFirstProgress(options, backup.PhaseRestore, cancel))
 	requireError(t, err, "the restore is unfinished")
 }
 
@@ -294,12 +299,12 @@ func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
 	otherOptions, _ := createBackup(t, loadFewRows)
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		interruptRestore(t, session, options)
-		_, err := backup.RestoreBackup(t.Context(), session, otherOptions)
+		_, err := restoreBackup(t.Context(), session, otherOptions)
 		requireError(t, err, "unfinished restore of another backup")
-		refusedOptions := backup.Options{FS: vfs.NewMem(), Directory: directoryName}
+		refusedOptions := backup.Options{Store: objectstore.NewDirectory(vfs.NewMem(), directoryName)}
 		_, err = backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), refusedOptions)
 		requireError(t, err, "holds an unfinished restore")
-		if names, err := refusedOptions.FS.List(directoryName); err != nil || len(names) > 0 {
+		if names, err := refusedOptions.Store.ListDirectory(t.Context(), "", ""); err != nil || len(names) > 0 {
 			t.Fatalf("the failed backup left %q, error %v: expected no file", names, err)
 		}
 
@@ -310,12 +315,12 @@ func TestInterruptedRestoreIsRecognizedAndResumed(t *testing.T) {
 		foreignKey := []byte("3/foreign")
 		_, err = session.Client.ExecuteBatch(t.Context(), client.SetValue(foreignKey, nil))
 		requireSuccess(t, err)
-		_, err = backup.RestoreBackup(t.Context(), session, options)
+		_, err = restoreBackup(t.Context(), session, options)
 		requireError(t, err, "differs from the backup")
 		_, err = session.Client.ExecuteBatch(t.Context(), client.DeleteKey(foreignKey))
 		requireSuccess(t, err)
 
-		summary, err := backup.RestoreBackup(t.Context(), session, options)
+		summary, err := restoreBackup(t.Context(), session, options)
 		if requireSuccess(t, err); !summary.IsResumed {
 			t.Fatal("is_resumed=false: expected true")
 		}
@@ -328,14 +333,14 @@ func TestPausedRestoreCannotOverwriteLaterWrites(t *testing.T) {
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		key := formatKey(rangeCount-1, 0)
 		pausedOptions := onFirstProgress(options, backup.PhaseRestore, func() {
-			_, restoreErr := backup.RestoreBackup(t.Context(), session, options)
+			_, restoreErr := restoreBackup(t.Context(), session, options)
 			_, writeErr := session.Client.ExecuteBatch(t.Context(), client.SetValue(key, []byte("new")))
 			if err := errors.Join(restoreErr, writeErr); err != nil {
 				t.Error(err)
 			}
 		})
 		pausedOptions.Concurrency = 1
-		_, err := backup.RestoreBackup(t.Context(), session, pausedOptions)
+		_, err := restoreBackup(t.Context(), session, pausedOptions)
 		requireError(t, err, "another process has taken over")
 		expected[string(key)] = "new"
 		requireRows(t, session.Client, expected)
@@ -348,7 +353,7 @@ func TestRestoredClusterRefusesOlderTimestamps(t *testing.T) {
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
 		database := session.Client
 		var partialTS client.Timestamp
-		summary, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+		summary, err := restoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
 			partialTS = openSnapshot(t, database).GetTimestamp()
 			requireSuccess(t, database.CreateHold(t.Context(), "report", partialTS, time.Hour))
 		}))
@@ -385,7 +390,7 @@ func TestRestoreRaisesTheSafePointOfStoresThatGetNoHeartbeatReply(t *testing.T) 
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
 		lastKey := []byte("\xff\xff")
 		requireSuccess(t, cluster.SplitRange(t.Context(), lastKey))
-		summary, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+		summary, err := restoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
 			cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
 				return simnet.Action{Drop: frame.Method == transport.MethodStoreHeartbeat}
 			})
@@ -409,8 +414,8 @@ func TestReplacedRestoreKeepsTheLaterHistory(t *testing.T) {
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		var laterTS client.Timestamp
 		// The first run pauses after its only file, so it has nothing left to load.
-		_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
-			_, restoreErr := backup.RestoreBackup(t.Context(), session, options)
+		_, err := restoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+			_, restoreErr := restoreBackup(t.Context(), session, options)
 			result, writeErr := session.Client.ExecuteBatch(t.Context(), client.SetValue(formatKey(0, 1), nil))
 			if laterTS = result.CommitTS; restoreErr != nil || writeErr != nil {
 				t.Error(errors.Join(restoreErr, writeErr))
@@ -425,9 +430,9 @@ func TestRestoreThatStartsDuringTheComparisonOfAnotherFinishes(t *testing.T) {
 	options, _ := createBackup(t, loadFewRows)
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		claimed, firstEnded, secondErrs := make(chan struct{}), make(chan struct{}), make(chan error)
-		_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseCompare, func() {
+		_, err := restoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseCompare, func() {
 			go func() {
-				_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+				_, err := restoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
 					close(claimed)
 					<-firstEnded
 				}))
@@ -462,7 +467,7 @@ func TestConcurrentBackupsToOneDirectoryLeaveTheAcknowledgedOne(t *testing.T) {
 	runSession(t, nil, func(t *testing.T, _ *testcluster.Cluster, session *admin.Session) {
 		loadFewRows(t, session)
 		fs := &listHookFS{FS: vfs.NewMem()}
-		options := backup.Options{FS: fs, Directory: directoryName}
+		options := backup.Options{Store: objectstore.NewDirectory(fs, directoryName)}
 		var acknowledged []backup.Summary
 		runBackup := func() {
 			if summary, err := backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), options); err == nil {
@@ -471,7 +476,7 @@ func TestConcurrentBackupsToOneDirectoryLeaveTheAcknowledgedOne(t *testing.T) {
 		}
 		fs.afterList = runBackup
 		runBackup()
-		stored, err := backup.VerifyBackup(t.Context(), options)
+		stored, err := backup.VerifyBackup(t.Context(), backup.RestoreOptions{Options: options})
 		if err != nil || len(acknowledged) != 1 || acknowledged[0] != stored {
 			t.Fatalf("acknowledged=%+v stored=%+v error=%v: expected one acknowledged backup, which is the stored one",
 				acknowledged, stored, err)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/kv"
 )
 
 func newDifferenceError(key []byte) error {
@@ -46,7 +47,7 @@ func (j *restoreJob) compareCluster(ctx context.Context) error {
 	return runInParallel(ctx, j.Concurrency, len(files), func(ctx context.Context, index int) error {
 		reader := readers.Get().(*fileReader)
 		defer readers.Put(reader)
-		if err := reader.readFile(j.manifest, files[index]); err != nil {
+		if err := reader.readFile(ctx, j.manifest, files[index]); err != nil {
 			return err
 		}
 		missingRows, err := j.listMissingRows(ctx, snapshot, index, reader.listRows())
@@ -74,7 +75,7 @@ func (j *restoreJob) listMissingRows(
 		endKey = j.manifest.Files[index+1].FirstKey
 	}
 	err := j.scanSpan(ctx, snapshot, startKey, endKey, func(row client.KeyValue) error {
-		if string(row.Key) == MarkerKey {
+		if kv.IsRestoreMarker(row.Key) {
 			return nil
 		}
 		if len(rows) == 0 || !bytes.Equal(row.Key, rows[0].Key) || !bytes.Equal(row.Value, rows[0].Value) {

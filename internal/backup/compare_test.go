@@ -26,7 +26,7 @@ func TestForeignWriteDuringARestoreIsReported(t *testing.T) {
 					}
 				})
 				writingOptions.Concurrency = 1
-				_, err := backup.RestoreBackup(t.Context(), session, writingOptions)
+				_, err := restoreBackup(t.Context(), session, writingOptions)
 				requireError(t, err, "differs from the backup")
 				if _, hasMarker := readAllRows(t, openSnapshot(t, session.Client))[backup.MarkerKey]; !hasMarker {
 					t.Fatal("the marker is absent: expected the restore to stay unfinished")

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/objectstore"
 )
 
 // A data file is a header line, then one row block of package kv, compressed with S2. A file is small enough to be
@@ -63,11 +65,13 @@ type fileReader struct {
 }
 
 // readFile loads file and checks it against m.
-func (r *fileReader) readFile(m *manifest, file fileEntry) (err error) {
-	path := r.FS.PathJoin(r.Directory, file.Name)
-	if r.content, err = readFile(r.FS, path, 2*maxBlockSize, r.content); err != nil {
+func (r *fileReader) readFile(ctx context.Context, m *manifest, file fileEntry) error {
+	path := objectstore.FormatLocation(r.Store, m.directory+file.Name)
+	content, err := r.getObject(ctx, m.directory+file.Name, 2*maxBlockSize, r.content)
+	if err != nil {
 		return err
 	}
+	r.content = content
 	if int64(len(r.content)) != file.FileSize {
 		return fmt.Errorf("%w: %s has %d bytes: expected %d", ErrDamaged, path, len(r.content), file.FileSize)
 	}

@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
+	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/transport"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -21,52 +24,56 @@ const (
 	workersPerStore     = 4
 	maxDefaultWorkers   = 32
 	progressSize        = 4 << 10 // The bytes of scanned rows for which the clock is read once.
-)
+	warningInterval     = 10 * time.Second
 
-// The phases that Options.ReportProgress receives.
-const (
-	PhaseBackup  = "back up"
-	PhaseVerify  = "verify"
-	PhaseRestore = "restore"
-	PhaseCompare = "compare"
+	// timeLayout is RFC 3339 with the precision of a timestamp.
+	timeLayout = "2006-01-02T15:04:05.000Z07:00"
 )
 
 // Options configures a backup, a verification or a restore.
 type Options struct {
-	FS           vfs.FS
-	Directory    string
+	Store        objectstore.Store
 	Concurrency  int           // Ranges in progress at once. 0 selects 4 for each store, and at most 32.
 	RetryTimeout time.Duration // How long the job may make no progress. 0 selects 2 minutes.
-	// ReportProgress, if not nil, is called from many goroutines. The sizes of PhaseBackup are estimates.
-	ReportProgress func(phase string, completedSize, totalSize int64)
+	// The callbacks may be nil, and are called from many goroutines. ReportEvent receives a line for the operator.
+	ReportProgress func(Progress)
+	ReportEvent    func(line string)
 
-	progress *progressClock // Set by loadStatus.
+	// startJob sets these.
+	progress *progressClock
+	warnings *rate.Sometimes
 }
 
-// Summary describes a backup.
+// Summary describes a backup, or the part of it that a restore has used.
 type Summary struct {
 	ClusterID string `json:"cluster_id"` // Of the cluster that was backed up.
 	Timestamp uint64 `json:"timestamp,string"`
-	FileCount int    `json:"file_count"`
-	RowCount  int64  `json:"row_count"`
-	DataSize  int64  `json:"data_bytes"` // Of the keys and values.
-	FileSize  int64  `json:"file_bytes"`
-	IsResumed bool   `json:"is_resumed,omitempty"` // The restore continued an interrupted one.
+	// The next four fields describe the base.
+	FileCount   int   `json:"file_count"`
+	RowCount    int64 `json:"row_count"`
+	DataSize    int64 `json:"data_bytes"` // Of the keys and values.
+	FileSize    int64 `json:"file_bytes"`
+	ChangeCount int64 `json:"change_count,omitempty"` // The changes after the base that this run has read from the log.
+	IsResumed   bool  `json:"is_resumed,omitempty"`   // The restore continued an interrupted one.
 }
 
-// newProgressCounter returns a function that adds completed bytes to phase.
-func (o *Options) newProgressCounter(phase string, totalSize int64) func(size int64) {
-	var completedSize atomic.Int64
-	return func(size int64) {
-		if o.ReportProgress != nil {
-			o.ReportProgress(phase, completedSize.Add(size), totalSize)
-		}
+func (o *Options) startJob() {
+	o.progress, o.warnings = &progressClock{startTime: time.Now()}, &rate.Sometimes{First: 1, Interval: warningInterval}
+}
+
+func (o *Options) reportEvent(format string, arguments ...any) {
+	if o.ReportEvent != nil {
+		o.ReportEvent(fmt.Sprintf(format, arguments...))
 	}
+}
+
+// reportRetry reports a failure that the job outlasts, unless it has just reported one.
+func (o *Options) reportRetry(err error) {
+	o.warnings.Do(func() { o.reportEvent("retrying after a failure: %v", err) })
 }
 
 // loadStatus returns the status of the cluster, and sets the default of Concurrency from it.
 func (o *Options) loadStatus(ctx context.Context, session *admin.Session) (status admin.Status, err error) {
-	o.progress = &progressClock{startTime: time.Now()}
 	err = o.retryStep(ctx, func(ctx context.Context) error {
 		loaded, err := session.GetStatus(ctx)
 		if err == nil {
@@ -76,6 +83,23 @@ func (o *Options) loadStatus(ctx context.Context, session *admin.Session) (statu
 	})
 	o.Concurrency = cmp.Or(o.Concurrency, min(workersPerStore*max(len(status.Stores), 1), maxDefaultWorkers))
 	return status, err
+}
+
+func (o *Options) callMeta(ctx context.Context, session *admin.Session, method transport.Method, request transport.Message) error {
+	return o.retryStep(ctx, func(ctx context.Context) error { return session.Meta.Call(ctx, method, request, &pb.Empty{}) })
+}
+
+func (o *Options) fetchTimestamp(ctx context.Context, session *admin.Session) (ts kv.Timestamp, err error) {
+	err = o.retryStep(ctx, func(ctx context.Context) (err error) {
+		ts, err = session.Meta.GetTimestamp(ctx)
+		return err
+	})
+	return ts, err
+}
+
+// FormatTimestamp returns ts with its time, for a message.
+func FormatTimestamp(ts kv.Timestamp) string {
+	return fmt.Sprintf("%d (%s)", ts, kv.GetTime(ts).UTC().Format(timeLayout))
 }
 
 // runInParallel calls run for each index below count, and stops at the first failure.
@@ -103,7 +127,7 @@ func (o *Options) retryStep(ctx context.Context, step func(context.Context) erro
 
 func isTransient(err error) bool {
 	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) ||
-		errors.Is(err, client.ErrCommitUnknown)
+		errors.Is(err, client.ErrCommitUnknown) || errors.Is(err, objectstore.ErrUnavailable) || kv.HasCode(err, pb.Code_CODE_OVERLOADED)
 }
 
 // scanSpan visits the rows of [startKey, endKey) once each. Rows count as progress.

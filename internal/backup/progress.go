@@ -7,6 +7,45 @@ import (
 	"time"
 )
 
+// The values of Progress.Phase.
+const (
+	PhaseBackup    = "back up"
+	PhaseVerify    = "verify"
+	PhaseVerifyLog = "verify the log"
+	PhaseRestore   = "restore"
+	PhaseCompare   = "compare"
+	PhaseReplay    = "replay the log"
+)
+
+// Progress describes the completed part of a phase.
+type Progress struct {
+	Phase    string
+	Size     int64   // Bytes of keys and values.
+	Fraction float64 // It is 1 only at the end, and an estimate in PhaseBackup.
+}
+
+// progressCounter is safe for concurrent use. The unit of its weights is the phase's own.
+type progressCounter struct {
+	report                func(Progress)
+	phase                 string
+	totalWeight           int64
+	completedWeight, size atomic.Int64
+}
+
+func (c *progressCounter) addProgress(weight, size int64) {
+	if c.report != nil {
+		size = c.size.Add(size)
+		fraction := float64(c.completedWeight.Add(weight)) / float64(max(c.totalWeight, 1))
+		c.report(Progress{c.phase, max(size, c.size.Load()), fraction})
+	}
+}
+
+// newProgressCounter returns a function that adds completed bytes to phase.
+func (o *Options) newProgressCounter(phase string, totalSize int64) func(size int64) {
+	counter := &progressCounter{report: o.ReportProgress, phase: phase, totalWeight: totalSize}
+	return func(size int64) { counter.addProgress(size, size) }
+}
+
 // progressClock holds the time of a job's last progress. The workers share it, because on a slow link the request of one
 // waits behind those of the others.
 type progressClock struct {

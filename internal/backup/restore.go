@@ -6,292 +6,244 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"runtime"
-	"strings"
-	"sync"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// MarkerKey has a value while a restore is unfinished. The value names the backup and the run that owns the restore.
-const MarkerKey = "\x00perkv/unfinished-restore"
-
-// ErrNotEmpty reports that the cluster holds data that is not from the backup.
-var ErrNotEmpty = errors.New("cluster is not empty")
-
-var errTakenOver = errors.New("another process has taken over this restore")
-
 type restoreJob struct {
-	Options
-	session     *admin.Session
-	manifest    *manifest
-	marker      string
-	isResumed   bool
+	RestoreOptions
+	session   *admin.Session
+	catalog   *catalog
+	follows   bool // The cluster becomes a standby.
+	rangeSize int64
+
+	manifest  *manifest // Nil if an earlier run has loaded the base.
+	marker    marker    // As this run last wrote it.
+	isResumed bool
+	reporter  *restoreReporter // Nil unless the ranges are protected.
+
 	addProgress func(size int64)
+	changeCount int64
 }
 
-// VerifyBackup reads and checks every file of the backup in options.Directory.
-func VerifyBackup(ctx context.Context, options Options) (Summary, error) {
-	m, err := readManifest(options.FS, options.Directory)
-	if err != nil {
-		return Summary{}, err
-	}
-	return m.summarizeFiles(), verifyFiles(ctx, m, options)
+// RestoreBackup verifies the backup in options.Store and loads it into an empty cluster, or continues an interrupted restore of
+// the same backup. It requires the admin role. The rows get new commit timestamps, all above the restored one, and the cluster then
+// refuses snapshots from before the last of them.
+func RestoreBackup(ctx context.Context, session *admin.Session, options RestoreOptions) (Summary, error) {
+	job := &restoreJob{RestoreOptions: options, session: session}
+	return job.runRestore(ctx, job.finishRestore)
 }
 
-func verifyFiles(ctx context.Context, m *manifest, options Options) error {
-	addProgress := options.newProgressCounter(PhaseVerify, m.summarizeFiles().DataSize)
-	readers := sync.Pool{New: func() any { return &fileReader{Options: &options} }}
-	concurrency := cmp.Or(options.Concurrency, min(runtime.GOMAXPROCS(0), maxDefaultWorkers))
-	return runInParallel(ctx, concurrency, len(m.Files), func(_ context.Context, index int) error {
-		reader := readers.Get().(*fileReader)
-		defer readers.Put(reader)
-		err := reader.readFile(m, m.Files[index])
-		addProgress(m.Files[index].DataSize)
-		return err
-	})
-}
-
-// RestoreBackup verifies the backup in options.Directory and loads it into an empty cluster, or continues an
-// interrupted restore of the same backup. It requires the admin role. The rows get new commit timestamps, all above
-// the backup's, and the cluster then refuses snapshots from before the last of them.
-func RestoreBackup(ctx context.Context, session *admin.Session, options Options) (Summary, error) {
-	m, err := readManifest(options.FS, options.Directory)
+// runRestore brings the cluster to the target of its plan, and then calls finish.
+func (j *restoreJob) runRestore(ctx context.Context, finish func(context.Context) error) (Summary, error) {
+	ctx = coordinator.WithRestoreAccess(ctx)
+	plan, err := j.prepareRestore(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
-	job := &restoreJob{Options: options, session: session, manifest: m}
-	job.marker = job.formatMarkerPrefix() + rand.Text()
-	status, err := job.loadStatus(ctx, session)
-	if err != nil {
-		return Summary{}, err
+	err = j.claimCluster(ctx, plan)
+	if err == nil && j.marker.restoreTS != 0 {
+		j.reporter = j.startReporter(ctx)
+		defer j.reporter.stopReports()
 	}
-	// The first check spares the verification of a large backup. claimCluster repeats it.
-	if err := job.runTransaction(ctx, job.checkCluster); err != nil {
-		return Summary{}, err
+	if err == nil && j.marker.stage == stageBase {
+		err = j.loadBase(ctx)
 	}
-	if err := verifyFiles(ctx, m, job.Options); err != nil {
-		return Summary{}, err
-	}
-	err = job.retryStep(ctx, func(ctx context.Context) error {
-		request := &pb.AdvanceOracleRequest{MinimumTs: m.Timestamp}
-		return session.Meta.Call(ctx, transport.MethodAdvanceOracle, request, &pb.Empty{})
-	})
-	if err != nil {
-		return Summary{}, fmt.Errorf("advance the timestamp oracle: %w", err)
-	}
-	err = job.runTransaction(ctx, job.claimCluster)
-	if err == nil {
-		err = job.loadFiles(ctx, int64(status.Settings.RangeSizeBytes))
+	if err == nil && j.marker.stage == stageLog {
+		err = j.replayChain(ctx, plan.chain, plan.targetTS, j.ReportProgress)
 	}
 	if err == nil {
-		err = job.compareCluster(ctx)
-	}
-	if err == nil {
-		err = job.finishRestore(ctx)
+		err = finish(ctx)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("the restore is unfinished: %w", err)
 	}
-	summary := m.summarizeFiles()
-	summary.IsResumed = job.isResumed
+	summary := cmp.Or(j.manifest, &manifest{ClusterID: j.marker.clusterID}).summarizeFiles()
+	summary.Timestamp, summary.ChangeCount, summary.IsResumed = max(j.marker.baseTS, j.marker.appliedTS), j.changeCount, j.isResumed
 	return summary, nil
 }
 
-func (j *restoreJob) formatMarkerPrefix() string {
-	return fmt.Sprintf("cluster_id=%s timestamp=%d run=", j.manifest.ClusterID, j.manifest.Timestamp)
-}
-
-// runTransaction commits the idempotent step.
-func (j *restoreJob) runTransaction(ctx context.Context, step func(context.Context, *client.Transaction) error) error {
-	return j.retryStep(ctx, func(ctx context.Context) error {
-		_, err := j.session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
-			return step(ctx, transaction)
-		})
-		return err
-	})
-}
-
-// checkCluster requires a cluster that is empty or holds an unfinished restore of the same backup.
-func (j *restoreJob) checkCluster(ctx context.Context, transaction *client.Transaction) error {
-	marker, hasMarker, err := transaction.GetValue(ctx, []byte(MarkerKey))
+// prepareRestore plans and verifies the restore, and advances the oracle. It changes no row.
+func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err error) {
+	j.startJob()
+	j.catalog, err = j.openCatalog(ctx)
 	if err != nil {
-		return err
+		return plan, err
 	}
-	if hasMarker {
-		if !strings.HasPrefix(string(marker), j.formatMarkerPrefix()) {
-			return fmt.Errorf("%w: it holds an unfinished restore of another backup, %.100q: "+
-				"finish that one, or use a new cluster", ErrNotEmpty, marker)
-		}
-		j.isResumed = j.isResumed || string(marker) != j.marker
-		return nil
+	status, err := j.loadStatus(ctx, j.session)
+	if err != nil {
+		return plan, err
 	}
-	for row, err := range transaction.ScanRange(ctx, nil, nil, client.ScanOptions{Limit: 1}) {
-		return cmp.Or(err, fmt.Errorf("%w: it holds the key %.64q: restore into a new cluster", ErrNotEmpty, row.Key))
+	j.rangeSize = int64(status.Settings.RangeSizeBytes)
+	if j.protectsRanges() && !version.DecodePair(j.session.Meta.GetCluster().ClusterVersion).Active.Includes(version.ContinuousBackup) {
+		return plan, errors.New("a standby, and the restore of a continuous backup, need a finalized upgrade: run `perkv upgrade finalize`")
+	}
+	// This check spares the verification of a large backup. claimCluster repeats it.
+	var resumed *marker
+	err = j.runTransaction(ctx, j.session, func(ctx context.Context, transaction *client.Transaction, current *marker) error {
+		resumed = current
+		return j.checkCluster(ctx, transaction, current)
+	})
+	switch {
+	case err != nil:
+		return plan, err
+	case resumed != nil && (resumed.stage == stageStandby || resumed.stage == stageFinishing):
+		return plan, nil
+	case resumed == nil && j.follows && status.Restore != nil && status.Restore.SourceClusterID == j.catalog.ClusterID:
+		return plan, errors.New("the cluster has been promoted, or has finished a restore of this source: make a new cluster the standby")
+	}
+	plan, err = j.catalog.planRestore(ctx, j.TargetTS, resumed)
+	if err != nil {
+		return plan, err
+	}
+	if _, err := j.catalog.verifyPlan(ctx, plan); err != nil {
+		return plan, err
+	}
+	j.manifest = plan.base
+	return plan, j.advanceOracle(ctx, plan.targetTS)
+}
+
+// protectsRanges is false for a single backup, which also restores into a cluster whose upgrade is not finalized.
+func (j *restoreJob) protectsRanges() bool { return j.follows || j.catalog.isContinuous() }
+
+func (j *restoreJob) advanceOracle(ctx context.Context, minimumTS kv.Timestamp) error {
+	if err := j.callMeta(ctx, j.session, transport.MethodAdvanceOracle, &pb.AdvanceOracleRequest{MinimumTs: minimumTS}); err != nil {
+		return fmt.Errorf("advance the timestamp oracle: %w", err)
 	}
 	return nil
 }
 
-func (j *restoreJob) claimCluster(ctx context.Context, transaction *client.Transaction) error {
-	if err := j.checkCluster(ctx, transaction); err != nil {
-		return err
+// checkCluster requires a cluster that is empty, or whose marker current belongs to a restore that this run can continue.
+func (j *restoreJob) checkCluster(ctx context.Context, transaction *client.Transaction, current *marker) error {
+	switch {
+	case current == nil:
+		for row, err := range transaction.ScanRange(ctx, nil, nil, client.ScanOptions{Limit: 1}) {
+			return cmp.Or(err, fmt.Errorf("%w: it holds the key %.64q: restore into a new cluster", ErrNotEmpty, row.Key))
+		}
+	case current.clusterID != j.catalog.ClusterID:
+		return current.newOtherBackupError()
+	case current.stage == stageStandby && !j.follows:
+		return fmt.Errorf("%w: it is a standby: add --follow to keep it one, or run `perkv promote`", ErrNotEmpty)
+	case current.stage == stageFinishing && j.follows:
+		return fmt.Errorf("%w: its promotion has begun: run `perkv promote` to finish that", ErrNotEmpty)
+	case j.TargetTS != 0 && (j.TargetTS < current.appliedTS || current.stage == stageFinishing && j.TargetTS != current.appliedTS):
+		return current.newPassedError(j.TargetTS)
 	}
-	return transaction.SetValue([]byte(MarkerKey), []byte(j.marker))
+	return nil
+}
+
+// claimCluster makes this run the owner of a new restore, or of an unfinished one that plan can continue.
+func (j *restoreJob) claimCluster(ctx context.Context, plan restorePlan) error {
+	run := rand.Text()
+	return j.runTransaction(ctx, j.session, func(ctx context.Context, transaction *client.Transaction, current *marker) error {
+		if err := j.checkCluster(ctx, transaction, current); err != nil {
+			return err
+		}
+		switch {
+		case current != nil:
+			j.marker, j.isResumed = *current, j.isResumed || current.run != run
+		case plan.base == nil:
+			return errTakenOver // Another run has finished the restore since it was planned.
+		default:
+			j.marker = marker{clusterID: plan.base.ClusterID, baseTS: plan.base.Timestamp, stage: stageBase}
+		}
+		if j.marker.stage == stageBase && (plan.base == nil || plan.base.Timestamp != j.marker.baseTS) {
+			return j.marker.newOtherBackupError()
+		}
+		if j.marker.run = run; j.marker.restoreTS == 0 && j.protectsRanges() {
+			j.marker.restoreTS = kv.Timestamp(transaction.GetTimestamp())
+		}
+		return writeMarker(transaction, &j.marker)
+	})
+}
+
+// checkOwner returns errTakenOver unless current, which may be nil, belongs to this run.
+func (j *restoreJob) checkOwner(current *marker) error {
+	if current == nil || current.run != j.marker.run {
+		return errTakenOver
+	}
+	return nil
 }
 
 // checkOwnership fences a run that another has replaced. The read needs no lock: if the marker changes after snapshot,
 // a load at snapshot skips every key that is written later.
 func (j *restoreJob) checkOwnership(ctx context.Context, snapshot *client.Snapshot) error {
-	marker, _, err := snapshot.GetValue(ctx, []byte(MarkerKey))
-	if err == nil && string(marker) != j.marker {
-		return errTakenOver
-	}
-	return err
+	current, err := readMarker(ctx, snapshot)
+	return cmp.Or(err, j.checkOwner(current))
 }
 
-// finishRestore discards the earlier history, in which rows are missing. It leaves that to a run that has taken over,
-// whose snapshots it would invalidate. Without a marker another run has finished, and the history since then belongs to
-// the applications.
-func (j *restoreJob) finishRestore(ctx context.Context) error {
-	var safePoint client.Timestamp
-	var hasMarker bool
-	if err := j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) (err error) {
-		safePoint = transaction.GetTimestamp()
-		hasMarker, err = j.findOwnMarker(ctx, transaction)
-		return err
-	}); err != nil || !hasMarker {
-		return err
-	}
-	if err := j.raiseSafePoint(ctx, uint64(safePoint)); err != nil {
-		return fmt.Errorf("raise the GC safe point: %w", err)
-	}
-	return j.runTransaction(ctx, func(ctx context.Context, transaction *client.Transaction) error {
-		if hasMarker, err := j.findOwnMarker(ctx, transaction); err != nil || !hasMarker {
+// enterStage moves the marker to stage, unless it is there. It records a safe point above every earlier commit of the restore.
+func (j *restoreJob) enterStage(ctx context.Context, stage string) error {
+	var next marker
+	err := j.runTransaction(ctx, j.session, func(_ context.Context, transaction *client.Transaction, current *marker) error {
+		if err := j.checkOwner(current); err != nil {
 			return err
 		}
-		return transaction.DeleteKey([]byte(MarkerKey))
-	})
-}
-
-// findOwnMarker fails if the marker belongs to another run.
-func (j *restoreJob) findOwnMarker(ctx context.Context, transaction *client.Transaction) (hasMarker bool, err error) {
-	marker, hasMarker, err := transaction.GetValue(ctx, []byte(MarkerKey))
-	if hasMarker && string(marker) != j.marker {
-		return false, errTakenOver
-	}
-	return hasMarker, err
-}
-
-// raiseSafePoint returns once meta and every range refuse the timestamps below safePoint.
-func (j *restoreJob) raiseSafePoint(ctx context.Context, safePoint uint64) error {
-	err := j.retryStep(ctx, func(ctx context.Context) error {
-		request := &pb.AdvanceOracleRequest{MinimumTs: safePoint, DiscardsHistory: true}
-		return j.session.Meta.Call(ctx, transport.MethodAdvanceOracle, request, &pb.Empty{})
-	})
-	for key := []byte{0}; err == nil && len(key) > 0; {
-		request, response := &pb.RaiseSafePointRequest{Key: key, SafePoint: safePoint}, &pb.RaiseSafePointResponse{}
-		err = j.retryStep(ctx, func(ctx context.Context) error {
-			return j.session.Router.CallKey(ctx, key, transport.MethodRaiseSafePoint, request, response)
-		})
-		key = response.EndKey
-	}
-	return err
-}
-
-// loadFiles gives each group of consecutive files its own range and worker.
-func (j *restoreJob) loadFiles(ctx context.Context, rangeSize int64) error {
-	files, totalSize := j.manifest.Files, j.manifest.summarizeFiles().DataSize
-	maxGroupSize := min(totalSize/int64(j.Concurrency), rangeSize/2)
-	var firstIndexes []int
-	var splitKeys [][]byte
-	var groupSize int64
-	for index, file := range files {
-		if groupSize += file.DataSize; index == 0 {
-			firstIndexes = append(firstIndexes, index)
-		} else if groupSize > maxGroupSize {
-			firstIndexes, splitKeys, groupSize = append(firstIndexes, index), append(splitKeys, file.FirstKey), file.DataSize
+		if next = *current; next.stage == stage {
+			return nil
 		}
-	}
-	if err := j.splitRanges(ctx, splitKeys); err != nil {
-		return err
-	}
-	j.addProgress = j.newProgressCounter(PhaseRestore, totalSize)
-	firstIndexes = append(firstIndexes, len(files))
-	readers := sync.Pool{New: func() any { return &fileReader{Options: &j.Options} }}
-	return runInParallel(ctx, j.Concurrency, len(firstIndexes)-1, func(ctx context.Context, groupIndex int) error {
-		reader := readers.Get().(*fileReader)
-		defer readers.Put(reader)
-		for index := firstIndexes[groupIndex]; index < firstIndexes[groupIndex+1]; index++ {
-			if err := j.loadFile(ctx, reader, index); err != nil {
-				return err
-			}
-		}
-		return nil
+		next.stage, next.appliedTS, next.safePoint = stage, max(next.appliedTS, next.baseTS), kv.Timestamp(transaction.GetTimestamp())
+		return writeMarker(transaction, &next)
 	})
-}
-
-// splitRanges tolerates a scatter that cannot finish, such as one to a store that is down, because it only costs speed.
-func (j *restoreJob) splitRanges(ctx context.Context, keys [][]byte) error {
-	err := j.retryStep(ctx, func(ctx context.Context) error { return j.session.Client.SplitRanges(ctx, keys) })
-	if isTransient(err) {
-		return ctx.Err()
-	}
-	return err
-}
-
-func (j *restoreJob) loadFile(ctx context.Context, reader *fileReader, index int) error {
-	err := reader.readFile(j.manifest, j.manifest.Files[index])
-	if err != nil {
-		return err
-	}
-	rows := reader.listRows()
-	if j.isResumed {
-		rows, err = j.skipLoadedRows(ctx, index, rows)
-	}
-	for err == nil && len(rows) > 0 {
-		part := rows[:countPartRows(rows)]
-		err = j.retryStep(ctx, func(ctx context.Context) error {
-			snapshot, err := j.session.Client.OpenSnapshot(ctx)
-			if err != nil {
-				return err
-			}
-			defer snapshot.Close()
-			if err := j.checkOwnership(ctx, snapshot); err != nil {
-				return err
-			}
-			return j.session.Client.LoadRows(ctx, part, client.LoadOptions{Snapshot: snapshot})
-		})
-		if rows = rows[len(part):]; err == nil {
-			j.progress.recordProgress()
-		}
-	}
 	if err == nil {
-		j.addProgress(j.manifest.Files[index].DataSize)
+		j.marker = next
 	}
 	return err
 }
 
-// countPartRows returns the length of the prefix of the non-empty rows that one step loads. It is about one request.
-func countPartRows(rows []client.KeyValue) int {
-	const partSize = 4 << 20
-	size := 0
-	for index, row := range rows {
-		if size += len(row.Key) + len(row.Value); size >= partSize {
-			return index + 1
+func (j *restoreJob) loadBase(ctx context.Context) error {
+	isProtected := j.marker.restoreTS != 0
+	if isProtected {
+		if err := j.setRangeState(ctx, j.session, j.marker.getRangeState()); err != nil {
+			return err
 		}
 	}
-	return len(rows)
+	if err := j.loadFiles(ctx, j.rangeSize); err != nil {
+		return err
+	}
+	if err := j.compareCluster(ctx); err != nil || !isProtected {
+		return err
+	}
+	return j.enterStage(ctx, stageLog)
 }
 
-// skipLoadedRows returns the rows of the file at index that an earlier run has not loaded.
-func (j *restoreJob) skipLoadedRows(ctx context.Context, index int, rows []client.KeyValue) ([]client.KeyValue, error) {
-	snapshot, err := j.openOwnedSnapshot(ctx)
-	if err != nil {
-		return nil, err
+func (j *restoreJob) finishRestore(ctx context.Context) error {
+	if j.marker.restoreTS == 0 {
+		return j.finishUnprotectedRestore(ctx)
 	}
-	defer snapshot.Close()
-	return j.listMissingRows(ctx, snapshot, index, rows)
+	if err := j.enterStage(ctx, stageFinishing); err != nil {
+		return err
+	}
+	return j.finishProtectedRestore(ctx, j.session, &j.marker)
+}
+
+// finishUnprotectedRestore discards the earlier history, in which rows are missing. It leaves that to a run that has taken over,
+// whose snapshots it would invalidate. Without a marker another run has finished, and the history since then belongs to
+// the applications.
+func (j *restoreJob) finishUnprotectedRestore(ctx context.Context) error {
+	var safePoint kv.Timestamp
+	if err := j.runTransaction(ctx, j.session, func(_ context.Context, transaction *client.Transaction, current *marker) error {
+		if safePoint = 0; current == nil {
+			return nil
+		}
+		safePoint = kv.Timestamp(transaction.GetTimestamp())
+		return j.checkOwner(current)
+	}); err != nil || safePoint == 0 {
+		return err
+	}
+	if err := j.raiseSafePoint(ctx, j.session, safePoint); err != nil {
+		return err
+	}
+	return j.runTransaction(ctx, j.session, func(_ context.Context, transaction *client.Transaction, current *marker) error {
+		if current == nil {
+			return nil
+		}
+		return cmp.Or(j.checkOwner(current), transaction.DeleteKey([]byte(MarkerKey)))
+	})
 }

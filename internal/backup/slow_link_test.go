@@ -13,6 +13,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
+	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -48,9 +49,9 @@ func TestRestoreAndBackupOverASlowLinkSendEachRowOnce(t *testing.T) {
 			}
 			return simnet.Action{}
 		})
-		_, err := backup.RestoreBackup(t.Context(), session, options)
+		_, err := restoreBackup(t.Context(), session, options)
 		requireSuccess(t, err)
-		options.FS = vfs.NewMem()
+		options.Store = objectstore.NewDirectory(vfs.NewMem(), directoryName)
 		_, err = backup.CreateBackup(t.Context(), session, openSnapshot(t, session.Client), options)
 		requireSuccess(t, err)
 		if size, limit := transferredSize.Load(), int64(3*slowLinkDataSize+1<<20); size > limit {
@@ -65,7 +66,7 @@ func TestRestoreWithoutProgressFailsAtTheRetryTimeout(t *testing.T) {
 	options.RetryTimeout = 30 * time.Second
 	runSession(t, nil, func(t *testing.T, cluster *testcluster.Cluster, session *admin.Session) {
 		var faultTime time.Time
-		_, err := backup.RestoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
+		_, err := restoreBackup(t.Context(), session, onFirstProgress(options, backup.PhaseRestore, func() {
 			faultTime = time.Now()
 			cluster.Network.IsolateHost("client")
 		}))

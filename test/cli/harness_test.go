@@ -56,7 +56,10 @@ func newShell(t *testing.T) *shell {
 	if err := buildBinary(); err != nil {
 		t.Fatal(err)
 	}
-	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PERKV_") })
+	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "PERKV_") || strings.HasPrefix(entry, "AWS_")
+	})
+	environment = append(environment, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull, "AWS_CONFIG_FILE="+os.DevNull)
 	environment = append(environment, "PERKV_ENDPOINTS="+findFreeAddress(t), "PERKV_TIMEOUT=1m")
 	return &shell{t: t, environment: environment, binaryPath: binaryPath}
 }

@@ -86,9 +86,9 @@ func TestSystemdVariablesAreFlags(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
-	for _, command := range []string{"meta", "store", "gateway"} {
-		files := readFile(t, "../../deploy/systemd/perkv-"+command+".service") +
-			readFile(t, "../../deploy/systemd/"+command+".env")
+	for unit, command := range map[string]string{"meta": "meta", "store": "store", "gateway": "gateway", "backup": "backup", "standby": "restore"} {
+		files := readFile(t, "../../deploy/systemd/perkv-"+unit+".service") +
+			readFile(t, "../../deploy/systemd/"+unit+".env")
 		names, help := regexp.MustCompile(`PERKV_\w+`).FindAllString(files, -1), s.runCommand(command, "--help")
 		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool {
 			return !strings.Contains(help, "($"+name+")")

@@ -12,6 +12,7 @@ import (
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/node"
+	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/testutil/scenario"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -196,14 +197,15 @@ func TestReleasedBackupRestoresEveryRow(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	runFixtures(t, func(t *testing.T, f *fixture) {
-		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup"}
-		requireSuccess(t, f.extractDirectory("backup", options.FS, options.Directory))
+		disk := vfs.NewMem()
+		options := backup.Options{Store: objectstore.NewDirectory(disk, "/backup")}
+		requireSuccess(t, f.extractDirectory("backup", disk, "/backup"))
 		config := testcluster.Config{ConfigureNode: func(n *testcluster.Node, _ *node.Config) {
 			n.SetClockOffset(time.Until(f.BackupTS.GetTime().Add(time.Hour)))
 		}}
 		testcluster.RunSimulated(t, config, func(t *testing.T, cluster *testcluster.Cluster) {
 			session := &admin.Session{Connection: cluster.Admin, Client: cluster.MustNewClient(t)}
-			_, err := backup.RestoreBackup(t.Context(), session, options)
+			_, err := backup.RestoreBackup(t.Context(), session, backup.RestoreOptions{Options: options})
 			requireSuccess(t, err)
 			snapshot, err := session.Client.OpenSnapshot(t.Context())
 			requireSuccess(t, err)

@@ -114,10 +114,12 @@ func (r *round) runRound(clients []*client.Client) {
 		}))
 	}
 	finishFeeds := r.startFeeds(drivers)
+	finishBackup := r.startBackup(drivers[0])
 	result := r.runWorkloads(clients[0], drivers)
 
 	r.waitUntilHealthy()
 	finishFeeds()
+	finishBackup()
 	for _, d := range drivers {
 		r.waitUntil("the outcomes are resolved", d.ResolveOutcomes)
 	}

@@ -254,6 +254,7 @@ func (s *simulation) startDrivers() (stopDrivers func()) {
 func (s *simulation) runWorkload(random *rand.Rand) {
 	faultPhase := history.Record{Kind: history.KindFault, InvokeTime: s.recorder.GetTime(), Error: "fault phase"}
 	finishFeeds := s.startFeeds()
+	finishBackup := s.startBackup()
 	stopDrivers := s.startDrivers()
 	s.injectFaults(random)
 	stopDrivers()
@@ -267,6 +268,7 @@ func (s *simulation) runWorkload(random *rand.Rand) {
 	time.Sleep(healthyPhaseDuration)
 	stopDrivers()
 	finishFeeds()
+	finishBackup()
 }
 
 // waitUntilRecovered restarts failed nodes, as a service manager would, until the cluster is healthy.

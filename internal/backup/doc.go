@@ -1,0 +1,20 @@
+// Package backup copies a cluster to an object store, and such a copy into an empty cluster. See docs/backup.md and docs/standby.md.
+//
+// A base is one snapshot. A continuous backup has several bases and a log, whose objects hold the changes of an interval each.
+//
+// Invariants of a backup:
+//  1. The manifest of a base is written after every data file is durable, so a base with a manifest was whole.
+//  2. No byte is used before its checksum is verified.
+//  3. The files of a base are in key order and do not overlap.
+//  4. A log object holds every change of the interval in its name, so objects that overlap agree. Nothing else records progress: a
+//     timestamp is restorable if the log covers the interval from a base to it.
+//  5. Expiry deletes only what precedes a base whose files are present.
+//
+// Invariants of a restore:
+//  1. A cluster holds MarkerKey from before the first restored row until after the last.
+//  2. The marker leaves stageBase only after a snapshot has equalled the base.
+//  3. From then on, each snapshot equals the source at the marker's appliedTS, because one transaction changes both. That
+//     transaction conflicts with any other change of the marker, which fences a replaced run.
+//  4. The oracle has passed a timestamp of the source before the cluster shows its changes.
+//  5. Other programs read or write only after the GC safe point has passed the earlier snapshots.
+package backup

@@ -1,0 +1,224 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/retry"
+	"github.com/perkv/perkv/internal/syncutil"
+	"github.com/perkv/perkv/internal/transport"
+	"github.com/perkv/perkv/internal/version"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// finalFlushTimeout bounds the upload of the last commits, after the context has ended.
+const finalFlushTimeout = 5 * time.Second
+
+// ContinuousOptions configures a continuous backup. Each duration is positive.
+type ContinuousOptions struct {
+	Options
+	FullInterval time.Duration // Between two bases.
+	Retention    time.Duration // For which a timestamp stays restorable.
+	HoldTTL      time.Duration // For which the cluster keeps its changes while the log makes no progress.
+}
+
+// uploader runs a continuous backup. The store holds its only durable state, and meta only its reports.
+type uploader struct {
+	ContinuousOptions
+	session    *admin.Session
+	descriptor descriptor
+	runTS      kv.Timestamp
+	gapSignal  chan struct{} // The log has skipped an interval.
+
+	lastAttemptTS kv.Timestamp // Of the last base that runBases has begun. A later one belongs to a process that has taken over.
+
+	mutex      sync.Mutex
+	cursorTS   kv.Timestamp // The log is stored from logStartTS to it.
+	logStartTS kv.Timestamp
+	// baseTS is that of a base from which the log had no gap at the last audit, or 0. chainEndTS was restorable then.
+	baseTS, chainEndTS kv.Timestamp
+	logErr, baseErr    error // The last results.
+}
+
+// RunContinuousBackup creates or resumes the continuous backup in options.Store, and returns its newest restorable timestamp. Once
+// started, it outlasts every failure. It ends when another process takes over, or with ctx, after it has stored the commits up to then.
+func RunContinuousBackup(ctx context.Context, session *admin.Session, options ContinuousOptions) (kv.Timestamp, error) {
+	u := &uploader{ContinuousOptions: options, session: session, gapSignal: make(chan struct{}, 1)}
+	u.startJob()
+	if err := u.startBackup(ctx); err != nil {
+		return 0, err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return u.runReports(groupContext) })
+	group.Go(func() error { return u.runLog(groupContext) })
+	group.Go(func() error { return u.runBases(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return 0, err
+	}
+	return u.stopBackup(context.WithoutCancel(ctx))
+}
+
+func (u *uploader) startBackup(ctx context.Context) error {
+	if _, err := u.loadStatus(ctx, u.session); err != nil {
+		return err
+	}
+	if !version.DecodePair(u.session.Meta.GetCluster().ClusterVersion).Active.Includes(version.ContinuousBackup) {
+		return errors.New("a continuous backup needs a finalized upgrade: run `perkv upgrade finalize`, or omit --follow")
+	}
+	if current, err := u.loadMarker(ctx, u.session); err != nil || current != nil {
+		return cmp.Or(err, errUnfinishedSource)
+	}
+	c, err := u.openOwnCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	u.cursorTS, err = c.findLogEnd(ctx)
+	if err != nil {
+		return err
+	}
+	if u.cursorTS == 0 && len(c.bases) > 0 {
+		u.cursorTS = c.bases[len(c.bases)-1].timestamp
+	}
+	if u.cursorTS != 0 {
+		u.reportEvent("resuming the backup in %s after %s", u.Store.GetLocation(), FormatTimestamp(u.cursorTS))
+	}
+	u.runTS, err = u.fetchTimestamp(ctx, u.session)
+	if err != nil {
+		return err
+	}
+	if u.cursorTS > u.runTS {
+		return fmt.Errorf("%s ends at %s, which the cluster has not reached: choose an empty location", u.Store.GetLocation(), FormatTimestamp(u.cursorTS))
+	}
+	u.cursorTS = cmp.Or(u.cursorTS, u.runTS)
+	return u.retryStep(ctx, u.sendReport)
+}
+
+// openOwnCatalog returns the catalog of a continuous backup of this cluster. It creates one in an empty store, and turns a single backup
+// of this cluster into one.
+func (u *uploader) openOwnCatalog(ctx context.Context) (*catalog, error) {
+	if err := u.Store.CreateRoot(); err != nil {
+		return nil, err
+	}
+	names, err := u.listDirectory(ctx, "", "")
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, descriptorName+".") }) // A killed first run.
+	c, clusterID := &catalog{Options: &u.Options}, getClusterID(u.session)
+	if slices.Contains(names, descriptorName) || slices.Contains(names, manifestName) {
+		c, err = u.openCatalog(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if c.ClusterID != clusterID {
+			return nil, fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: choose an empty location", u.Store.GetLocation(),
+				c.ClusterID, clusterID)
+		}
+	} else if len(names) > 0 {
+		return nil, u.newOccupiedError(names[0])
+	}
+	if u.descriptor = c.descriptor; c.isContinuous() {
+		return c, nil
+	}
+	u.descriptor = descriptor{FormatVersion: FormatVersion, ClusterID: clusterID, BackupID: rand.Text()}
+	c.descriptor = u.descriptor
+	return c, u.writeDescriptor(ctx)
+}
+
+func (u *uploader) writeDescriptor(ctx context.Context) error {
+	content, _ := json.Marshal(u.descriptor) // Every field is representable.
+	return u.putObject(ctx, descriptorName, append(content, '\n'))
+}
+
+// stopBackup stores the commits up to the present.
+func (u *uploader) stopBackup(ctx context.Context) (kv.Timestamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, finalFlushTimeout)
+	defer cancel()
+	stopTS, err := u.session.Meta.GetTimestamp(ctx)
+	if err == nil {
+		err = u.copyChanges(ctx, stopTS)
+	}
+	if err == nil {
+		_, err = u.auditBackup(ctx)
+	}
+	if err == nil {
+		err = u.sendReport(ctx)
+	}
+	restorableTS := u.buildRecord().RestorableTs
+	switch {
+	case restorableTS == 0:
+		return 0, errors.New("stopped before the first base was finished, so nothing can be restored: run the same command again")
+	case restorableTS < stopTS || stopTS == 0:
+		return 0, fmt.Errorf("stopped with the commits up to %s, and without the later ones (%v): run the same command again",
+			FormatTimestamp(restorableTS), cmp.Or(err, errors.New("the log has a gap, and no base follows it")))
+	}
+	return restorableTS, nil
+}
+
+func (u *uploader) updateState(update func()) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	update()
+}
+
+func (u *uploader) buildRecord() *pb.BackupRecord {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	record := &pb.BackupRecord{
+		BackupId: u.descriptor.BackupID, Location: strings.ToValidUTF8(u.Store.GetLocation(), "?"), RunTs: u.runTS, CursorTs: u.cursorTS,
+		RestorableTs: u.chainEndTS, Failure: formatFailure(cmp.Or(u.logErr, u.baseErr)),
+	}
+	if u.baseTS != 0 && u.baseTS >= u.logStartTS {
+		record.RestorableTs = max(u.chainEndTS, u.cursorTS)
+	}
+	return record
+}
+
+// skipLog continues the log after startTS, which makes a new base due.
+func (u *uploader) skipLog(startTS kv.Timestamp) {
+	restorableTS := u.buildRecord().RestorableTs
+	u.updateState(func() { u.chainEndTS, u.logStartTS, u.cursorTS = restorableTS, startTS, startTS })
+	syncutil.SendSignal(u.gapSignal)
+}
+
+func (u *uploader) sendReport(ctx context.Context) error {
+	request := &pb.ReportBackupRequest{Record: u.buildRecord(), HoldTtlMs: uint64(u.HoldTTL.Milliseconds())}
+	return u.session.Meta.Call(ctx, transport.MethodReportBackup, request, &pb.Empty{})
+}
+
+// runReports moves the hold and updates the status. It ends with ctx, or when another process has taken over.
+func (u *uploader) runReports(ctx context.Context) error {
+	for retry.Sleep(ctx, reportInterval) == nil {
+		callContext, cancel := context.WithTimeout(ctx, reportTimeout)
+		err := u.sendReport(callContext)
+		cancel()
+		if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {
+			return errors.New(kv.ConvertError(err).Message)
+		} else if err != nil && ctx.Err() == nil {
+			u.reportRetry(err)
+		}
+	}
+	return nil
+}
+
+// UnregisterBackup makes the cluster forget its continuous backup to location, and releases its hold. The objects remain.
+func UnregisterBackup(ctx context.Context, session *admin.Session, location string) error {
+	runTS, err := session.Meta.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	request := &pb.ReportBackupRequest{Record: &pb.BackupRecord{Location: strings.ToValidUTF8(location, "?"), RunTs: runTS}, IsRemoval: true}
+	return session.Meta.Call(ctx, transport.MethodReportBackup, request, &pb.Empty{})
+}

@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/objectstore"
+)
+
+// A log object is a header line, one change block of package kv in commit order, compressed with S2, and the SHA-256 of both.
+// Its name is log/HOUR/UNTIL-AFTER-CLUSTER.log, so the names ascend with the ends of the intervals.
+const (
+	logDirectory = "log/"
+	logSuffix    = ".log"
+	hourLayout   = "2006-01-02T15/"
+	// maxLogBlockSize exceeds targetBlockSize by the largest batch of the feed, whose last commit may have kv.MaxTransactionSize bytes.
+	maxLogBlockSize = 256 << 20
+)
+
+// logEntry names the log object with the changes in (afterTS, untilTS].
+type logEntry struct{ afterTS, untilTS kv.Timestamp }
+
+func formatHour(ts kv.Timestamp) string { return kv.GetTime(ts).UTC().Format(hourLayout) }
+
+func (e logEntry) formatName(clusterID string) string {
+	return fmt.Sprintf("%s%s%020d-%020d-%s%s", logDirectory, formatHour(e.untilTS), e.untilTS, e.afterTS, clusterID, logSuffix)
+}
+
+// parseLogName rejects a temporary file, and an object of another cluster.
+func parseLogName(name, clusterID string) (entry logEntry, isValid bool) {
+	interval, hasSuffix := strings.CutSuffix(name, "-"+clusterID+logSuffix)
+	until, after, _ := strings.Cut(interval, "-")
+	untilTS, untilErr := strconv.ParseUint(until, 10, 64)
+	afterTS, afterErr := strconv.ParseUint(after, 10, 64)
+	return logEntry{afterTS, untilTS}, hasSuffix && untilErr == nil && afterErr == nil && afterTS < untilTS
+}
+
+func (e logEntry) appendHeader(buffer []byte, clusterID string) []byte {
+	return fmt.Appendf(buffer, "perkv log format_version=%d cluster_id=%s after=%d until=%d\n", FormatVersion, clusterID, e.afterTS, e.untilTS)
+}
+
+// encodeObject returns the content of the object with the changes of block. It reuses the memory of buffer.
+func (e logEntry) encodeObject(buffer []byte, clusterID string, block []byte) []byte {
+	header := slices.Grow(e.appendHeader(buffer[:0], clusterID), s2.MaxEncodedLen(len(block))+sha256.Size)
+	content := header[:len(header)+len(s2.Encode(header[len(header):cap(header)], block))]
+	checksum := sha256.Sum256(content)
+	return append(content, checksum[:]...)
+}
+
+// decodeObject verifies content, and returns its changes.
+func (e logEntry) decodeObject(content []byte, clusterID string) (changes []kv.Change, err error) {
+	checkedSize := max(len(content)-sha256.Size, 0)
+	if checksum := sha256.Sum256(content[:checkedSize]); !bytes.Equal(checksum[:], content[checkedSize:]) {
+		return nil, errors.New("it does not match its checksum")
+	}
+	compressed, hasHeader := bytes.CutPrefix(content[:checkedSize], e.appendHeader(nil, clusterID))
+	if size, err := s2.DecodedLen(compressed); !hasHeader || err != nil || size > maxLogBlockSize {
+		return nil, errors.New("the header differs from the name, or the block size is invalid")
+	}
+	block, err := s2.Decode(nil, compressed)
+	if err != nil {
+		return nil, err
+	}
+	for minCommitTS := e.afterTS + 1; len(block) > 0; {
+		var change kv.Change
+		remainder, isValid := kv.CutChange(block, &change)
+		if !isValid || change.CommitTS < minCommitTS || change.CommitTS > e.untilTS || kv.ValidateRow(nil, change.Key, change.Value) != nil {
+			return nil, fmt.Errorf("change %d is invalid or out of order", len(changes))
+		}
+		changes, block, minCommitTS = append(changes, change), remainder, change.CommitTS
+	}
+	return changes, nil
+}
+
+func (c *catalog) readChanges(ctx context.Context, entry logEntry) ([]kv.Change, error) {
+	name := entry.formatName(c.ClusterID)
+	content, err := c.getObject(ctx, name, 2*maxLogBlockSize, nil)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := entry.decodeObject(content, c.ClusterID)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, objectstore.FormatLocation(c.Store, name), err)
+	}
+	return changes, nil
+}
+
+// logChain is the part of the log that continues from one timestamp without a gap.
+type logChain struct {
+	entries []logEntry   // Each starts at or before the end of the previous one, and ends later.
+	endTS   kv.Timestamp // The start of the chain if it has no entry.
+	lastTS  kv.Timestamp // The end of the last listed object. It exceeds endTS if a gap follows the chain.
+}
+
+func (c *logChain) hasGap() bool { return c.lastTS > c.endTS }
+
+// addEntry takes the entries in the order of their ends.
+func (c *logChain) addEntry(entry logEntry) {
+	if c.lastTS = max(c.lastTS, entry.untilTS); entry.afterTS <= c.endTS && entry.untilTS > c.endTS {
+		c.entries, c.endTS = append(c.entries, entry), entry.untilTS
+	}
+}
+
+// listChain returns the chain from afterTS to untilTS, or to its end if that is earlier or untilTS is 0.
+func (c *catalog) listChain(ctx context.Context, afterTS, untilTS kv.Timestamp) (*logChain, error) {
+	chain := &logChain{endTS: afterTS, lastTS: afterTS}
+	if err := c.extendChain(ctx, chain, untilTS); err != nil || !chain.hasGap() {
+		return chain, err
+	}
+	// A listing is not atomic, so it can miss an object that was written before one that it shows. The next one cannot.
+	lastTS := chain.lastTS
+	err := c.extendChain(ctx, chain, untilTS)
+	if chain.endTS >= lastTS {
+		chain.lastTS = chain.endTS
+	}
+	return chain, err
+}
+
+func (c *catalog) extendChain(ctx context.Context, chain *logChain, untilTS kv.Timestamp) error {
+	afterTS := chain.endTS
+	hours, err := c.listHours(ctx, formatHour(afterTS))
+	if err != nil {
+		return err
+	}
+	for _, hour := range hours {
+		names, err := c.listDirectory(ctx, logDirectory+hour, fmt.Sprintf("%020d", afterTS+1))
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if untilTS != 0 && chain.endTS >= untilTS {
+				return nil
+			}
+			if entry, isValid := parseLogName(name, c.ClusterID); isValid {
+				chain.addEntry(entry)
+			}
+		}
+	}
+	return nil
+}
+
+// findLogEnd returns the end of the newest log object, or 0.
+func (c *catalog) findLogEnd(ctx context.Context) (kv.Timestamp, error) {
+	hours, err := c.listHours(ctx, "")
+	for _, hour := range slices.Backward(hours) {
+		names, err := c.listDirectory(ctx, logDirectory+hour, "")
+		if err != nil {
+			return 0, err
+		}
+		for _, name := range slices.Backward(names) {
+			if entry, isValid := parseLogName(name, c.ClusterID); isValid {
+				return entry.untilTS, nil
+			}
+		}
+	}
+	return 0, err
+}
+
+// listHours returns the directories of the log from firstHour on.
+func (c *catalog) listHours(ctx context.Context, firstHour string) ([]string, error) {
+	names, err := c.listDirectory(ctx, logDirectory, strings.TrimSuffix(firstHour, "/"))
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, err := time.Parse(hourLayout, name)
+		return err != nil
+	}), err
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// MarkerKey has a value while a restore is unfinished. The value names the backup and the run that owns the restore.
+const MarkerKey = kv.RestoreMarkerKey
+
+// The stages of a restore, in their order. Only a restore that follows its backup has stageStandby.
+const (
+	stageBase      = "base"
+	stageLog       = "log"
+	stageStandby   = "standby"
+	stageFinishing = "finishing"
+)
+
+const (
+	markerLayout     = "cluster_id=%s timestamp=%d run=%s"
+	protectionLayout = " restore_ts=%d stage=%s applied_ts=%d safe_point=%d"
+)
+
+// ErrNotEmpty reports that the cluster holds data that is not from the backup.
+var ErrNotEmpty = errors.New("cluster is not empty")
+
+var errTakenOver = errors.New("another process has taken over this restore")
+
+// marker is the value of MarkerKey.
+type marker struct {
+	clusterID string // Of the source.
+	baseTS    kv.Timestamp
+	run       string
+	// restoreTS is 0 in the restore of a single backup, which does not protect the ranges and stores none of the later fields.
+	restoreTS kv.Timestamp
+	stage     string
+	appliedTS kv.Timestamp // It is 0 in stageBase.
+	safePoint kv.Timestamp // From stageStandby on, the cluster's own timestamp below which its history is discarded.
+}
+
+func (m *marker) encodeValue() []byte {
+	value := fmt.Appendf(nil, markerLayout, m.clusterID, m.baseTS, m.run)
+	if m.restoreTS == 0 {
+		return value
+	}
+	return fmt.Appendf(value, protectionLayout, m.restoreTS, m.stage, m.appliedTS, m.safePoint)
+}
+
+// decodeMarker returns nil if the key has no value.
+func decodeMarker(value []byte, hasValue bool, err error) (*marker, error) {
+	if err != nil || !hasValue {
+		return nil, err
+	}
+	m := &marker{stage: stageBase}
+	layout, fields := markerLayout, []any{&m.clusterID, &m.baseTS, &m.run}
+	if strings.Contains(string(value), " restore_ts=") {
+		layout, fields = layout+protectionLayout, append(fields, &m.restoreTS, &m.stage, &m.appliedTS, &m.safePoint)
+	}
+	if _, err := fmt.Sscanf(string(value), layout, fields...); err != nil {
+		return nil, fmt.Errorf("%w: the key %q has the value %.100q, which is not from a restore: use a new cluster", ErrNotEmpty, MarkerKey, value)
+	}
+	return m, nil
+}
+
+func readMarker(ctx context.Context, reader client.Reader) (*marker, error) {
+	return decodeMarker(reader.GetValue(ctx, []byte(MarkerKey)))
+}
+
+// getRangeState returns the state that the ranges have once the stage of m has begun.
+func (m *marker) getRangeState() *pb.RestoreState {
+	state := &pb.RestoreState{RestoreTs: m.restoreTS, Phase: pb.RestorePhase_RESTORE_PHASE_LOADING}
+	switch m.stage {
+	case stageStandby:
+		state.Phase = pb.RestorePhase_RESTORE_PHASE_STANDBY
+	case stageFinishing:
+		state.Phase = pb.RestorePhase_RESTORE_PHASE_FINISHED
+	}
+	return state
+}
+
+func (m *marker) newOtherBackupError() error {
+	return fmt.Errorf("%w: it holds an unfinished restore of another backup, from cluster %s at %s: finish that one, or use a new cluster",
+		ErrNotEmpty, m.clusterID, FormatTimestamp(m.baseTS))
+}
+
+func (m *marker) newPassedError(targetTS kv.Timestamp) error {
+	return fmt.Errorf("%w: its unfinished restore has reached %s, and --at is %s: finish that one, or use a new cluster",
+		ErrNotEmpty, FormatTimestamp(max(m.baseTS, m.appliedTS)), FormatTimestamp(targetTS))
+}
+
+// runTransaction commits the idempotent step, which receives the marker or nil.
+func (o *Options) runTransaction(
+	ctx context.Context, session *admin.Session, step func(context.Context, *client.Transaction, *marker) error,
+) error {
+	return o.retryStep(ctx, func(ctx context.Context) error {
+		_, err := session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
+			current, err := readMarker(ctx, transaction)
+			if err != nil {
+				return err
+			}
+			return step(ctx, transaction, current)
+		})
+		return err
+	})
+}
+
+// loadMarker returns the current marker, or nil.
+func (o *Options) loadMarker(ctx context.Context, session *admin.Session) (loaded *marker, err error) {
+	err = o.runTransaction(ctx, session, func(_ context.Context, _ *client.Transaction, current *marker) error {
+		loaded = current
+		return nil
+	})
+	return loaded, err
+}
+
+func writeMarker(transaction *client.Transaction, m *marker) error {
+	return transaction.SetValue([]byte(MarkerKey), m.encodeValue())
+}

@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/admission"
+	"github.com/perkv/perkv/internal/coordinator"
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	// A transaction of the replay ends with the commit of the source that reaches one of these limits.
+	replayChangeCount = 64 << 10
+	replaySize        = 16 << 20
+	// prefetchCount is the number of log objects that are read at once.
+	prefetchCount = 4
+)
+
+// replayStep holds whole commits of the source, which end at untilTS.
+type replayStep struct {
+	changes     []kv.Change
+	size        int64
+	objectCount int64 // The log objects that end in the step.
+	untilTS     kv.Timestamp
+	mutations   []*pb.Mutation
+}
+
+func (s *replayStep) isFull() bool {
+	return len(s.changes) >= replayChangeCount || s.size >= replaySize
+}
+
+// buildMutations keeps the last change of each key. It reserves the first mutation for the marker.
+func (s *replayStep) buildMutations() {
+	slices.SortFunc(s.changes, func(a, b kv.Change) int {
+		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.CommitTS, a.CommitTS))
+	})
+	mutations := make([]pb.Mutation, len(s.changes))
+	s.mutations = make([]*pb.Mutation, 1, len(s.changes)+1)
+	for index, change := range s.changes {
+		if index > 0 && bytes.Equal(change.Key, s.changes[index-1].Key) || kv.IsRestoreMarker(change.Key) {
+			continue
+		}
+		mutation := &mutations[index]
+		if mutation.Key, mutation.Value = change.Key, change.Value; change.Value == nil {
+			mutation.Kind = pb.MutationKind_MUTATION_KIND_DELETE
+		}
+		s.mutations = append(s.mutations, mutation)
+	}
+}
+
+// replayChain applies the changes of chain from the marker's appliedTS to targetTS. It prepares each transaction while the previous
+// one commits. reportProgress may be nil.
+func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS kv.Timestamp, reportProgress func(Progress)) error {
+	afterTS := j.marker.appliedTS
+	if afterTS >= targetTS {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	steps := make(chan *replayStep)
+	var readErr error // It must not cancel the transaction in progress, or a corrupt object would also block the earlier ones.
+	group.Go(func() error {
+		defer close(steps)
+		readErr = j.catalog.readSteps(ctx, chain.entries, afterTS, targetTS, func(step *replayStep) error {
+			step.buildMutations()
+			select {
+			case steps <- step:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		return nil
+	})
+	group.Go(func() error {
+		counter := progressCounter{report: reportProgress, phase: PhaseReplay, totalWeight: int64(len(chain.entries))}
+		for step := range steps {
+			if err := j.commitStep(ctx, step); err != nil {
+				return err
+			}
+			j.changeCount += int64(len(step.changes))
+			j.progress.recordProgress()
+			j.reporter.updateRecord(func(record *pb.RestoreRecord) { record.AppliedTs = step.untilTS })
+			counter.addProgress(step.objectCount, step.size)
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return readErr
+}
+
+// readSteps divides the changes of entries in (afterTS, targetTS] into steps. After a failed read it still passes on the changes of
+// the earlier objects.
+func (c *catalog) readSteps(ctx context.Context, entries []logEntry, afterTS, targetTS kv.Timestamp, addStep func(*replayStep) error) error {
+	step, startTS := &replayStep{untilTS: afterTS}, afterTS
+	flushStep := func() error {
+		if step.untilTS == startTS {
+			return nil
+		}
+		flushed := step
+		step, startTS = &replayStep{untilTS: step.untilTS}, step.untilTS
+		return addStep(flushed)
+	}
+	for group := range slices.Chunk(entries, prefetchCount) {
+		var changes [prefetchCount][]kv.Change
+		var errs [prefetchCount]error
+		if err := runInParallel(ctx, prefetchCount, len(group), func(ctx context.Context, index int) error {
+			changes[index], errs[index] = c.readChanges(ctx, group[index])
+			return nil
+		}); err != nil {
+			return err
+		}
+		for index, entry := range group {
+			if errs[index] != nil {
+				return cmp.Or(flushStep(), errs[index])
+			}
+			coveredTS := step.untilTS
+			for _, change := range changes[index] {
+				if change.CommitTS <= coveredTS || change.CommitTS > targetTS {
+					continue
+				}
+				if change.CommitTS != step.untilTS && step.isFull() {
+					if err := flushStep(); err != nil {
+						return err
+					}
+				}
+				step.changes, step.untilTS = append(step.changes, change), change.CommitTS
+				step.size += int64(len(change.Key) + len(change.Value))
+			}
+			step.untilTS = max(step.untilTS, min(entry.untilTS, targetTS))
+			step.objectCount++
+		}
+	}
+	return flushStep()
+}
+
+// commitStep commits step together with the marker that records it. After an unknown outcome, the marker shows the result, or the
+// next attempt conflicts with the earlier one.
+func (j *restoreJob) commitStep(ctx context.Context, step *replayStep) error {
+	ctx = admission.WithPriority(ctx, admission.PriorityNormal)
+	next, attemptCount := j.marker, 0
+	next.appliedTS = step.untilTS
+	step.mutations[0] = &pb.Mutation{Key: []byte(MarkerKey), Value: next.encodeValue()}
+	if j.session.Meta.GetHighestTimestamp() <= step.untilTS {
+		if err := j.advanceOracle(ctx, step.untilTS); err != nil {
+			return err
+		}
+	}
+	err := j.retryStep(ctx, func(ctx context.Context) error {
+		snapshot, err := j.session.Client.OpenSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		current, err := readMarker(ctx, snapshot)
+		if err == nil {
+			err = j.checkOwner(current)
+		}
+		if err == nil && current.appliedTS < step.untilTS {
+			_, err = j.session.Coordinator.Commit(ctx, &coordinator.Transaction{
+				StartTS: kv.Timestamp(snapshot.GetTimestamp()), Mutations: step.mutations, AttemptCount: attemptCount,
+			})
+			attemptCount++
+		}
+		return convertReplayError(err)
+	})
+	if err == nil {
+		j.marker = next
+	}
+	return err
+}
+
+// convertReplayError makes retryStep repeat a transaction that a new timestamp can commit.
+func convertReplayError(err error) error {
+	for _, code := range []pb.Code{
+		pb.Code_CODE_WRITE_CONFLICT, pb.Code_CODE_KEY_LOCKED, pb.Code_CODE_ROLLED_BACK, pb.Code_CODE_OUTCOME_UNKNOWN, pb.Code_CODE_UNAVAILABLE,
+		pb.Code_CODE_SNAPSHOT_TOO_OLD,
+	} {
+		if kv.HasCode(err, code) {
+			return errors.Join(client.ErrUnavailable, err)
+		}
+	}
+	return err
+}

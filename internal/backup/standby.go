@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/retry"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+const (
+	logPollInterval = 250 * time.Millisecond
+	// maxFailureDelay bounds the time between two attempts of a job that follows.
+	maxFailureDelay = 2 * time.Second
+)
+
+// FollowBackup restores the backup in options.Store as RestoreBackup does, but makes the cluster a read-only standby, and then applies
+// each new log object. It outlasts every failure from then on, and ends with ctx, with a promotion, or when another process takes over.
+func FollowBackup(ctx context.Context, session *admin.Session, options Options) (isPromoted bool, err error) {
+	job := &restoreJob{RestoreOptions: RestoreOptions{Options: options}, session: session, follows: true}
+	_, err = job.runRestore(ctx, func(ctx context.Context) error {
+		err := job.followLog(ctx)
+		if errors.Is(err, errTakenOver) {
+			isPromoted, err = job.findPromotion(ctx)
+		}
+		return err
+	})
+	return isPromoted, err
+}
+
+// findPromotion returns errTakenOver if another applier, and not a promotion, has replaced this run.
+func (j *restoreJob) findPromotion(ctx context.Context) (isPromoted bool, err error) {
+	current, err := j.loadMarker(ctx, j.session)
+	if err == nil && current != nil && current.stage != stageFinishing {
+		err = errTakenOver
+	}
+	return err == nil, err
+}
+
+// followLog returns nil once ctx has ended.
+func (j *restoreJob) followLog(ctx context.Context) error {
+	if err := j.enterStage(ctx, stageStandby); err != nil {
+		return err
+	}
+	if err := j.openRanges(ctx, j.session, &j.marker); err != nil {
+		return err
+	}
+	j.reporter.updateRecord(func(record *pb.RestoreRecord) {
+		record.State, record.AppliedTs = j.marker.getRangeState(), j.marker.appliedTS
+	})
+	j.reportEvent("the cluster is a standby at %s, and follows %s", FormatTimestamp(j.marker.appliedTS), j.Store.GetLocation())
+	for {
+		startTime, delay := time.Now(), logPollInterval
+		err := j.applyNewObjects(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, errTakenOver):
+			return err
+		case err != nil:
+			j.reportRetry(err)
+			startTime, delay = time.Now(), maxFailureDelay
+		}
+		j.reporter.updateRecord(func(record *pb.RestoreRecord) { record.Failure = formatFailure(err) })
+		if retry.Sleep(ctx, delay-time.Since(startTime)) != nil {
+			return nil
+		}
+	}
+}
+
+// applyNewObjects applies the log up to its present end. It starts from the marker, because a failed call may have committed.
+func (j *restoreJob) applyNewObjects(ctx context.Context) error {
+	listingTS, err := j.fetchTimestamp(ctx, j.session)
+	if err != nil {
+		return err
+	}
+	current, err := j.loadMarker(ctx, j.session)
+	if err != nil {
+		return err
+	}
+	if err := j.checkOwner(current); err != nil {
+		return err
+	}
+	j.marker = *current
+	chain, err := j.catalog.listChain(ctx, current.appliedTS, 0)
+	if err != nil {
+		return err
+	}
+	j.reporter.updateRecord(func(record *pb.RestoreRecord) {
+		record.ListingTs, record.StoredTs, record.AppliedTs = listingTS, chain.lastTS, current.appliedTS
+	})
+	if err := j.replayChain(ctx, chain, chain.endTS, nil); err != nil || !chain.hasGap() {
+		return err
+	}
+	return errors.Join(j.catalog.newGapError(chain), errors.New("a standby cannot pass a gap: make a new cluster the standby"))
+}

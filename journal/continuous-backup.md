@@ -1,0 +1,49 @@
+# Continuous backup and standby
+
+Problem: a backup was one snapshot, so a lost cluster cost every commit since the last one, and a restore of 2 TB takes far longer than the 30 s in
+which a standby should serve.
+
+## The log
+
+| Option | Outcome |
+| --- | --- |
+| Each store uploads its ranges' changes | Not built. Every store needs credentials, a checkpoint is the minimum over ranges that move, and a restore merges thousands of streams. |
+| A checkpoint object that the uploader rewrites | Not built. It can claim objects that were deleted since, and two uploaders need a compare-and-swap. |
+| Objects named by their start, created only if absent | Not built. It fences uploaders, but needs conditional writes, and finding a gap means reading every object. |
+| **One process reads the feed, and names each object by its interval** | The changes of an interval are a function of the cluster's history, so duplicates and overlaps agree. Coverage is computed from a listing, and nothing else records progress. |
+
+Uploads are serial. With several in flight, a kill leaves a later object without an earlier one, and a restore could not tell that from a deleted
+object. Now every gap is damage, and a restore without `--at` refuses it instead of silently stopping early. A listing is not atomic either, so a gap
+counts only after a second one.
+
+The hold moves in meta's own command, and only when the cursor rises. With the feed's named hold, a crash loop against a read-only bucket would renew it
+for ever, and the lag would vanish from the status when it expired, just when it matters.
+
+Wrong first version: a resumed uploader continued after the newest base. If it was killed while the log was behind the start of an unfinished base,
+that left a gap, which stops every standby. It continues after the newest log object (`TestBackupThatIsKilledDuringABaseResumesWithoutAGap`).
+
+The S3 library is minio-go. Its credential providers are listed explicitly, so the default never queries a metadata service. Encryption is the
+standard library's AES-GCM on whole objects, which are already verified whole in memory.
+
+## Whole transactions on a standby
+
+| Option | Outcome |
+| --- | --- |
+| Ingest versions at the source's timestamps, and cap reads at a replicated time | Not built. It is the fastest, and keeps history, but changes the oracle, every read path and GC. A promotion must also delete the versions above its time. |
+| **One Percolator transaction for many whole commits, with the position in its primary key** | Reads need no change. The position is atomic with the rows, and a write conflict on that key fences a replaced applier. A hot key is written once for each transaction. |
+| The same, with the position in meta | Not built. It needs an intent before each transaction, whose outcome expires, and a recovery of meta loses it. It would keep the marker out of scans, which stores now do instead. |
+
+A restore to a time is the same replay, followed by the steps of a promotion.
+
+## Refusing requests
+
+A flag in meta would reach stores by heartbeat, so safety would depend on timing. The state is in each range's descriptor instead. It only advances,
+because a replaced restore can still have a request in flight that would otherwise lock a promoted cluster. A standby accepts a prewrite only if its
+primary is the marker, so the coordinator needed no new field. Reads are refused until the base is whole, and the safe point then excludes the
+snapshots that were opened earlier.
+
+## No epoch for a promotion
+
+A recovery raises an epoch because the lost nodes have the same cluster id. A standby has its own id, which nodes and clients already check on each
+connection, so an epoch would add nothing. Neither stops an old primary from serving its own clients. A fence through the bucket was rejected: it cannot
+reach a primary that is cut off, and a drill on a second standby would stop production.

@@ -46,5 +46,6 @@ var SequencedValues = Feature{Version2}
 
 // EventHistory covers the files of the event history on meta members, and the methods that copy and query it.
 var EventHistory = Feature{Version2}
+
 // ContinuousBackup covers the reports of backups and restores to meta, and the restore state of ranges.
 var ContinuousBackup = Feature{Version2}

@@ -232,6 +232,7 @@ func (r *Range) commitPendingBatch() error {
 	if a.deleteCount > 0 {
 		r.debt.newestDeleteTS = max(r.debt.newestDeleteTS, a.maxCommitTS)
 	}
+	r.addToKeyFilter(a.updates)
 	r.engine.db.CountAppliedBatch()
 	return r.engine.commitTrackedBatch(a.batch, &r.flushNumber)
 }

@@ -1,11 +1,9 @@
 package mvcc
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/perkv/perkv/internal/engine"
-	"github.com/perkv/perkv/internal/kv"
 )
 
 // verifySkippedSpans panics if a scan without empty spans would find a row in skipped. It ignores the keys that were
@@ -23,7 +21,7 @@ func (s *scanner) verifySkippedSpans(r *Range, skipped []keyBounds) error {
 			if err := record.load(s.iterator, commitTS); err != nil {
 				return err
 			}
-			if key := appendUserKey(nil, prefix); record.hasValue() && !r.emptySpans.isWritten(&s.state.scan, prefix) && r.containsKey(key) {
+			if key := appendUserKey(nil, prefix); record.hasValue() && !r.emptySpans.isWritten(&s.state.scan, prefix) && containsKey(r.loadSpan(), key) {
 				panic(fmt.Sprintf("range %d: a scan at read_ts=%d skips the empty span [%q, %q), but key=%q has a value at commit_ts=%d",
 					r.getRangeID(), s.readTS, bounds.lower, bounds.upper, key, commitTS))
 			}
@@ -34,9 +32,4 @@ func (s *scanner) verifySkippedSpans(r *Range, skipped []keyBounds) error {
 		}
 	}
 	return nil
-}
-
-func (r *Range) containsKey(key []byte) bool {
-	span := r.loadSpan()
-	return span != nil && bytes.Compare(key, span.StartKey) >= 0 && kv.IsBeforeEnd(key, span.EndKey)
 }

@@ -73,6 +73,7 @@ type Engine struct {
 	batchIndexes                                       batchIndexCache
 	emptySpanPolicy                                    emptySpanPolicy
 	readAheads                                         readAheadLimiter
+	keyFilters                                         keyFilterBuilder
 	probes                                             chan spanProbe
 	changeLogs                                         changeLogSet
 
@@ -125,6 +126,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.queueBudget.availableSize.Store(config.MemoryLimit / queueMemoryDivisor)
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.readAheads.initialize()
+	e.keyFilters.initialize(config.MemoryLimit)
 	e.memTableFilter.initialize(config.GetMemTableSize())
 	config.OnFlushEnd = e.memTableFilter.handleFlushEnd
 

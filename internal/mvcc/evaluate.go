@@ -68,12 +68,13 @@ func (r *Range) loadLatestVersion(reader *pointReader, state *keyState, expectsA
 		state.LatestVersionTS, state.HasValue = newest.commitTS, newest.hasValue
 		return nil
 	}
-	if expectsAbsence {
+	if expectsAbsence && r.getKeyFilter() == nil {
 		if isAbsent, err := reader.hasNoVersion(state.Key); isAbsent || err != nil {
+			r.countAbsentKey()
 			return err
 		}
 	}
-	if err := reader.findCommitRecord(columnWrite, state.Key, maxTimestamp); err != nil {
+	if err := r.findNewestVersion(reader, state.Key, state.keyHash); err != nil {
 		return err
 	}
 	state.LatestVersionTS, state.HasValue = reader.record.commitTS, reader.record.hasValue()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,6 +84,7 @@ func newFixtureWithConfig(t testing.TB, config Config) *fixture {
 	requireNoError(t, err)
 	// Background reads would race with the tests that count records or inject faults.
 	engine.emptySpanPolicy.probeInterval, engine.readAheads.maxRunningCount = 0, 0
+	engine.keyFilters.checkInterval = math.MaxInt64
 	f := &fixture{t: t}
 	f.Range, err = engine.CreateRange(newState(1, "", "", 0))
 	requireNoError(t, err)

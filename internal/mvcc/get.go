@@ -147,7 +147,7 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 	arena *byteArena,
 ) (version, error) {
 	if miss.shouldFill {
-		if err := reader.findCommitRecord(columnWrite, key, maxTimestamp); err != nil {
+		if err := r.findNewestVersion(reader, key, miss.keyHash); err != nil {
 			return version{}, err
 		}
 		newest := &reader.record

@@ -89,6 +89,7 @@ func (r *Range) applyIngestion(encoded []byte) error {
 	}
 	r.emptySpans.beginWrite(pendingVersions{ingested: bounds})
 	defer r.emptySpans.endWrite()
+	defer r.suspendKeyFilter()()
 	isIngested, err := r.engine.ingestTables(decoded, bounds)
 	if err != nil {
 		return err

@@ -24,9 +24,9 @@ type memTableFilter struct {
 // filterGenerations is immutable. Batches are added to current.
 type filterGenerations struct{ current, previous *filterGeneration }
 
-// filterGeneration is a Bloom filter in which a key sets three bits of one word.
+// filterGeneration holds the prefixes of the versions in some batches.
 type filterGeneration struct {
-	words            []atomic.Uint64 // The length is a power of two.
+	words            bloomFilter
 	hasRangeDeletion atomic.Bool
 
 	writerCount  int           // Batches that are being committed.
@@ -39,36 +39,19 @@ func (f *memTableFilter) initialize(memTableSize int64) {
 }
 
 func newFilterGeneration(wordCount int) *filterGeneration {
-	return &filterGeneration{words: make([]atomic.Uint64, wordCount)}
-}
-
-func (g *filterGeneration) locateBits(hash uint64) (word *atomic.Uint64, mask uint64) {
-	return &g.words[hash>>18&uint64(len(g.words)-1)], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
+	return &filterGeneration{words: make(bloomFilter, wordCount)}
 }
 
 func (g *filterGeneration) mayContain(hash uint64) bool {
-	word, mask := g.locateBits(hash)
-	return word.Load()&mask == mask || g.hasRangeDeletion.Load()
-}
-
-// addHashes loads the words before it sets any, because the cache misses of loads overlap and those of Or do not.
-func (g *filterGeneration) addHashes(hashes []uint64) {
-	for _, hash := range hashes {
-		word, _ := g.locateBits(hash)
-		word.Load()
-	}
-	for _, hash := range hashes {
-		word, mask := g.locateBits(hash)
-		word.Or(mask)
-	}
+	return g.words.mayContain(hash) || g.hasRangeDeletion.Load()
 }
 
 func (g *filterGeneration) addBatch(batch *pebble.Batch) error {
-	hashes := make([]uint64, 0, 32)
+	hashes := make([]uint64, 0, bloomBatchSize)
 	for reader := batch.Reader(); ; {
 		kind, key, _, hasRecord, err := reader.Next()
 		if !hasRecord || len(hashes) == cap(hashes) {
-			g.addHashes(hashes)
+			g.words.addHashes(hashes)
 			hashes = hashes[:0]
 		}
 		switch {

@@ -30,6 +30,10 @@ func (e *Engine) registerMetrics() {
 	addGauge("waiting_reads", "Block reads that wait for the disk to finish others.", func() float64 { return float64(e.GetWaitingReadCount()) })
 	addGauge("compaction_debt_bytes", "Estimated bytes that compactions still have to rewrite.",
 		func() float64 { return float64(e.db.GetSampledMetrics().Compact.EstimatedDebt) })
+	addGauge("key_filter_bytes", "Memory of the filters that prove keys absent.",
+		func() float64 {
+			return float64(e.config.MemoryLimit/keyFilterMemoryDivisor - e.keyFilters.budget.availableSize.Load())
+		})
 	addGauge("version_cache_bytes", "Memory that the version cache has allocated.",
 		func() float64 { return float64(e.cache.getStatistics().allocatedSize) })
 	addCounter("version_cache_hits_total", "Lookups that the version cache answered.",

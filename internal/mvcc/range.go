@@ -30,6 +30,7 @@ type Range struct {
 	locks              lockTable
 	commitOrder        commitOrder
 	emptySpans         emptySpanTable
+	keyFilter          keyFilterSlot
 	applier            applier
 	deferred           deferredEffects
 	lockPageCount      int    // In the last checkpoint.
@@ -129,7 +130,7 @@ func (r *Range) Split(left *pb.RangeState, right []*pb.RangeState) ([]*Range, er
 	if err := r.checkPartition(append([]*pb.RangeState{left}, right...)); err != nil {
 		return nil, err
 	}
-	r.span = getSpan(left)
+	r.setSpan(getSpan(left))
 	partCount := int64(len(right) + 1)
 	r.statistics.versions = versionTotals{r.statistics.versions.size / partCount, r.statistics.versions.count / partCount}
 	r.statistics.isEstimate = true
@@ -196,8 +197,15 @@ func (r *Range) swapSpan(span *pb.KeySpan) *pb.KeySpan {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.garbage.dropQueue(&r.statistics)
-	span, r.span = r.span, span
-	return span
+	previous := r.span
+	r.setSpan(span)
+	return previous
+}
+
+// setSpan is the only function that changes the span. The caller holds the mutex.
+func (r *Range) setSpan(span *pb.KeySpan) {
+	r.dropKeyFilter()
+	r.span = span
 }
 
 // Destroy atomically deletes the range's checkpoint, locks, versions and outcomes. The next Flush makes that durable.

@@ -14,15 +14,17 @@ const (
 	// A read-ahead starts with readAheadCredit, gains as much for each entry that it adds, up to maxReadAheadCredit, and
 	// spends 1 for each key. It ends at 0, as among cached or large values.
 	readAheadCredit, maxReadAheadCredit = 32, 256
+	// readAheadMissCount is the number of misses that a range needs for its first read-ahead, and after one that added nothing.
+	readAheadMissCount = 64
 	// The read-aheads of an engine take at most one in readAheadProcessorDivisor processors.
 	readAheadProcessorDivisor = 4
 )
 
-// readAheadMissCount is the number of misses that a range needs for its first read-ahead, and after one that added nothing.
-var readAheadMissCount uint64 = 64
+var areBackgroundReadsEager bool
 
-// EnableEagerReadAhead makes every miss on a small value start a read-ahead. A test binary calls it before it opens an engine.
-func EnableEagerReadAhead() { readAheadMissCount = 1 }
+// EnableEagerBackgroundReads lets the first miss of a range start a read-ahead, and its first absent key a key filter. A test
+// binary calls it before it opens an engine.
+func EnableEagerBackgroundReads() { areBackgroundReadsEager = true }
 
 // readAheadLimiter bounds the running read-aheads of an engine.
 type readAheadLimiter struct {
@@ -42,7 +44,7 @@ func (l *readAheadLimiter) tryAcquireSlot() bool {
 // startReadAhead follows a miss on key, whose value fits the free space of the version cache. It does not block.
 func (r *Range) startReadAhead(key []byte) {
 	e := r.engine
-	if r.smallMissCount.Add(1) < readAheadMissCount || !e.readAheads.tryAcquireSlot() {
+	if r.smallMissCount.Add(1) < readAheadMissCount && !areBackgroundReadsEager || !e.readAheads.tryAcquireSlot() {
 		return
 	}
 	startKey := kv.GetNextKey(key)

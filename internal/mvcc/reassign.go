@@ -24,7 +24,8 @@ func (r *Range) Reassign(parts []*pb.RangeState) ([]*Range, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reassign range %d: %w", r.getRangeID(), err)
 	}
-	r.span, r.statistics.isEstimate = nil, true
+	r.setSpan(nil)
+	r.statistics.isEstimate = true
 	r.garbage.dropQueue(&r.statistics)
 	batch := r.engine.db.NewBatch()
 	for page := range r.lockPageCount + 1 {

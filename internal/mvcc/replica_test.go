@@ -45,7 +45,7 @@ func newTestNode(t failer) *testNode {
 func (n *testNode) openEngine(t failer) {
 	engine, ranges, err := OpenEngine(newConfig(n.memory))
 	requireNoError(t, err)
-	engine.emptySpanPolicy = verifiedEmptySpanPolicy
+	engine.emptySpanPolicy, engine.keyFilters.checkInterval = verifiedEmptySpanPolicy, 1
 	n.engine, n.replicas = engine, map[kv.RangeID]*testReplica{}
 	for _, r := range ranges {
 		for _, other := range n.replicas {

@@ -73,6 +73,7 @@ func (x *windowIndex) buildIndex(data []byte) error {
 // applyWindow has the result of Apply, but visits one key after another. A lock that the window both writes and removes
 // never enters the lock column, and Pebble finds the position of each record next to that of the previous one.
 func (r *Range) applyWindow(window *effectWindow) error {
+	r.releaseKeyFilter()
 	x := windowIndexPool.Get()
 	defer windowIndexPool.Put(x)
 	if err := x.buildIndex(window.data); err != nil {

@@ -67,6 +67,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [backup](backup.md): Backup and restore at one snapshot.
 - [continuous-backup](continuous-backup.md): The log of a continuous backup, restore to a time, and the standby.
 - [dashboard](dashboard.md): The read-only status page.
+- [events](events.md): Slow calls, and a day of history outside Raft.
 - [local-cluster](local-cluster.md): Finding the processes of a local cluster.
 
 ## Measurements

@@ -217,7 +217,7 @@ func TestClientNamesAreBounded(t *testing.T) {
 		requireSeriesCount := func(expected int) {
 			t.Helper()
 			if families, err := registry.Gather(); err != nil || len(families[0].Metric) != expected {
-				t.Errorf("families=%v error=%v: expected %d series in each", families, err, expected)
+				t.Errorf("families=%v error=%v: expected %d series in the first", families, err, expected)
 			}
 		}
 		for index := range 100 {

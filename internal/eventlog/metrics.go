@@ -27,7 +27,7 @@ type Metrics struct {
 // NewMetrics returns Metrics without clients.
 func NewMetrics() *Metrics {
 	labels := []string{"client", "call"}
-	return &Metrics{
+	m := &Metrics{
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "perkv_events_total", Help: "Slow calls, pauses, elections and restarts that this member has recorded.",
 		}, []string{"kind"}),
@@ -36,6 +36,8 @@ func NewMetrics() *Metrics {
 			"Calls that returned an error, such as a conflict or an overload. A failed operation of a batch is none.", labels, nil),
 		reportTimes: map[string]time.Time{},
 	}
+	m.events.WithLabelValues(event.KindSlowCall) // A series that starts at 0 has a rate from its first event.
+	return m
 }
 
 // CountEvents counts the occurrences of events.

@@ -37,7 +37,7 @@ type election struct {
 	ignoredPreVote     *message // The last one that arrived while the leader seemed healthy, or nil.
 	ignoredPreVoteTick int
 
-	// The leader that forgetLeader has given up, and when it last responded. lostNodeID is 0 while a leader is known.
+	// The leader that forgetLeader has given up, and when. lostNodeID is 0 while a leader is known.
 	lostNodeID kv.NodeID
 	lostTime   time.Time
 }
@@ -108,8 +108,7 @@ func (g *Group) isLeaderHealthy(silentTickLimit int32) bool {
 // forgetLeader schedules a campaign after the rank delay.
 func (g *Group) forgetLeader() {
 	g.election.remainingTicks, g.election.isLeaderLost = g.getRankDelay(), true
-	g.election.lostNodeID = kv.GetNodeID(g.leaderID)
-	g.election.lostTime = time.Now().Add(-time.Duration(g.host.getPeer(g.election.lostNodeID).silentTicks.Load()) * tickInterval)
+	g.election.lostNodeID, g.election.lostTime = kv.GetNodeID(g.leaderID), time.Now()
 	_ = g.raft.ForgetLeader()
 	g.markDirty()
 	g.requestTicks()

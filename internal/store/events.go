@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ type waitMetrics struct {
 	latch, evaluation, replication, oracle prometheus.Observer // Of a sample.
 	groupSize                              prometheus.Histogram
 	fastPathAccepted, fastPathContended    prometheus.Counter
-	slowOracleWait                         atomic.Pointer[oracleWait] // The last one, or nil.
+	slowOracleWait                         atomic.Pointer[oracleWait] // The union of the last ones that overlap, or nil.
 }
 
 func newWaitMetrics(registerer prometheus.Registerer) *waitMetrics {
@@ -46,10 +47,9 @@ func newWaitMetrics(registerer prometheus.Registerer) *waitMetrics {
 
 // recordFastPath counts a request of the fast path with the result err.
 func (m *waitMetrics) recordFastPath(err error) {
-	switch err { //nolint:errorlint // Never wrapped.
-	case nil:
+	if err == nil {
 		m.fastPathAccepted.Inc()
-	case errKeyContended:
+	} else if errors.Is(err, errKeyContended) {
 		m.fastPathContended.Inc()
 	}
 }
@@ -88,6 +88,9 @@ func (s *store) recordOracleWait(leaderAddress string, start event.Instant) {
 		s.statistics.waits.oracle.Observe(time.Duration(now - start).Seconds())
 	}
 	if s.pool.Events.IsSlow(start, now) {
+		if previous := s.statistics.waits.slowOracleWait.Load(); previous != nil && previous.end >= start {
+			start = min(start, previous.start)
+		}
 		s.statistics.waits.slowOracleWait.Store(&oracleWait{event.Node{Address: leaderAddress}, start, now})
 	}
 }

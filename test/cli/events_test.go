@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,23 +13,6 @@ import (
 	"github.com/perkv/perkv/internal/localcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
-
-// fetchPage returns the body at url, or "" after a failure.
-func fetchPage(url string, request io.Reader) string {
-	var response *http.Response
-	var err error
-	if request == nil {
-		response, err = http.Get(url)
-	} else {
-		response, err = http.Post(url, "application/json", request)
-	}
-	if err != nil {
-		return ""
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	return string(body)
-}
 
 func TestEventsAndTheDashboardNameAStoppedProcess(t *testing.T) {
 	testtier.RequireIntegration(t)
@@ -62,31 +44,32 @@ func waitForPause(t *testing.T, s *shell, cluster *localcluster.Cluster, node *l
 	})
 	waitUntil(t, "the dashboard lists the pause of "+node.Address, func() bool {
 		var report struct{ History admin.History }
-		body := fetchPage("http://"+cluster.Nodes[0].HTTPAddress+"/api/history/1h", nil)
-		return json.Unmarshal([]byte(body), &report) == nil && slices.ContainsFunc(report.History.Events, isPause)
+		_, body, err := fetchURL(nil, "http://"+cluster.Nodes[0].HTTPAddress+"/api/history/1h")
+		return err == nil && json.Unmarshal([]byte(body), &report) == nil && slices.ContainsFunc(report.History.Events, isPause)
 	})
 }
 
-func TestGatewayHasMetricsAndReportsItsLoad(t *testing.T) {
-	testtier.RequireIntegration(t)
-	t.Parallel()
-	s := newShell(t)
-	cluster := s.startCluster("--meta-count", "1", "--store-count", "1")
-	s.requireFailure("--http-listen has the address", "gateway", "--listen", findFreeAddress(t), "--http-listen", "7480")
+// fetchGatewayMetrics runs a gateway with --http-listen until the only meta member of cluster has metrics of its batches, and returns
+// the gateway's own metrics.
+func fetchGatewayMetrics(t *testing.T, s *shell, cluster *localcluster.Cluster) string {
 	address, httpAddress := findFreeAddress(t), findFreeAddress(t)
+	s.requireFailure("--http-listen has the address", "gateway", "--listen", address, "--http-listen", "7480")
 	gateway := s.startCommand("gateway", "--listen", address, "--http-listen", httpAddress)
 	defer func() {
 		sendSignal(t, gateway.Process.Pid, syscall.SIGTERM)
 		s.waitForExit(gateway, 0)
 	}()
-	for url, series := range map[string]string{
-		httpAddress:                  `perkv_gateway_call_duration_seconds_count{code="ok",method="ExecuteBatch"}`,
-		cluster.Nodes[0].HTTPAddress: `perkv_client_call_duration_seconds_count{call="batch",client="gateway"}`,
-		cluster.Nodes[1].HTTPAddress: `perkv_store_write_stage_seconds_count{stage="replication"}`,
-	} {
-		waitUntil(t, "the metrics have "+series, func() bool {
-			fetchPage("http://"+address+"/perkv.v1.Gateway/ExecuteBatch", strings.NewReader(`{"operations": [{"key": "YQ==", "addInt64": {"delta": 1}}]}`))
-			return strings.Contains(fetchPage("http://"+url+"/metrics", nil), series)
-		})
-	}
+	var exposition string
+	waitUntil(t, "the gateway and meta have counted a batch", func() bool {
+		request := strings.NewReader(`{"operations": [{"key": "YQ==", "addInt64": {"delta": 1}}]}`)
+		if response, err := http.Post("http://"+address+"/perkv.v1.Gateway/ExecuteBatch", "application/json", request); err == nil {
+			_ = response.Body.Close()
+		}
+		// A failure leaves a body empty.
+		_, exposition, _ = fetchURL(nil, "http://"+httpAddress+"/metrics")
+		_, metaExposition, _ := fetchURL(nil, "http://"+cluster.Nodes[0].HTTPAddress+"/metrics")
+		return strings.Contains(exposition, `perkv_gateway_call_duration_seconds_count{code="ok",method="ExecuteBatch"}`) &&
+			strings.Contains(metaExposition, `perkv_client_call_duration_seconds_count{call="batch",client="gateway"}`)
+	})
+	return exposition
 }

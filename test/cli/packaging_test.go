@@ -61,7 +61,7 @@ func TestAlertRulesAndDocsNameExportedMetrics(t *testing.T) {
 	commitTS := s.runCommand("put", "key", "value")
 	s.runCommand("watch", "--after", commitTS, "--until", commitTS)
 	s.runCommand("node", "maintain", cluster.Nodes[1].Address, "--timeout", "2m")
-	var exposition string
+	exposition := fetchGatewayMetrics(t, s, cluster)
 	for _, node := range cluster.Nodes {
 		_, body, err := fetchURL(nil, "http://"+node.HTTPAddress+"/metrics")
 		if err != nil {

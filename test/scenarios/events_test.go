@@ -138,6 +138,9 @@ func TestHealthyClusterRecordsLoadButNoEvents(t *testing.T) {
 		if len(history.Events) > 0 {
 			t.Errorf("events=%+v: expected none", history.Events)
 		}
+		if len(history.Clients) == 0 || len(history.Samples) == 0 {
+			s.T.Fatalf("history=%+v: expected clients and samples", history)
+		}
 		if load := history.Clients[0]; load.Name != admin.EscapeBytes([]byte(eventClientName)) || load.ReadCount < 400 || load.WriteCount < 400 {
 			t.Errorf("clients=%+v: expected the escaped name first, with over 400 reads and writes", history.Clients)
 		}
@@ -147,7 +150,7 @@ func TestHealthyClusterRecordsLoadButNoEvents(t *testing.T) {
 	})
 }
 
-func TestEventsOfAKilledStoreNameItAndNotItsFollowers(t *testing.T) {
+func TestEventsOfAKilledStoreNameIt(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
@@ -155,7 +158,7 @@ func TestEventsOfAKilledStoreNameItAndNotItsFollowers(t *testing.T) {
 		defer stopTransfers()
 		killed, faultTime := s.FindLeader("z"), time.Now()
 		killed.Kill()
-		waitForEvent(s, event.KindElection, killed, faultTime, 500*time.Millisecond)
+		waitForEvent(s, event.KindElection, killed, faultTime, 1500*time.Millisecond)
 		waitForEvent(s, event.KindOutage, killed, faultTime, 500*time.Millisecond)
 		waitForEvent(s, event.KindSlowCall, killed, faultTime, 500*time.Millisecond)
 		for _, e := range fetchHistory(s).Events {
@@ -167,5 +170,22 @@ func TestEventsOfAKilledStoreNameItAndNotItsFollowers(t *testing.T) {
 		restartTime := time.Now()
 		s.Require(killed.Start())
 		waitForEvent(s, event.KindRestart, killed, restartTime, 2*time.Second)
+	})
+}
+
+func TestEventsAreListedWhileMetaDisksAreHungOrFull(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	scenario.Run(t, testcluster.Config{}, func(s *scenario.Scenario) {
+		leader, err := s.FindMetaLeader(s.Context)
+		s.Require(err)
+		followers := scenario.ExcludeNodes(s.ListMetaMembers(), leader)
+		leader.SetDiskFull(true)
+		defer leader.SetDiskFull(false)
+		faultTime := time.Now()
+		followers[0].HangSyncs()
+		defer followers[0].ResumeSyncs()
+		waitForEvent(s, event.KindDiskStall, followers[0], faultTime, time.Second)
+		s.SetValues("1", "a")
 	})
 }

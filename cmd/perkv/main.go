@@ -48,6 +48,7 @@ type commandLine struct {
 	Backup   backupCommand   `cmd:"" group:"Administration" help:"Copy the cluster to a directory or to S3, once or continuously."`
 	Restore  restoreCommand  `cmd:"" group:"Administration" help:"Load a backup into an empty cluster, or make that a standby."`
 	Promote  promoteCommand  `cmd:"" group:"Administration" help:"Make a standby cluster writable."`
+	Revert   revertCommand   `cmd:"" group:"Administration" help:"Undo the writes of a time window in a span."`
 	Recover  recoverCommand  `cmd:"" group:"Administration" help:"Rebuild ranges or meta after a majority of their disks is lost."`
 
 	Bench   benchCommand   `cmd:"" group:"Tools" help:"Measure a cluster and check its answers."`

@@ -34,8 +34,8 @@ type revertSummary struct {
 type revertCommand struct {
 	Start        bytesArgument `arg:"" help:"First key."`
 	End          bytesArgument `arg:"" help:"Exclusive bound. Empty means unbounded."`
-	After        timestampFlag `required:"" placeholder:"TS" help:"Timestamp or RFC 3339 time to return to. Later writes are undone."`
-	Until        timestampFlag `required:"" placeholder:"TS" help:"Timestamp or RFC 3339 time of the last write to undo."`
+	After        timestampFlag `required:"" placeholder:"TS" help:"Timestamp or time to return to. Later writes are undone."`
+	Until        timestampFlag `required:"" placeholder:"TS" help:"Timestamp or time of the last write to undo."`
 	DryRun       bool          `help:"Write nothing, and list every key."`
 	RetryTimeout time.Duration `default:"2m" help:"Time without progress after which the command fails."`
 	escapeFlags

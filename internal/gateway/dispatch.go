@@ -72,7 +72,9 @@ func (d dispatcher) dispatchConnection(connection net.Conn, prefix []byte, role 
 	}
 	closed, markClosed := context.WithCancel(context.Background())
 	defer markClosed()
-	replayed := &replayedConnection{connection, append(inspected, unread.Bytes()...), role, markClosed}
+	lifetime, endLifetime := context.WithCancel(security.GetValidityContext(connection))
+	defer endLifetime()
+	replayed := &replayedConnection{connection, append(inspected, unread.Bytes()...), callerAddress{connection.LocalAddr(), role, lifetime}, markClosed}
 	listener, accepted := d.grpcListener, net.Conn(&grpcreply.Connection{Conn: replayed})
 	if !isGRPCOnly {
 		listener, accepted = d.httpListener, newSocket(replayed)
@@ -146,7 +148,7 @@ func isFromGRPCLibrary(fields []hpack.HeaderField) bool {
 type replayedConnection struct {
 	net.Conn
 	unread     []byte
-	role       security.Role
+	address    callerAddress
 	markClosed func()
 }
 
@@ -165,17 +167,18 @@ func (c *replayedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// roleAddress carries the role of the caller's certificate in the local address, which both servers pass to handlers.
-type roleAddress struct {
+// callerAddress describes the caller in the local address, which both servers pass to handlers.
+type callerAddress struct {
 	net.Addr
-	role security.Role
+	role     security.Role
+	lifetime context.Context // It ends when the connection fails its verification, or is closed.
 }
 
-func (c *replayedConnection) LocalAddr() net.Addr { return roleAddress{c.Conn.LocalAddr(), c.role} }
+func (c *replayedConnection) LocalAddr() net.Addr { return c.address }
 
-// getGRPCRole returns the role of the caller on the connection of grpc-go with localAddress.
-func getGRPCRole(localAddress net.Addr) security.Role {
-	return localAddress.(grpcreply.Address).Addr.(roleAddress).role
+// getGRPCCaller describes the caller on the connection of grpc-go with localAddress.
+func getGRPCCaller(localAddress net.Addr) callerAddress {
+	return localAddress.(grpcreply.Address).Addr.(callerAddress)
 }
 
 // channelListener accepts the connections that the dispatcher sends.

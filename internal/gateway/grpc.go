@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/perkv/perkv/internal/grpcreply"
-	"github.com/perkv/perkv/internal/security"
 	pb "github.com/perkv/perkv/proto/gateway"
 )
 
@@ -34,10 +33,6 @@ const (
 type cancelKey struct{}
 
 func (s *service) newGRPCServer() *grpc.Server {
-	var maxAge time.Duration
-	if s.config.TLS != nil { // grpc-go cannot drain a single connection that has failed its verification.
-		maxAge = security.VerificationInterval
-	}
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(grpcreply.Codec{CodecV2: encoding.GetCodecV2("proto"), Budget: &s.readBudget}),
 		grpc.StreamInterceptor(s.admitStream),
@@ -49,7 +44,7 @@ func (s *service) newGRPCServer() *grpc.Server {
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(4*windowSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
-			MaxConnectionIdle: connectionIdleTimeout, Time: transferTimeout, Timeout: transferTimeout, MaxConnectionAge: maxAge,
+			MaxConnectionIdle: connectionIdleTimeout, Time: transferTimeout, Timeout: transferTimeout,
 		}),
 		// As on net/http, a caller may ping at any interval.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}),
@@ -131,7 +126,7 @@ func (s *service) admitStream(
 	metered := &meteredStream{ServerStream: stream, requestCharge: requestCharge{requestBudget: &s.requestBudget}}
 	defer metered.releaseBytes()
 	caller, _ := peer.FromContext(ctx) // gRPC sets it for every call.
-	role, origins := getGRPCRole(caller.LocalAddr), metadata.ValueFromIncomingContext(ctx, "origin")
+	role, origins := getGRPCCaller(caller.LocalAddr).role, metadata.ValueFromIncomingContext(ctx, "origin")
 	metered.ctx = context.WithValue(ctx, requestChargeKey{}, &metered.requestCharge)
 	metered.finder = s.newTransactionFinder(info.FullMethod, role)
 	err := s.admitRequest(info.FullMethod, role, origins, &metered.requestCharge)

@@ -28,6 +28,7 @@ type harness struct {
 	listener   pipeListener
 	// mutationCounts maps a transaction id to the number of mutations that were sent for it through the harness.
 	mutationCounts *sync.Map
+	stopGateway    func()
 }
 
 func (h *harness) BeginTransaction(ctx context.Context, request *pb.BeginTransactionRequest) (*pb.BeginTransactionResponse, error) {
@@ -63,6 +64,7 @@ func newHTTP2Client(dial func(ctx context.Context, network, address string) (net
 type pipeListener struct {
 	connections chan net.Conn
 	ctx         context.Context
+	dialCount   *atomic.Int64
 }
 
 func (l pipeListener) Accept() (net.Conn, error) {
@@ -78,6 +80,7 @@ func (l pipeListener) Close() error   { return nil }
 func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (l pipeListener) dialPipe(context.Context, string, string) (net.Conn, error) {
+	l.dialCount.Add(1)
 	callerEnd, gatewayEnd := net.Pipe()
 	l.connections <- gatewayEnd
 	return callerEnd, nil
@@ -92,7 +95,7 @@ func runWithConfig(t *testing.T, newConfig func() gateway.Config, test func(*tes
 	testcluster.RunSimulated(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		config := newConfig()
 		ctx, cancel := context.WithCancel(t.Context())
-		listener := pipeListener{make(chan net.Conn), ctx}
+		listener := pipeListener{make(chan net.Conn), ctx, &atomic.Int64{}}
 		config.Connect = func(ctx context.Context) (*client.Client, error) { return cluster.NewClient(ctx, "gateway") }
 		serveErrs := make(chan error)
 		go func() { serveErrs <- gateway.Serve(ctx, listener, config) }()
@@ -105,7 +108,7 @@ func runWithConfig(t *testing.T, newConfig func() gateway.Config, test func(*tes
 			}
 		}()
 		gatewayClient := pb.NewGatewayClient(httpClient, "http://"+gatewayAddress, connect.WithGRPC())
-		test(t, &harness{gatewayClient, t, cluster, httpClient, listener, &sync.Map{}})
+		test(t, &harness{gatewayClient, t, cluster, httpClient, listener, &sync.Map{}, cancel})
 	})
 }
 

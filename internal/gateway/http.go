@@ -20,21 +20,18 @@ import (
 // responseControllerKey is the context key of the *http.ResponseController of a streaming call.
 type responseControllerKey struct{}
 
-// drainCountKey is the context key of the service's drainCount when it accepted the connection.
-type drainCountKey struct{}
-
-// drainConnections makes every open HTTP connection end with its next reply, because one has failed its verification.
-// Closing that one at once would lose the outcomes of its commits.
-func (s *service) drainConnections(cause error) {
-	s.config.Logger.Warn("asking the callers to reconnect", "error", cause)
-	s.drainCount.Add(1)
-}
+// lifetimeKey is the context key of a context that ends when the connection fails its verification. The connection then ends
+// with its next reply, because closing it at once would lose the outcomes of its commits.
+type lifetimeKey struct{}
 
 func (s *service) newHTTPServer() *http.Server {
 	return &http.Server{
 		Handler: s.newHTTPHandler(), MaxHeaderBytes: maxHeaderSize,
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, drainCountKey{}, s.drainCount.Load())
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			if caller, isDispatched := connection.LocalAddr().(callerAddress); isDispatched {
+				return context.WithValue(ctx, lifetimeKey{}, caller.lifetime)
+			}
+			return context.WithValue(ctx, lifetimeKey{}, security.GetValidityContext(connection))
 		},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTimeout, IdleTimeout: connectionIdleTimeout,
 		WriteTimeout: 2*transferTimeout + s.config.RequestTimeout,
@@ -55,8 +52,12 @@ func (s *service) newHTTPHandler() http.HandlerFunc {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if request.Context().Value(drainCountKey{}) != s.drainCount.Load() {
+		if request.Context().Value(lifetimeKey{}).(context.Context).Err() != nil {
 			writer.Header().Set("Connection", "close")
+		}
+		if request.URL.Path == healthPath {
+			s.serveHealth(writer, request)
+			return
 		}
 		body := &meteredBody{Closer: request.Body, reader: request.Body, requestCharge: requestCharge{requestBudget: &s.requestBudget}}
 		defer body.releaseBytes()
@@ -92,7 +93,7 @@ func getCallerRole(request *http.Request) security.Role {
 	if request.TLS != nil {
 		return security.GetRole(*request.TLS)
 	}
-	address, _ := request.Context().Value(http.LocalAddrContextKey).(roleAddress) // Otherwise it has RoleNone.
+	address, _ := request.Context().Value(http.LocalAddrContextKey).(callerAddress) // Otherwise it has RoleNone.
 	return address.role
 }
 

@@ -5,14 +5,12 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/perkv/perkv/internal/gateway"
 	"github.com/perkv/perkv/internal/security"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -21,28 +19,20 @@ import (
 
 func TestRotationOfTheAuthorityFailsNoCall(t *testing.T) {
 	testtier.RequireIntegration(t)
-	for _, protocol := range []string{"HTTP/1.1", "HTTP/2", "grpc-go"} {
-		t.Run(protocol, func(t *testing.T) {
-			directory := filepath.Join(t.TempDir(), "certs")
-			runWithConfig(t, func() gateway.Config {
-				requireSuccess(t, security.CreateCertificates(directory, "gateway"))
-				serverTLS, err := security.LoadServerConfig(directory)
-				requireSuccess(t, err)
-				return gateway.Config{TLS: serverTLS}
-			}, func(t *testing.T, h *harness) {
-				executeBatch := h.connectWithTLS(protocol, directory)
-				requireSuccess(t, executeBatch())
-				requireSuccess(t, os.RemoveAll(directory))
-				requireSuccess(t, security.CreateCertificates(directory, "gateway"))
-				for _, store := range h.cluster.ListStores() { // A call is then running at any time.
-					h.cluster.Network.SetLink("gateway", store.Name, simnet.Link{Latency: 300 * time.Millisecond})
-				}
-				for endTime := time.Now().Add(2*security.VerificationInterval + security.DrainTime); time.Now().Before(endTime); {
-					requireSuccess(t, executeBatch())
-				}
-			})
-		})
-	}
+	runWithTLS(t, func(t *testing.T, h *harness, directory string, executeBatch func() error) {
+		requireSuccess(t, executeBatch())
+		requireSuccess(t, os.RemoveAll(directory))
+		requireSuccess(t, security.CreateCertificates(directory, "gateway"))
+		for _, store := range h.cluster.ListStores() { // A call is then running at any time.
+			h.cluster.Network.SetLink("gateway", store.Name, simnet.Link{Latency: 300 * time.Millisecond})
+		}
+		for endTime := time.Now().Add(2*security.VerificationInterval + security.DrainTime); time.Now().Before(endTime); {
+			requireSuccess(t, executeBatch())
+		}
+		if dialCount := h.listener.dialCount.Load(); dialCount < 2 {
+			t.Fatalf("dialCount=%d: expected the connection of the old authority to be replaced", dialCount)
+		}
+	})
 }
 
 // connectWithTLS returns a function that commits a batch over protocol, with the current certificates of directory.

@@ -23,7 +23,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admission"
@@ -34,7 +33,7 @@ const (
 	// transferTimeout bounds the time in which a caller must send its request, or receive one message.
 	transferTimeout       = time.Minute
 	connectionIdleTimeout = 2 * time.Minute
-	shutdownTimeout       = 2 * time.Second
+	shutdownMargin        = time.Second // The time beyond RequestTimeout in which a stopping gateway sends its last replies.
 	maxHeaderSize         = 64 << 10
 )
 
@@ -62,11 +61,11 @@ type service struct {
 	requestBudget admission.MemoryBudget // The sum of every requestCharge.
 	readBudget    admission.MemoryBudget
 	client        atomic.Pointer[client.Client]
-	drainCount    atomic.Int64  // See drainConnections.
-	connectSlot   chan struct{} // Serializes config.Connect.
+	stopping      <-chan struct{} // Closed when the shutdown begins.
+	connectSlot   chan struct{}   // Serializes config.Connect.
 }
 
-// Serve serves on listener until ctx ends, then gives the requests in flight a short time to finish.
+// Serve serves on listener until ctx ends, and then lets the requests in flight finish.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
@@ -78,7 +77,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.metrics = newCallMetrics(config.Metrics, s)
 	defer s.releaseResources()
 
-	http1Server, http2Server, grpcServer := s.newHTTPServer(), s.newHTTPServer(), s.newGRPCServer()
+	http1Server, http2Server := s.newHTTPServer(), s.newHTTPServer()
 	d := dispatcher{newChannelListener(listener.Addr()), newChannelListener(listener.Addr())}
 	d.attachServer(http1Server)
 	http2Server.Protocols = &http.Protocols{}
@@ -86,18 +85,24 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.TLS != nil {
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-		listener = tls.NewListener(security.WatchListener(listener, tlsConfig, s.drainConnections))
+		listener = tls.NewListener(security.WatchListener(listener, tlsConfig, func(cause error) {
+			config.Logger.Warn("asking a caller to reconnect", "error", cause)
+		}))
 	}
 	servers, ctx := errgroup.WithContext(ctx)
-	servers.Go(func() error { return runHTTPServer(ctx, http1Server, listener) })
-	servers.Go(func() error { return runHTTPServer(ctx, http2Server, d.httpListener) })
-	servers.Go(func() error { return runGRPCServer(ctx, grpcServer, d.grpcListener) })
+	s.stopping = ctx.Done()
+	servers.Go(func() error { return s.runHTTPServer(ctx, http1Server, listener) })
+	servers.Go(func() error { return s.runHTTPServer(ctx, http2Server, d.httpListener) })
+	servers.Go(func() error {
+		s.serveGRPCConnections(ctx, d.grpcListener)
+		return nil
+	})
 	return servers.Wait()
 }
 
 // runServer calls serve, and returns its error if it fails before ctx ends. In either case it then calls shutDown, with
-// a context that ends after shutdownTimeout.
-func runServer(ctx context.Context, serve func() error, shutDown func(context.Context)) (err error) {
+// a context that outlasts every request in flight.
+func (s *service) runServer(ctx context.Context, serve func() error, shutDown func(context.Context)) (err error) {
 	serveErrs := make(chan error, 1)
 	var serving sync.WaitGroup
 	defer serving.Wait()
@@ -106,25 +111,45 @@ func runServer(ctx context.Context, serve func() error, shutDown func(context.Co
 	case err = <-serveErrs:
 	case <-ctx.Done():
 	}
-	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	shutdownContext, cancel := context.WithTimeout(context.Background(), s.config.RequestTimeout+shutdownMargin)
 	defer cancel()
 	shutDown(shutdownContext)
 	return err
 }
 
-func runHTTPServer(ctx context.Context, server *http.Server, listener net.Listener) error {
-	return runServer(ctx, func() error { return server.Serve(listener) }, func(ctx context.Context) {
+func (s *service) runHTTPServer(ctx context.Context, server *http.Server, listener net.Listener) error {
+	return s.runServer(ctx, func() error { return server.Serve(listener) }, func(ctx context.Context) {
 		if server.Shutdown(ctx) != nil {
 			_ = server.Close() // It only repeats the listener's error.
 		}
 	})
 }
 
-func runGRPCServer(ctx context.Context, server *grpc.Server, listener net.Listener) error {
-	return runServer(ctx, func() error { return server.Serve(listener) }, func(ctx context.Context) {
-		defer context.AfterFunc(ctx, server.Stop)()
-		server.GracefulStop()
-	})
+// serveGRPCConnections runs a server for each connection, because grpc-go can ask only all callers of a server to reconnect.
+// Behind a TCP balancer, a caller that reconnects loses its open transactions.
+func (s *service) serveGRPCConnections(ctx context.Context, listener *channelListener) {
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	context.AfterFunc(ctx, listener.markClosed)
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		servers.Go(func() {
+			defer connection.Close()
+			lifetime, cancel := context.WithCancel(getGRPCCaller(connection.LocalAddr()).lifetime)
+			defer cancel()
+			defer context.AfterFunc(ctx, cancel)()
+			server, single := s.newGRPCServer(), newChannelListener(listener.Addr())
+			single.connections = make(chan net.Conn, 1)
+			single.connections <- connection
+			_ = s.runServer(lifetime, func() error { return server.Serve(single) }, func(ctx context.Context) { // single never fails.
+				defer context.AfterFunc(ctx, server.Stop)()
+				server.GracefulStop()
+			})
+		})
+	}
 }
 
 func (s *service) getClient(ctx context.Context) (*client.Client, error) {

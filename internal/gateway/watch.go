@@ -91,5 +91,10 @@ func (s *service) streamChanges(
 		if err := sendPage(page); err != nil || feed.hasEnded() {
 			return err
 		}
+		select {
+		case <-s.stopping:
+			return convertReadError(fmt.Errorf("%w: the gateway is stopping: resume at another", client.ErrUnavailable))
+		default:
+		}
 	}
 }

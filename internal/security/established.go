@@ -1,6 +1,7 @@
 package security
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -47,6 +48,7 @@ func WatchListener(listener net.Listener, config *tls.Config, onFailure func(err
 		selected.VerifyConnection = func(state tls.ConnectionState) error {
 			connection.replaceStop(RepeatVerification(config, state, func(err error) {
 				onFailure(err)
+				connection.markInvalid()
 				time.AfterFunc(DrainTime, func() { _ = connection.Close() })
 			}))
 			return config.VerifyConnection(state)
@@ -63,12 +65,24 @@ func (l watchedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &watchedConnection{Conn: connection}, nil
+	validity, markInvalid := context.WithCancel(context.Background())
+	return &watchedConnection{Conn: connection, validity: validity, markInvalid: markInvalid}, nil
+}
+
+// GetValidityContext returns a context that ends when a TLS connection of WatchListener fails its verification. For a
+// plaintext connection it never ends.
+func GetValidityContext(connection net.Conn) context.Context {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		return secured.NetConn().(*watchedConnection).validity
+	}
+	return context.Background()
 }
 
 type watchedConnection struct {
 	net.Conn
-	stop atomic.Pointer[func()]
+	stop        atomic.Pointer[func()]
+	validity    context.Context
+	markInvalid func()
 }
 
 func (c *watchedConnection) replaceStop(stop func()) {

@@ -136,7 +136,8 @@ type snapshotHolder struct {
 	updateSlot chan struct{}
 	mayExist   bool
 	heldTS     kv.Timestamp
-	validUntil time.Time // Until then, the hold at heldTS has at least half of its TTL left.
+	safePoint  kv.Timestamp // From the latest rejection of the hold.
+	validUntil time.Time    // Until then, the hold at heldTS has at least half of its TTL left.
 
 	cancel    context.CancelFunc
 	goroutine sync.WaitGroup
@@ -296,8 +297,7 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		}
 		// isTooOld changes only under updateSlot.
 		if added != nil && added.isTooOld {
-			return kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
-				"timestamp %d is below the GC safe point: use CreateHold to keep a timestamp readable", added.ts)
+			return kv.NewTooOldError(added.ts, h.safePoint)
 		}
 		oldestTS, isNeeded := h.findOldestTimestamp()
 		if !isNeeded {
@@ -313,8 +313,8 @@ func (h *snapshotHolder) updateHold(ctx context.Context, added *holdEntry) error
 		if !kv.HasCode(err, pb.Code_CODE_SNAPSHOT_TOO_OLD) {
 			return err
 		}
-		safePoint := max(kv.ConvertError(err).Timestamp, oldestTS+1)
-		h.visitEntries(func(entry *holdEntry) { entry.isTooOld = entry.isTooOld || entry.ts < safePoint })
+		h.safePoint = max(kv.ConvertError(err).Timestamp, oldestTS+1)
+		h.visitEntries(func(entry *holdEntry) { entry.isTooOld = entry.isTooOld || entry.ts < h.safePoint })
 	}
 }
 

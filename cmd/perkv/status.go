@@ -74,11 +74,8 @@ func printStatus(writer io.Writer, status *admin.Status) {
 	}
 	printHottest(writer, status)
 	if len(status.Holds) > 0 {
-		fmt.Fprintln(writer, "\nHOLD\tTIMESTAMP\tEXPIRES IN")
-	}
-	for _, hold := range status.Holds {
-		fmt.Fprintf(writer, "%s\t%s\t%s\n", admin.EscapeBytes([]byte(hold.Name)), formatTimestamp(hold.Timestamp),
-			formatMilliseconds(hold.RemainingTTLMS))
+		fmt.Fprintln(writer)
+		printHolds(writer, status.Holds)
 	}
 	printInactiveSafetyFixes(writer, status.Upgrade)
 	if len(status.Problems) > 0 {

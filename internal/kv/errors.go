@@ -19,6 +19,15 @@ func NewQueueFullError(format string, arguments ...any) *pb.Error {
 	return err
 }
 
+// NewTooOldError returns the CODE_SNAPSHOT_TOO_OLD for a ts below safePoint.
+func NewTooOldError(ts, safePoint Timestamp) *pb.Error {
+	const layout = "2006-01-02T15:04:05.000Z07:00"
+	err := NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD, "timestamp %d (%s) is below the GC safe point: the oldest readable timestamp is %d (%s); "+
+		"a hold keeps one readable for longer", ts, GetTime(ts).UTC().Format(layout), safePoint, GetTime(safePoint).UTC().Format(layout))
+	err.Timestamp = safePoint
+	return err
+}
+
 // ConvertError returns the *pb.Error in the chain of the non-nil err, or a new one with CODE_INTERNAL.
 func ConvertError(err error) *pb.Error {
 	if coded, ok := errors.AsType[*pb.Error](err); ok {

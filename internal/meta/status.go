@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	hottestCount       = 10
-	maxStatusHoldCount = 1000
+	hottestCount = 10
+	// MaxStatusHoldCount bounds the holds of a status, which lists the oldest.
+	MaxStatusHoldCount = 1000
 	maxNamedCount      = 5 // Of the unavailable ranges, the gaps and the broken links.
 	// gcRoundTimeoutMs is the age at which an unfinished GC round counts as a problem.
 	gcRoundTimeoutMs = 60_000

@@ -31,7 +31,7 @@ func (b statusBuilder) addSafePoints(uptimeMs uint64, unsettled *pb.KeySpan) {
 	holds := slices.SortedStableFunc(slices.Values(current.Holds), func(x, y *pb.HoldRecord) int {
 		return cmp.Compare(x.Timestamp, y.Timestamp)
 	})
-	for _, hold := range holds[:min(len(holds), maxStatusHoldCount)] {
+	for _, hold := range holds[:min(len(holds), MaxStatusHoldCount)] {
 		remainingMs := hold.ExpiryUptimeMs - min(uptimeMs, hold.ExpiryUptimeMs)
 		b.Holds = append(b.Holds, &pb.Hold{Name: hold.Name, Timestamp: hold.Timestamp, TtlMs: remainingMs})
 	}

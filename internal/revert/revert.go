@@ -179,14 +179,15 @@ func (r *reverter) readChanges(ctx context.Context, span feed.Config, afterTS, u
 	return changeFeed.ReadInterval(ctx, kv.Timestamp(afterTS), kv.Timestamp(untilTS), func(block []byte) error {
 		r.watchdog.Reset(r.RetryTimeout)
 		var change kv.Change
-		for isValid := true; len(block) > 0; {
-			block, isValid = kv.CutChange(block, &change)
+		for len(block) > 0 {
+			remainder, isValid := kv.CutChange(block, &change)
 			if !isValid {
 				return errors.New("a store sent a malformed block of changes")
 			}
 			if err := visit(&change); err != nil {
 				return err
 			}
+			block = remainder
 		}
 		return nil
 	})

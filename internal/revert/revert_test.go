@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -193,8 +194,8 @@ func TestRevertHoldsItsWindowAndRejectsAnExpiredOne(t *testing.T) {
 			f.Fatalf("rows=%q: expected both values to be 0", rows)
 		}
 		time.Sleep(10 * retention)
-		if _, err := f.revertWindow(options); !errors.Is(err, client.ErrSnapshotTooOld) {
-			f.Fatalf("error=%v: expected ErrSnapshotTooOld", err)
+		if _, err := f.revertWindow(options); !errors.Is(err, client.ErrSnapshotTooOld) || !strings.Contains(err.Error(), "oldest readable") {
+			f.Fatalf("error=%v: expected ErrSnapshotTooOld with the oldest readable timestamp", err)
 		}
 	})
 }

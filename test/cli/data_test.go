@@ -3,9 +3,11 @@ package cli_test
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -37,7 +39,15 @@ func TestDataCommandsReadWhatTheyWrote(t *testing.T) {
 	if holds := s.getStatus().Holds; !slices.ContainsFunc(holds, isAudit) {
 		t.Errorf("holds are %v: expected audit at %s", holds, heldTS)
 	}
+	s.requireFailure("--replace", "snapshot", "hold", "audit")
+	s.requireOutput(heldTS, "snapshot", "hold", "audit", "--at", heldTS)
+	futureTS := s.runCommand("snapshot", "hold", "midnight", "--at", time.Now().Add(time.Hour).Format(time.RFC3339))
+	movedTS := s.runCommand("snapshot", "hold", "audit", "--replace")
+	if listing := s.runCommand("snapshot", "list"); !regexp.MustCompile(`(?s)audit +` + movedTS + `.*midnight +` + futureTS).MatchString(listing) {
+		t.Errorf("the listing is %q: expected audit at %s and midnight at %s", listing, movedTS, futureTS)
+	}
 	s.runCommand("snapshot", "release", "audit")
+	s.waitForExit(s.startCommand("snapshot", "release", "audit"), 1, "no hold")
 	if holds := s.getStatus().Holds; slices.ContainsFunc(holds, isAudit) {
 		t.Errorf("holds are %v after the release", holds)
 	}

@@ -93,10 +93,7 @@ func (d Draft) raiseReadSafePoint(ts kv.Timestamp) {
 
 func (d Draft) setHold(hold *pb.HoldRecord) error {
 	if hold.Timestamp < d.ReadSafePoint {
-		err := kv.NewError(pb.Code_CODE_SNAPSHOT_TOO_OLD,
-			"timestamp=%d is below the safe point %d: use a newer timestamp", hold.Timestamp, d.ReadSafePoint)
-		err.Timestamp = d.ReadSafePoint
-		return err
+		return kv.NewTooOldError(hold.Timestamp, d.ReadSafePoint)
 	}
 	switch index, found := d.findHold(hold.Name); {
 	case found:

@@ -18,6 +18,7 @@ PLATFORMS=$(go env GOOS)/$(go env GOARCH) repository/scripts/release.sh v0.0.0-c
 tar -xzf "dist/$name.tar.gz"
 "$name/perkv" version | grep 'perkv v0.0.0-check'
 "$name/perkv" demo "$@"
+go test -C "$name/examples/wallet" ./...
 
 echo "== go install from a git URL"
 export GOPRIVATE=github.com/perkv GOBIN=$directory/bin GIT_CONFIG_COUNT=1

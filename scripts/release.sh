@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/release.sh VERSION [OUTPUT_DIRECTORY]
-# Builds one archive for each platform, and SHA256SUMS, in OUTPUT_DIRECTORY (default: dist/VERSION).
+# Builds one archive for each platform, and SHA256SUMS, in OUTPUT_DIRECTORY (default: dist/VERSION). An archive has the binary
+# and the source tree, to which the manual links and against which the examples build.
 # PLATFORMS overrides the space-separated list of GOOS/GOARCH pairs.
 set -euo pipefail
 
@@ -24,7 +25,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64};
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/perkv" ./cmd/perkv
-  cp -R LICENSE README.md CHANGELOG.md deploy docs "$staging_directory/$name"
+  git ls-files -z | tar --null -T - -cf - | tar -C "$staging_directory/$name" -xf -
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
 done

@@ -19,8 +19,8 @@ type gatewayCommand struct {
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	if c.IdleTimeout <= 0 || c.MaxTransactionCount <= 0 || c.MaxBufferedSize <= 0 {
-		return fmt.Errorf("--idle-timeout is %s, --max-transaction-count %d and --max-buffered-size %d: "+
-			"expected positive values", c.IdleTimeout, c.MaxTransactionCount, c.MaxBufferedSize)
+		return configurationError{fmt.Errorf("--idle-timeout is %s, --max-transaction-count %d and --max-buffered-size %d: "+
+			"expected positive values", c.IdleTimeout, c.MaxTransactionCount, c.MaxBufferedSize)}
 	}
 	return c.runService(c.Listen, func(environment serviceEnvironment) error {
 		return gateway.Serve(ctx, environment.listener, gateway.Config{

@@ -102,7 +102,7 @@ func runCommandLine(ctx context.Context, arguments []string) error {
 	}
 	command, err := parser.Parse(arguments)
 	if err != nil {
-		return fmt.Errorf("%w (see --help)", err)
+		return configurationError{fmt.Errorf("%w (see --help)", err)}
 	}
 	return command.Run()
 }
@@ -113,6 +113,9 @@ func getExitCode(err error) int {
 	}
 	if kv.HasCode(err, pb.Code_CODE_NODE_REMOVED) {
 		return localcluster.ExitCodeRemoved
+	}
+	if reportMisconfiguration(err) {
+		return exitCodeMisconfigured
 	}
 	return exitCodeFailure
 }

@@ -83,23 +83,23 @@ func runServer[Server server](
 ) error {
 	config, httpAddress, err := flags.resolveAddresses(listenAddress, joinAddresses)
 	if err != nil {
-		return err
+		return configurationError{err}
 	}
 	if config.MemoryLimit, err = flags.configureRuntime(memoryDivisor); err != nil {
-		return err
+		return configurationError{err}
 	}
 	descriptors, err := process.GetDescriptorBudget()
 	if err != nil {
-		return err
+		return configurationError{err}
 	}
 	config.MaxConnectionCount, config.MaxOpenTableCount = descriptors.ConnectionCount, descriptors.TableCount
 	if flags.CertsDirectory != "" {
 		advertisedHost, _, _ := net.SplitHostPort(config.AdvertiseAddress) // resolveAddresses has validated it.
 		if config.ServerTLS, err = security.LoadServerConfig(flags.CertsDirectory, advertisedHost); err != nil {
-			return err
+			return configurationError{err}
 		}
 		if config.ClientTLS, err = security.LoadClientConfig(flags.CertsDirectory, security.RoleNode); err != nil {
-			return err
+			return configurationError{err}
 		}
 	}
 	if flags.PIDFile != "" {
@@ -143,6 +143,7 @@ func runServer[Server server](
 	config.Logger.Info("listening", "version", getVersion(), "address", config.AdvertiseAddress,
 		"http_address", config.HTTPAddress, "pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0),
 		"memory_limit", humanize.IBytes(uint64(config.MemoryLimit)))
+	go reportReadiness(ctx, server.CheckHealth)
 	return server.Run(ctx)
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 
@@ -46,23 +47,23 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	exposure := serverFlags{Insecure: f.Insecure, CertsDirectory: f.CertsDirectory}
 	err = cmp.Or(validateAddresses("--listen", listenAddress), exposure.checkExposure("--listen", listenAddress))
 	if err = cmp.Or(err, f.setMaxProcs()); err != nil {
-		return err
+		return configurationError{err}
 	}
 	process.AdviseHugePages(serviceHugePageSize)
 	process.SetHeapHeadroom(serviceHeapHeadroom)
 	environment := serviceEnvironment{logger: startServerLog(f.LogLevel), metrics: nodehttp.NewRegistry()}
 	if err = f.checkFlags(); err != nil {
-		return err
+		return configurationError{err}
 	}
 	if f.CertsDirectory != "" {
 		if environment.serverTLS, environment.clientTLS, err = security.LoadServiceConfigs(f.CertsDirectory); err != nil {
-			return err
+			return configurationError{err}
 		}
 		defer startExpiryWarnings(environment.serverTLS, f.CertsDirectory, environment.logger)()
 	}
 	descriptors, err := process.GetDescriptorBudget()
 	if err != nil {
-		return err
+		return configurationError{err}
 	}
 	listener, err := net.Listen("tcp", listenAddress)
 	if err != nil {
@@ -90,13 +91,14 @@ func (f *serviceFlags) runService(listenAddress string, serve func(serviceEnviro
 	}
 	environment.logger.Info("listening", "version", getVersion(), "address", environment.listener.Addr(),
 		"pid", os.Getpid(), "max_procs", runtime.GOMAXPROCS(0))
+	notifyServiceManager(daemon.SdNotifyReady)
 	return serve(environment)
 }
 
 // listenForMetrics checks and opens address, the --http-listen of a service.
 func (f *serverFlags) listenForMetrics(address string) (net.Listener, error) {
 	if err := cmp.Or(validateAddresses("--http-listen", address), f.checkExposure("--http-listen", address)); err != nil {
-		return nil, err
+		return nil, configurationError{err}
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

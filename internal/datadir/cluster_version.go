@@ -37,8 +37,8 @@ func (d *Directory) checkClusterVersion(known version.Pair) error {
 	if known.Required <= d.maxClusterVersion {
 		return nil
 	}
-	return fmt.Errorf("the cluster has finalized cluster version %d, and this binary supports at most version %d: "+
-		"start the newer binary on the data directory %q", known.Required, d.maxClusterVersion, d.path)
+	return MismatchError{fmt.Errorf("the cluster has finalized cluster version %d, and this binary supports at most version %d: "+
+		"start the newer binary on the data directory %q", known.Required, d.maxClusterVersion, d.path)}
 }
 
 // RaiseClusterVersion durably records known, which a node of the same cluster has reported, and then activates its features.

@@ -39,6 +39,9 @@ const (
 // ErrCorrupt reports a file whose checksum does not match, or a missing subdirectory.
 var ErrCorrupt = errors.New("file is corrupt")
 
+// MismatchError reports a directory that belongs to another program, role, cluster or release.
+type MismatchError struct{ error }
+
 // Directory is an open data directory. It is safe for concurrent use.
 type Directory struct {
 	fs   vfs.FS
@@ -111,10 +114,10 @@ func (d *Directory) checkFileNames() error {
 		switch {
 		case slices.Contains(knownNames, name), strings.HasSuffix(name, ".log"):
 		case !isNodeDirectoryName(name):
-			return fmt.Errorf("holds the foreign file %q: move it away or choose an empty directory", name)
+			return MismatchError{fmt.Errorf("holds the foreign file %q: move it away or choose an empty directory", name)}
 		case !hasIdentity:
-			return fmt.Errorf("holds %s but no %s: restore that file, or empty the directory to join as a new node",
-				name, identityName)
+			return MismatchError{fmt.Errorf("holds %s but no %s: restore that file, or empty the directory to join as a new node",
+				name, identityName)}
 		}
 	}
 	return nil

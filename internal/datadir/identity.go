@@ -67,13 +67,13 @@ func (d *Directory) loadIdentity() error {
 	err = json.Unmarshal(content, &file)
 	switch {
 	case file.FormatVersion > FormatVersion:
-		return fmt.Errorf("has format version %d, expected at most %d: its cluster was finalized by a newer release: run that release",
-			file.FormatVersion, FormatVersion)
+		return MismatchError{fmt.Errorf("has format version %d, expected at most %d: its cluster was finalized by a newer release: run that release",
+			file.FormatVersion, FormatVersion)}
 	case err != nil || file.Checksum != file.computeChecksum():
 		return fmt.Errorf("%s: %w: restore it, or empty the directory to join as a new node", identityName, ErrCorrupt)
 	case file.Role != d.role:
-		return fmt.Errorf("belongs to a %s node, not a %s node: run `perkv %s` or choose another directory",
-			file.Role, d.role, file.Role)
+		return MismatchError{fmt.Errorf("belongs to a %s node, not a %s node: run `perkv %s` or choose another directory",
+			file.Role, d.role, file.Role)}
 	case file.FormatVersion < getFormatVersion(version.Version1): // An older binary must refuse the directory before it has a new record.
 		return d.storeIdentity(file.Identity)
 	}
@@ -125,8 +125,8 @@ func (d *Directory) SetNodeID(clusterID uint64, nodeID kv.NodeID) error {
 	identity := d.GetIdentity()
 	switch {
 	case identity.ClusterID != 0 && identity.ClusterID != clusterID:
-		return fmt.Errorf("data directory %q has cluster_id=%d, not %d: join that cluster or choose an empty directory",
-			d.path, identity.ClusterID, clusterID)
+		return MismatchError{fmt.Errorf("data directory %q has cluster_id=%d, not %d: join that cluster or choose an empty directory",
+			d.path, identity.ClusterID, clusterID)}
 	case identity.NodeID != 0 && identity.NodeID != nodeID:
 		return fmt.Errorf("data directory %q has node_id=%d: retire it before setting node_id=%d",
 			d.path, identity.NodeID, nodeID)

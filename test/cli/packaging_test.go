@@ -86,7 +86,8 @@ func TestSystemdVariablesAreFlags(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	s := newShell(t)
-	for unit, command := range map[string]string{"meta": "meta", "store": "store", "gateway": "gateway", "backup": "backup", "standby": "restore"} {
+	for unit, command := range map[string]string{"meta": "meta", "store": "store", "gateway": "gateway", "tikv": "tikv",
+		"backup": "backup", "standby": "restore"} {
 		files := readFile(t, "../../deploy/systemd/perkv-"+unit+".service") +
 			readFile(t, "../../deploy/systemd/"+unit+".env")
 		names, help := regexp.MustCompile(`PERKV_\w+`).FindAllString(files, -1), s.runCommand(command, "--help")

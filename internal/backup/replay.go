@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// A transaction of the replay ends with the commit of the source that reaches one of these limits.
-	replayChangeCount = 64 << 10
-	replaySize        = 16 << 20
+	// replaySize bounds the lock memory of a transaction of the replay, unless it has a single commit of the source. Each change counts
+	// with lockOverhead.
+	replaySize, lockOverhead = 12 << 20, 256
 	// prefetchCount is the number of log objects that are read at once.
 	prefetchCount = 4
 )
@@ -33,8 +33,17 @@ type replayStep struct {
 	mutations   []*pb.Mutation
 }
 
-func (s *replayStep) isFull() bool {
-	return len(s.changes) >= replayChangeCount || s.size >= replaySize
+func (s *replayStep) hasSpace(commit []kv.Change) bool {
+	return len(s.changes) == 0 || s.size+measureChanges(commit)+int64(len(s.changes)+len(commit))*lockOverhead <= replaySize
+}
+
+// cutCommit returns the changes of the first commit of the non-empty changes, and the others.
+func cutCommit(changes []kv.Change) (commit, remainder []kv.Change) {
+	count := 1
+	for count < len(changes) && changes[count].CommitTS == changes[0].CommitTS {
+		count++
+	}
+	return changes[:count], changes[count:]
 }
 
 // buildMutations keeps the last change of each key. It reserves the first mutation for the marker.
@@ -123,18 +132,18 @@ func (c *catalog) readSteps(ctx context.Context, entries []logEntry, afterTS, ta
 			if errs[index] != nil {
 				return cmp.Or(flushStep(), errs[index])
 			}
-			coveredTS := step.untilTS
-			for _, change := range changes[index] {
-				if change.CommitTS <= coveredTS || change.CommitTS > targetTS {
-					continue
+			for remainder := changes[index]; len(remainder) > 0 && remainder[0].CommitTS <= targetTS; {
+				var commit []kv.Change
+				commit, remainder = cutCommit(remainder)
+				if commit[0].CommitTS <= step.untilTS {
+					continue // An overlapping object or an earlier run has had it.
 				}
-				if change.CommitTS != step.untilTS && step.isFull() {
+				if !step.hasSpace(commit) {
 					if err := flushStep(); err != nil {
 						return err
 					}
 				}
-				step.changes, step.untilTS = append(step.changes, change), change.CommitTS
-				step.size += int64(len(change.Key) + len(change.Value))
+				step.changes, step.size, step.untilTS = append(step.changes, commit...), step.size+measureChanges(commit), commit[0].CommitTS
 			}
 			step.untilTS = max(step.untilTS, min(entry.untilTS, targetTS))
 			step.objectCount++

@@ -61,11 +61,12 @@ if [[ $mode == standby ]]; then
   jq -sc --arg name applier --argjson used "$(get_cpu_seconds "$applier_id")" --argjson initial "$initial_applier_seconds" "$summarize_lags" "$directory/standby-lags"
   TIMEFORMAT='promotion: %R s'
   time "${standby[@]}" promote --endpoints "$standby_endpoints" >/dev/null 2>&1
+  wait "$applier_id"
   "$binary" cluster stop --directory "$directory/standby" >/dev/null
 fi
 kill -TERM "$backup_id"
-wait "$backup_id"
+wait "$backup_id" || { cat "$directory/backup.log"; exit 1; }
 if [[ -n ${RESTORE:-} ]]; then
   "$binary" cluster stop --directory "$directory/primary" >/dev/null
-  "${standby[@]}" restore --endpoints "$(start_cluster restored "${standby[@]}")" --input "$location" --json 2>/dev/null
+  "${standby[@]}" restore --endpoints "$(start_cluster restored "${standby[@]}")" --input "$location" --json
 fi

@@ -14,6 +14,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [commit-outcomes](commit-outcomes.md): Commit tokens that outlive version GC.
 - [change-feed](change-feed.md): A feed as a series of snapshot reads.
 - [overload](overload.md): The limit on a client's calls in flight.
+- [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.
 - [priorities](priorities.md): Reports and retention jobs yield to payments.
 

@@ -111,3 +111,10 @@ The batches of the first four tests could take the fast path, so they no longer 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `TestPathFlagsRefuseNonLocalPaths` | `backup --output` and `restore --input` no longer have to refuse `s3://` URLs | They now mean a bucket. Both commands must refuse every other form, where only `backup` had to. No directory may appear, as before. |
+
+## Pacing by load
+
+| Old test | New test | Why |
+| --- | --- | --- |
+| `TestLogIsPacedOnlyWhileMostPeersHaveAHighLatency` | `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed` | The pacing of loops replaces that of syncs. The new test has the same three steps, counts entries instead of reading the setting, and times a single caller. |
+| `TestPacedWriterDelaysOnlyFramesThatFollowAWrite` | `TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection` | The same assertions, after the connection has become busy. Before that, no frame may wait. |

@@ -52,7 +52,7 @@ func (f *follower) mayBeEager() bool {
 // are a notable part of a commit. Those callers gain more from the fastest quorum of all disks than from saved messages.
 func (f *follower) isLatencyBound() bool {
 	h := f.group.host
-	return h.inflightEntryCount.Load() <= maxLatencyBoundEntryCount && !h.config.PrefersLazyFollowers &&
+	return h.inflightEntryCount.Load() <= maxLatencyBoundEntryCount && f.group.loop.pacer.interval == 0 && !h.config.PrefersLazyFollowers &&
 		latencyBoundSyncDivisor*h.getSyncLatency() > f.outbox.appendLatency
 }
 

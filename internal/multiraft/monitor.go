@@ -6,7 +6,6 @@ import (
 
 	"github.com/perkv/perkv/internal/event"
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/transport"
 )
 
 const (
@@ -56,7 +55,7 @@ func (h *Host) runMonitor() {
 			m.wasSlow, change.isLocal = isSlow, true
 		}
 		peers := h.listPeers()
-		h.log.SetSyncInterval(selectSyncInterval(peers))
+		h.latency.queueingDelay.Store(int64(estimateQueueingDelay(peers)))
 		for _, p := range peers {
 			if p.advanceTick() {
 				change.nodeIDs = append(change.nodeIDs, p.nodeID)
@@ -72,28 +71,6 @@ func (h *Host) runMonitor() {
 			return
 		}
 	}
-}
-
-// minPacedLatency is the latency of a peer from which transport.PacingInterval adds little to a commit. On a fast network
-// it means that the nodes wait for their CPUs, which fewer syncs relieve.
-const minPacedLatency = transport.PacingInterval * 5 / 2
-
-// selectSyncInterval paces the log if most peers have a paced connection or minPacedLatency.
-func selectSyncInterval(peers []*peer) time.Duration {
-	pacedExcess := 0
-	for _, p := range peers {
-		switch route := p.route.Load(); {
-		case route == nil || !p.isMonitored():
-		case route.connection.IsPaced(), p.getLatency() >= minPacedLatency:
-			pacedExcess++
-		default:
-			pacedExcess--
-		}
-	}
-	if pacedExcess > 0 {
-		return transport.PacingInterval
-	}
-	return 0
 }
 
 // healthChange names the nodes whose status or incarnation has changed.

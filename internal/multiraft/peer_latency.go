@@ -50,6 +50,13 @@ func (l *peerLatency) countsSilentTick() bool {
 // 0 for about a second after the heartbeats have begun, and for a peer of an earlier release.
 func (p *peer) getLatency() time.Duration { return time.Duration(p.latency.appendLatency.Load()) }
 
+// getQueueingDelay returns the excess of the recent round trip over the lowest one.
+func (l *peerLatency) getQueueingDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(l.roundTrip.GetLatency(time.Now())-l.roundTrip.GetFloor(), 0)
+}
+
 func (l *peerLatency) createProbe() *pb.RoundTripProbe {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -72,6 +79,7 @@ func (l *peerLatency) recordHeartbeat(heartbeat *pb.RaftHeartbeat) {
 type localLatency struct {
 	schedulingUs, syncUs, cpuUsageMillicores atomic.Uint32
 	appendLatency                            atomic.Int64 // See getSyncLatency.
+	queueingDelay                            atomic.Int64 // See estimateQueueingDelay.
 	isSlow                                   atomic.Bool  // See SetSlowNodes.
 
 	scheduling, sync health.Sampler

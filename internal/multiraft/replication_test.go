@@ -12,7 +12,6 @@ import (
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/testutil/simnet"
-	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -249,22 +248,6 @@ func TestCommitFollowsTheLeadersSyncIfThatCompletesLast(t *testing.T) {
 		c.nodes[1].syncDelay.Store(int64(syncDelay))
 		if latency := measureProposal(t, leader); latency != syncDelay {
 			t.Errorf("latency=%v: expected %v", latency, syncDelay)
-		}
-	})
-}
-
-func TestLogIsPacedOnlyWhileMostPeersHaveAHighLatency(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		host := c.bootstrapMeasuredGroup(1).process.host
-		for _, step := range []struct {
-			nodeName          string
-			latency, expected time.Duration
-		}{{"node2", minPacedLatency, 0}, {"node3", minPacedLatency, transport.PacingInterval}, {"node2", testLatency, 0}} {
-			c.network.SetLink("node1", step.nodeName, simnet.Link{Latency: step.latency})
-			time.Sleep(10 * time.Second)
-			if actual := selectSyncInterval(host.listPeers()); actual != step.expected {
-				t.Errorf("node=%s latency=%v sync_interval=%v: expected %v", step.nodeName, step.latency, actual, step.expected)
-			}
 		}
 	})
 }

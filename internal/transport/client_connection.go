@@ -156,7 +156,6 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}()
 
 	pacing := detectPacing(socket)
-	p.isPaced.Store(pacing != nil)
 	clusterID := pool.clusterID.Load()
 	epochs := connectionEpochs{caller: pool.epochs.getPolicy().Own}
 	p.mutex.Lock()
@@ -190,7 +189,7 @@ func (p *Peer) runConnection(connection *clientConnection) error {
 	}
 	p.mutex.Unlock()
 
-	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream, pacing.getWriteInterval())) })
+	pool.goroutines.Go(func() { abort(connection.queue.runWriter(stream, pacing != nil)) })
 	recordRead := func() {
 		connection.hasReceived.Store(true)
 		pacing.recordRead()

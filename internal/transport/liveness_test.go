@@ -1,8 +1,11 @@
 package transport_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -165,4 +168,49 @@ func TestTimeoutExcludesTheQueuesOfASlowLink(t *testing.T) {
 			requireNoError(t, calls.Wait())
 		})
 	}
+}
+
+// readCountingNetwork counts what the connections that it dials receive.
+type readCountingNetwork struct {
+	transport.Network
+	readCount, byteCount atomic.Int64
+}
+
+type readCountingConnection struct {
+	net.Conn
+	network *readCountingNetwork
+}
+
+func (n *readCountingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := n.Network.Dial(ctx, address)
+	return readCountingConnection{connection, n}, err
+}
+
+func (c readCountingConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.network.readCount.Add(1)
+	c.network.byteCount.Add(int64(count))
+	return count, err
+}
+
+func TestPeriodicPongSharesTheWriteOfAReply(t *testing.T) {
+	const callCount, pongCount = 105, 10
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		transport.Handle(f.server, methodEcho, rawHandler{Serve: func(context.Context, *rawMessage, *rawMessage) error {
+			time.Sleep(10 * time.Millisecond)
+			return nil
+		}})
+		network := &readCountingNetwork{Network: f.network.GetHost("client")}
+		peer := startPool(t, transport.PoolConfig{Network: network}).GetPeer(serverAddress, transport.LaneRequest)
+		for range callCount {
+			requireNoError(t, callEcho(t, peer, "", 0))
+		}
+		frameCount := (network.byteCount.Load() - transport.HelloSize) / transport.FrameHeaderSize
+		if frameCount != callCount+pongCount {
+			t.Errorf("frame_count=%d: expected %d replies and %d pongs", frameCount, callCount, pongCount)
+		}
+		if readCount := network.readCount.Load(); readCount > 1+callCount {
+			t.Errorf("read_count=%d: expected at most the hello and %d replies", readCount, callCount)
+		}
+	})
 }

@@ -8,12 +8,12 @@ import (
 	"time"
 )
 
-func TestPacedWriterDelaysOnlyFramesThatFollowAWrite(t *testing.T) {
+func TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		queue := newSendQueue(&mutex)
 		sender, receiver := net.Pipe()
-		go func() { _ = queue.runWriter(sender, PacingInterval) }()
+		go func() { _ = queue.runWriter(sender, true) }()
 		pushFrame := func() {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -28,16 +28,24 @@ func TestPacedWriterDelaysOnlyFramesThatFollowAWrite(t *testing.T) {
 					size, time.Since(startTime), err, frameCount, elapsed)
 			}
 		}
-		pushFrame()
-		requireWrite(1, 0)
+		for range 10 { // The connection is not busy yet.
+			pushFrame()
+			requireWrite(1, 0)
+		}
+		for range 100 {
+			time.Sleep(pacingInterval)
+			startTime = time.Now()
+			pushFrame()
+			requireWrite(1, 0)
+		}
 		for range 3 {
-			time.Sleep(PacingInterval / 10)
+			time.Sleep(pacingInterval / 10)
 			pushFrame()
 		}
-		requireWrite(3, PacingInterval)
-		time.Sleep(2 * PacingInterval)
+		requireWrite(3, pacingInterval)
+		time.Sleep(2 * pacingInterval)
 		pushFrame()
-		requireWrite(1, 3*PacingInterval)
+		requireWrite(1, 3*pacingInterval)
 		mutex.Lock()
 		defer mutex.Unlock()
 		queue.close()

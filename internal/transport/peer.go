@@ -25,7 +25,6 @@ type Peer struct {
 	pool    *Pool
 	address string
 	lane    Lane
-	isPaced atomic.Bool
 
 	failure       atomic.Pointer[connectionFailure] // Changed under mutex.
 	proxy         atomic.Pointer[Peer]              // Not nil only while failure is not.

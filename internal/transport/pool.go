@@ -42,6 +42,7 @@ type Pool struct {
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
 	clusterID     atomic.Uint64
+	sweeper       sweeper
 	epochs        epochPolicyCell
 	refusal       atomic.Pointer[pb.Error]
 	local         atomic.Pointer[localServer]

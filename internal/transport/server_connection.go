@@ -36,6 +36,8 @@ type serverConnection struct {
 
 	mutex sync.Mutex
 	queue *sendQueue
+	// A periodic pong waits for the next reply, to share its write, if a reply has proved liveness since the previous one.
+	hasReplied, isPongDeferred bool
 }
 
 func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
@@ -62,7 +64,7 @@ func (s *Server) serveConnection(socket net.Conn, tlsConfig *tls.Config) {
 				abort(err)
 			})()
 		}
-		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing.getWriteInterval())) })
+		s.goroutines.Go(func() { abort(c.queue.runWriter(c.stream, c.pacing != nil)) })
 		err = readFrames(c.stream, &s.memory.buffers, c.acknowledgeProgress, c.reportPartialFrame, c.handleFrame)
 	}
 	_, isNetworkError := errors.AsType[*net.OpError](err)
@@ -89,8 +91,10 @@ func (c *serverConnection) acknowledgeProgress() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isPongDue {
-		c.lastPongTime = now
-		c.pushPeriodicPong()
+		c.lastPongTime, c.isPongDeferred, c.hasReplied = now, c.hasReplied && !c.hasPartialFrame, false
+		if !c.isPongDeferred {
+			c.pushPeriodicPong()
+		}
 	}
 	for c.queue.getSize() > replyPauseBytes && !c.queue.isClosed {
 		c.queue.hasSpace.Wait()
@@ -181,5 +185,9 @@ func (r Responder) pushReply(kind FrameKind, message Message) error {
 		return kv.NewError(pb.Code_CODE_OUTCOME_UNKNOWN,
 			"reply of %d bytes discarded: the server's unread replies are limited to %d bytes", size, c.queue.unreadBudget.Limit)
 	}
+	if c.isPongDeferred {
+		c.pushPeriodicPong()
+	}
+	c.hasReplied, c.isPongDeferred = true, false
 	return c.queue.pushFrame(FrameHeader{PayloadSize: size, Kind: kind, Method: r.method, ID: r.id}, message)
 }

@@ -12,29 +12,6 @@ var ErrTimeout = errors.New("call timed out")
 
 var errSilentServer = errors.New("the server does not answer pings")
 
-// startSweepLocked starts the goroutine that enforces timeouts and liveness. It runs only while an answer is due.
-func (p *Peer) startSweepLocked() {
-	if p.isSweeping {
-		return
-	}
-	p.isSweeping = true
-	p.pool.goroutines.Go(func() {
-		timer := time.NewTimer(sweepInterval)
-		defer timer.Stop()
-		for {
-			select {
-			case <-timer.C:
-			case <-p.pool.ctx.Done():
-				return
-			}
-			if !p.sweepCalls() {
-				return
-			}
-			timer.Reset(sweepInterval)
-		}
-	})
-}
-
 // sweepCalls fails the expired calls, checks liveness, and reports whether another sweep is needed.
 func (p *Peer) sweepCalls() bool {
 	now, hasRemoteCalls, needsPing := time.Now(), false, false

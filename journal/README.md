@@ -13,6 +13,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [reader-waits](reader-waits.md): How readers pass undecided locks.
 - [commit-outcomes](commit-outcomes.md): Commit tokens that outlive version GC.
 - [change-feed](change-feed.md): A feed as a series of snapshot reads.
+- [revert](revert.md): Undoing a time window beside running writers.
 - [overload](overload.md): The limit on a client's calls in flight.
 - [pacing](pacing.md): When Raft loops and connections collect their work, and what that gains.
 - [admission](admission.md): One package for load and memory, and clients under a flood.

@@ -12,7 +12,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
@@ -23,8 +26,9 @@ import (
 const (
 	defaultMemoryLimit = 128 << 20
 	// One transaction writes at most these. A larger one conflicts more often with the running application.
-	maxTransactionKeyCount = 1000
-	maxTransactionSize     = 4 << 20
+	maxTransactionKeyCount      = 1000
+	maxTransactionSize          = 4 << 20
+	maxParallelTransactionCount = 16
 )
 
 // Action is the result for one key that the window has changed.
@@ -57,7 +61,7 @@ type Options struct {
 	IsDryRun         bool
 	RetryTimeout     time.Duration // Time without progress after which RevertWindow returns ErrNoProgress.
 	MemoryLimit      int           // For the keys and values of one part of the span. 0 selects a default.
-	// ReportOutcomes receives the outcomes of one transaction. Its error ends the revert.
+	// ReportOutcomes receives the outcomes of transactions that have committed. Its error ends the revert.
 	ReportOutcomes func([]Outcome) error
 }
 
@@ -118,21 +122,44 @@ func (r *reverter) revertSpan(ctx context.Context, startKey, endKey []byte) erro
 	if err != nil {
 		return err
 	}
-	for keys := window.takeChangedKeys(); len(keys) > 0; {
-		keyCount := 0
-		for size := 0; keyCount < min(len(keys), maxTransactionKeyCount) && size < maxTransactionSize; keyCount++ {
-			size += len(keys[keyCount].key) + len(keys[keyCount].valueBefore)
-		}
-		if err := r.revertKeys(ctx, keys[:keyCount]); err != nil {
+	for chunks := range slices.Chunk(divideKeys(window.takeChangedKeys()), maxParallelTransactionCount) {
+		if err := r.revertChunks(ctx, chunks); err != nil {
 			return err
 		}
-		keys = keys[keyCount:]
 	}
 	return nil
 }
 
+// divideKeys returns the keys of each transaction.
+func divideKeys(keys []*changedKey) (chunks [][]*changedKey) {
+	for len(keys) > 0 {
+		keyCount := 0
+		for size := 0; keyCount < min(len(keys), maxTransactionKeyCount) && size < maxTransactionSize; keyCount++ {
+			size += len(keys[keyCount].key) + len(keys[keyCount].valueBefore)
+		}
+		chunks, keys = append(chunks, keys[:keyCount]), keys[keyCount:]
+	}
+	return chunks
+}
+
+// revertChunks runs a transaction for each chunk concurrently, and reports those that have committed.
+func (r *reverter) revertChunks(ctx context.Context, chunks [][]*changedKey) error {
+	outcomes := make([][]Outcome, len(chunks))
+	var transactions errgroup.Group
+	for index, keys := range chunks {
+		transactions.Go(func() (err error) {
+			outcomes[index], err = r.revertKeys(ctx, keys)
+			return err
+		})
+	}
+	err := transactions.Wait()
+	r.watchdog.Stop() // The reader of the report may be slow.
+	defer r.watchdog.Reset(r.RetryTimeout)
+	return cmp.Or(err, r.ReportOutcomes(slices.Concat(outcomes...)))
+}
+
 // revertKeys reverts sorted keys in one transaction.
-func (r *reverter) revertKeys(ctx context.Context, keys []*changedKey) error {
+func (r *reverter) revertKeys(ctx context.Context, keys []*changedKey) ([]Outcome, error) {
 	span := feed.Config{StartKey: keys[0].key, EndKey: append(bytes.Clone(keys[len(keys)-1].key), 0)}
 	checkedTS := r.UntilTS
 	var outcomes []Outcome
@@ -163,11 +190,9 @@ func (r *reverter) revertKeys(ctx context.Context, keys []*changedKey) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	r.watchdog.Stop() // The reader of the report may be slow.
-	defer r.watchdog.Reset(r.RetryTimeout)
-	return r.ReportOutcomes(outcomes)
+	return outcomes, nil
 }
 
 // readChanges passes the changes of a span in (afterTS, untilTS] to visit, in no order.

@@ -138,7 +138,7 @@ func (c *Client) ExecuteBatch(ctx context.Context, operations ...Operation) (Bat
 	if unknown, isUnknown := errors.AsType[*batch.UnknownError](err); isUnknown {
 		return BatchResult{}, c.convertUnknownBatch(unknown)
 	}
-	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch needs large values, many contended keys, or an existing row.
+	if kv.HasCode(err, pb.Code_CODE_TOO_LARGE) { // The batch needs large values, or many contended keys.
 		return c.executeBatchLocally(ctx, request.Operations)
 	}
 	return BatchResult{}, convertError(err)

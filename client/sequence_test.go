@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
+	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
 )
 
@@ -345,4 +346,116 @@ func TestSequencedOperationsWaitForTheFinalization(t *testing.T) {
 		f.executeBatch(insertRow("a", "1"))
 		f.requireSequence("a", "1")
 	})
+}
+
+// queueBehindGroup runs batches, in their order, as one group of the home "hot".
+func (f *fixture) queueBehindGroup(batches ...[]client.Operation) []error {
+	f.disableFastPath()
+	f.warmUp(client.AddInt64([]byte("hot"), 1))
+	slowKey := f.findForeignKey("hot", "slow")
+	f.cluster.Network.SetFilter(func(_, _ string, frame simnet.FrameInfo) simnet.Action {
+		if frame.Method == transport.MethodPrewrite && containsText(frame.Payload, string(slowKey)) {
+			return simnet.Action{Delay: 50 * time.Millisecond}
+		}
+		return simnet.Action{}
+	})
+	var callers sync.WaitGroup
+	errs := make([]error, len(batches)+1)
+	for index, operations := range slices.Insert(batches, 0, []client.Operation{client.SetValue(slowKey, nil)}) {
+		callers.Go(func() {
+			_, errs[index] = f.client.ExecuteBatch(f.ctx, slices.Insert(operations, 0, client.AddInt64([]byte("hot"), 1))...)
+		})
+		time.Sleep(5 * time.Millisecond)
+	}
+	callers.Wait()
+	f.requireSuccess(errs[0])
+	return errs[1:]
+}
+
+func TestSequencedRowIsVisibleToTheOtherBatchesOfItsGroup(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		errs := f.queueBehindGroup(
+			[]client.Operation{insertRow("j", "1")},
+			[]client.Operation{client.CompareValue(getRowKey("j", 1), []byte("1")), insertRow("j", "replaced")},
+			[]client.Operation{client.SetValue(getRowKey("j", 2), []byte("2")), client.SetValue(getRowKey("j", 3), []byte("3"))},
+			[]client.Operation{insertRow("j", "declined")},
+			[]client.Operation{client.AddInt64([]byte("j/count"), 1), insertRow("j", "4")})
+		f.requireOperationError(errs[3], client.ErrKeyExists, 1, getRowKey("j", 3), "3")
+		f.requireSuccess(errors.Join(slices.Delete(errs, 3, 4)...))
+		f.requireSequence("j", "1", "2", "3", "4")
+	})
+}
+
+func TestAppendedResultsLimitTheSizeOfAGroup(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		value := strings.Repeat("v", 600<<10)
+		f.commitWrites(value, "j")
+		var batches [][]client.Operation
+		for range 4 {
+			batches = append(batches, []client.Operation{client.RequireKey([]byte("j")), insertRow("j", "").AppendResult(1)})
+		}
+		f.requireSuccess(errors.Join(f.queueBehindGroup(batches...)...))
+		f.requireSequence("j", value, value, value, value)
+		commitTimestamps := map[client.Timestamp]bool{}
+		start, end := client.GetPrefixRange([]byte("j/row/"))
+		snapshot, err := f.observer.OpenSnapshot(f.ctx)
+		f.requireSuccess(err)
+		defer snapshot.Close()
+		options := client.WatchOptions{After: client.NewTimestamp(time.Now().Add(-time.Second)), Until: snapshot.GetTimestamp()}
+		for changes, err := range f.observer.WatchChanges(f.ctx, start, end, options) {
+			f.requireSuccess(err)
+			for _, change := range changes.Changes {
+				commitTimestamps[change.CommitTS] = true
+			}
+		}
+		if len(commitTimestamps) < 2 {
+			f.Errorf("the rows have %d commit timestamps: expected that a group ends above 1 MiB", len(commitTimestamps))
+		}
+	})
+}
+
+func TestLargeBatchInsertsThousandsOfSequencedRows(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		operations, expected := make([]client.Operation, 2000), make([]string, 2000)
+		for index := range operations {
+			expected[index] = fmt.Sprint(index)
+			operations[index] = insertRow("j", expected[index])
+		}
+		f.commitWrites("old", string(getRowKey("j", 1500)))
+		_, err := f.client.ExecuteBatch(f.ctx, operations...)
+		f.requireOperationError(err, client.ErrKeyExists, 1499, getRowKey("j", 1500), "old")
+		f.executeBatch(slices.Insert(operations, 0, client.DeleteKey(getRowKey("j", 1500)))...)
+		f.requireSequence("j", expected...)
+	})
+}
+
+// The counter is in a healthy range, so only the rows reveal that the batch cannot commit.
+func TestBlockedRowsDoNotStopAHotKey(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for name, blockRows := range map[string]func(f *fixture, firstRowKey []byte){
+		"range without a leader": rangeFaults["kill"],
+		"overloaded range":       rangeFaults["overload"],
+		"lock that cannot be resolved": func(f *fixture, firstRowKey []byte) {
+			primaryKey := f.findForeignKey("hot", "primary")
+			f.requireSuccess(f.lockKey(firstRowKey, primaryKey))
+			rangeFaults["kill"](f, primaryKey)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, newUnreplicatedConfig(16<<20), func(f *fixture) {
+				keyPrefix := f.findForeignKey("hot", "row/")
+				if strings.HasPrefix(name, "lock") {
+					keyPrefix = []byte("hot/row/")
+				}
+				commitCount := f.requireHotKeyLatency(50*time.Millisecond, time.Second)
+				blockRows(f, slices.Concat(keyPrefix, encodeInt64(1)))
+				defer f.startBatchStream(100*time.Millisecond, func(int) []client.Operation {
+					return []client.Operation{client.AddInt64([]byte("hot"), 1), client.InsertSequencedValue([]byte("hot/count"), keyPrefix, nil)}
+				}, f.requireBlockedBatch)()
+				commitCount += f.requireHotKeyLatency(3*time.Second, 3*time.Second)
+				commitCount += f.requireHotKeyLatency(2*time.Second, 50*time.Millisecond)
+				f.requireInt64("hot", commitCount)
+			})
+		})
+	}
 }

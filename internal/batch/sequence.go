@@ -17,6 +17,9 @@ import (
 // SequencedRow is a key outside Plan.Keys that a sequenced insert writes.
 type SequencedRow struct{ Key, Value []byte }
 
+// GetKeyPrefix returns r.Key without its sequence number.
+func (r SequencedRow) GetKeyPrefix() []byte { return r.Key[:len(r.Key)-int64Size] }
+
 // RowReader supplies the keys that Evaluate derives from counters.
 type RowReader interface {
 	// GetRowValue returns the value of key before the batch. It may assume an absent key, if the caller of Evaluate verifies

@@ -25,6 +25,7 @@ var (
 	loadDuration     = flag.Duration("duration", 3*time.Second, "measured virtual time")
 	warmupDuration   = flag.Duration("warmup", time.Second, "unmeasured virtual time")
 	slowStoreDelay   = flag.Duration("slow-delay", 80*time.Millisecond, "maximum extra one-way delay of the slow store")
+	isSequenced      = flag.Bool("sequenced", false, "give each transfer two sequenced entries, and so each hot wallet two hot keys")
 	linkJitter       = flag.Duration("jitter", 1500*time.Microsecond, "maximum addition to a one-way delay of 1 ms")
 )
 
@@ -100,6 +101,21 @@ func (o *outcomes) recordTransfer(payerID, payeeID int, latency time.Duration, i
 	}
 }
 
+func newTransfer(payerID, payeeID, transferID int) []client.Operation {
+	operations := []client.Operation{
+		client.InsertValue(fmt.Appendf(nil, "%08d/debit/%d", payerID, transferID), nil),
+		client.AddInt64(newBalanceKey(payerID), -1), client.AddInt64(newBalanceKey(payeeID), 1),
+	}
+	if !*isSequenced {
+		return append(operations, client.SetValue(fmt.Appendf(nil, "%08d/credit/%d", payeeID, transferID), nil))
+	}
+	for side, walletID := range []int{payerID, payeeID} {
+		insert := client.InsertSequencedValue(fmt.Appendf(nil, "%08d/count", walletID), fmt.Appendf(nil, "%08d/entry/", walletID), nil)
+		operations = append(operations, insert.AppendResult(1+side))
+	}
+	return operations
+}
+
 func runLoad(ctx context.Context, clients []*client.Client) *outcomes {
 	result := &outcomes{latencies: map[string][]time.Duration{}, balances: map[int]int64{}}
 	transfers, startTime := newMix(), time.Now()
@@ -115,10 +131,7 @@ func runLoad(ctx context.Context, clients []*client.Client) *outcomes {
 			group.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 				defer cancel()
-				_, err := database.ExecuteBatch(ctx,
-					client.InsertValue(fmt.Appendf(nil, "%08d/debit/%d", payerID, transferID), nil),
-					client.AddInt64(newBalanceKey(payerID), -1), client.AddInt64(newBalanceKey(payeeID), 1),
-					client.SetValue(fmt.Appendf(nil, "%08d/credit/%d", payeeID, transferID), nil))
+				_, err := database.ExecuteBatch(ctx, newTransfer(payerID, payeeID, transferID)...)
 				result.recordTransfer(payerID, payeeID, time.Since(arrivalTime), arrivalTime.Sub(startTime) >= *warmupDuration, err)
 			})
 		}

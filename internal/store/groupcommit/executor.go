@@ -155,6 +155,10 @@ func (e *Executor) ExecuteBatch(
 
 // runAttempt queues m at its home and returns once it has left.
 func (e *Executor) runAttempt(m *member) error {
+	if err := m.selectRowsToRead(); err != nil {
+		m.setFailure(err)
+		return nil
+	}
 	if !e.checkFailingRanges(m) {
 		return nil
 	}
@@ -194,9 +198,7 @@ func (e *Executor) validateFailure(m *member) error {
 	}
 	for _, read := range m.unvalidated {
 		if !values[string(read.key)].IsEqual(read.value) {
-			if m.abortCount++; read.isAssumed {
-				e.conflictingRows.addKey(read.key)
-			}
+			m.abortCount, m.readsRows = m.abortCount+1, true
 			return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q changed before timestamp %d", read.key, m.failureTS)
 		}
 	}

@@ -213,7 +213,7 @@ func (g *group) commitMembers(ctx context.Context) (err error) {
 			m.failureTS = ts
 			for index, key := range m.Keys[:m.CountKeysThrough(int(failed.Index))] {
 				if c := g.getCell(m, index); key.IsRead && !c.isUsed { // Prewrite has validated the used cells.
-					m.unvalidated = append(m.unvalidated, keyValue{key: key.Key, value: c.value})
+					m.unvalidated = append(m.unvalidated, keyValue{key.Key, c.value})
 				}
 			}
 			g.listUnvalidatedRows(m)

@@ -21,21 +21,21 @@ const (
 
 // keyValue is a key with the value that was read for it.
 type keyValue struct {
-	key       []byte
-	value     batch.Value
-	isAssumed bool // The key is a sequenced row that was not read.
+	key   []byte
+	value batch.Value
 }
 
 // member is a batch at its home. While it is queued, its fields belong to the home's mutex; while it is in a group, to
 // the goroutine that runs the group.
 type member struct {
 	batch.Plan
-	request      *pb.ExecuteBatchRequest
-	response     *pb.ExecuteBatchResponse
-	homeKeyIndex int // In Keys, or -1 for a shared home that no operation uses.
-	priority     kv.Timestamp
-	deadline     time.Time
-	signals      chan signal
+	request       *pb.ExecuteBatchRequest
+	response      *pb.ExecuteBatchResponse
+	namedKeyCount int // The first elements of Keys, which the operations name. The others are rows of sequenced inserts.
+	homeKeyIndex  int // In Keys, or -1 for a shared home that no operation uses.
+	priority      kv.Timestamp
+	deadline      time.Time
+	signals       chan signal
 
 	claims              []*claim // For each of Keys. Nil for the home key.
 	rowCells            []int    // The cells that the sequenced inserts have read, in the running group.
@@ -46,6 +46,7 @@ type member struct {
 	abortCount          int
 	bypassCount         int   // The groups that have consumed its claims while it waited for others.
 	reservesBlindWrites bool  // In this attempt.
+	readsRows           bool  // A row of a sequenced insert may exist or be locked.
 	hasLostToOthers     bool  // Other writers of its keys have ended an attempt.
 	isBehindOlderBatch  bool  // An attempt has met an older batch of another home.
 	spaceError          error // Not nil if a range has refused the dry run of this attempt for lack of disk space.
@@ -82,6 +83,7 @@ func (m *member) initialize(request *pb.ExecuteBatchRequest, response *pb.Execut
 			operationCount, plan.Size, batch.MaxOperationCount, batch.MaxSize)
 	}
 	m.Plan, m.request, m.response, m.homeKeyIndex = plan, request, response, plan.KeyIndexes[request.HomeIndex]
+	m.namedKeyCount = len(plan.Keys)
 	if m.hasSharedHome() {
 		m.homeKeyIndex = slices.IndexFunc(plan.Keys, func(key batch.PlanKey) bool {
 			return bytes.Equal(key.Key, request.SharedHomeKey)

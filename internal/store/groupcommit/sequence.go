@@ -1,9 +1,10 @@
 package groupcommit
 
 import (
-	"errors"
+	"bytes"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
@@ -12,22 +13,18 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// The rows of sequenced inserts are known only while a group is evaluated, so they are neither reserved nor read. The reservation of
-// a counter orders the writers of its rows. The group assumes that each row is absent, and its prewrite verifies that.
-
-// minBlockedAttemptCount is the number of earlier aborts from which a locked row counts as an obstacle. Before that, the lock
-// probably belongs to the previous attempt, whose rollback is in flight.
-const minBlockedAttemptCount = 2
+// The rows of sequenced inserts are known only while a group is evaluated, so a first attempt neither reserves nor reads them. The
+// reservation of a counter orders the writers of its rows. The group assumes that each row is absent, and its prewrite verifies that.
+// A member that derives a suspect row retries, and first reserves and reads its rows, so that an existing or locked one affects only itself.
 
 var (
-	// errRowConflict makes the client evaluate the batch in a transaction, which reads the row.
-	errRowConflict = kv.NewError(pb.Code_CODE_TOO_LARGE, "the key of a sequenced insert has aborted a group: evaluate the batch in a transaction")
-	errGroupFull   = errors.New("the appended results of earlier batches have filled the group")
+	errRowUnread = kv.NewError(pb.Code_CODE_UNAVAILABLE, "the key of a sequenced insert may exist or be locked, and has not been read")
+	errGroupFull = kv.NewError(pb.Code_CODE_UNAVAILABLE, "the appended results of earlier batches have filled the group")
 )
 
-// conflictingRows has the hashes of rows that were not absent, or stayed locked. A failed insert leaves its counter unchanged, so every
-// later batch derives the same key, and would abort the group of unrelated batches. The table is advisory, and needs no expiry: once a
-// counter has passed a key, no batch derives it again.
+// conflictingRows has the hashes of rows that were not absent, or may have stalled a group. A failed insert leaves its counter unchanged, so every
+// later batch derives the same key. It reads that key first, instead of aborting a group. The table is advisory, and needs no expiry:
+// once a counter has passed a key, no batch derives it again.
 type conflictingRows [1024]atomic.Uint64
 
 func (r *conflictingRows) addKey(key []byte) {
@@ -77,18 +74,42 @@ func (g *group) GetRowValue(key []byte) batch.Value {
 // evaluateMember is m.Evaluate within the limits of g. It sets m.rowCells.
 func (g *group) evaluateMember(m *member, values []batch.Value) (isSuccess bool) {
 	if g.rows.appendedSize > batch.MaxSize {
-		m.response.Failure, m.retryCause = kv.ConvertError(errGroupFull), errGroupFull
+		m.postponeAttempt(errGroupFull)
 		return false
 	}
 	g.rows.readCells, g.rows.hasConflict = m.inlineRowCells[:0], false
 	isSuccess = m.Evaluate(values, g, m.response)
 	m.rowCells = g.rows.readCells
 	if g.rows.hasConflict {
-		m.setFailure(errRowConflict)
+		m.readsRows = true
+		m.postponeAttempt(errRowUnread)
 		return false
 	}
 	g.rows.appendedSize += m.AppendedSize
 	return isSuccess
+}
+
+// postponeAttempt makes m leave its group without an effect, and retry.
+func (m *member) postponeAttempt(cause *pb.Error) {
+	*m.response, m.retryCause = pb.ExecuteBatchResponse{Failure: cause}, cause
+}
+
+// selectRowsToRead precedes an attempt of m. It appends to m.Keys the rows of the previous evaluation, if they may be an obstacle.
+func (m *member) selectRowsToRead() error {
+	if !m.readsRows {
+		return nil
+	}
+	m.Keys = m.Keys[:m.namedKeyCount]
+	for _, row := range m.Rows {
+		if !bytes.Equal(row.Key, m.getHomeKey()) {
+			m.Keys = append(m.Keys, batch.PlanKey{Key: row.Key, IsRead: true})
+		}
+	}
+	if len(m.Keys) > batch.MaxOperationCount {
+		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch has %d keys with its sequenced rows: the limit of one reservation is %d",
+			len(m.Keys), batch.MaxOperationCount)
+	}
+	return nil
 }
 
 // writeRows applies the rows of m, which has succeeded, to their cells.
@@ -103,23 +124,30 @@ func (g *group) writeRows(m *member) {
 func (g *group) listUnvalidatedRows(m *member) {
 	for _, index := range m.rowCells {
 		if c := &g.cells[index]; !c.isUsed {
-			m.unvalidated = append(m.unvalidated, keyValue{key: c.mutation.Key, value: c.value, isAssumed: c.read == nil})
+			m.unvalidated = append(m.unvalidated, keyValue{c.mutation.Key, c.value})
 		}
 	}
 }
 
-// recordRowConflict returns the failure of g for its members. If a row has caused err, they all retry, and the batches that derive
-// that row then leave their groups.
+// recordRowConflict adds the rows that may have caused err, the failure of g, to g.conflictingRows. It returns the failure of the members.
 func (g *group) recordRowConflict(err error) error {
-	coded := kv.ConvertError(err)
-	index, hasCell := g.rows.cellIndexes[string(coded.Key)]
-	switch {
-	case !hasCell || !g.cells[index].mutation.RequireAbsent:
-	case coded.Code == pb.Code_CODE_KEY_EXISTS:
-		g.conflictingRows.addKey(coded.Key)
-		return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q of a sequenced insert has a value", coded.Key)
-	case coded.Code == pb.Code_CODE_KEY_LOCKED && g.transaction.AttemptCount >= minBlockedAttemptCount:
-		g.conflictingRows.addKey(coded.Key)
+	if kv.HasCode(err, pb.Code_CODE_KEY_EXISTS) {
+		key := kv.ConvertError(err).Key
+		g.conflictingRows.addKey(key)
+		return kv.NewError(pb.Code_CODE_WRITE_CONFLICT, "key=%.64q of a sequenced insert has a value", key)
+	}
+	if g.rows.cellIndexes == nil || time.Since(g.startTime) < minPrewriteTimeout && g.transaction.AttemptCount == 0 {
+		return err
+	}
+	// A timeout names no key. Only the first row of each prefix is recorded, because each suspect row delays the rows behind it by a group.
+	prefixes := map[string]bool{}
+	for _, m := range g.members {
+		for _, row := range m.Rows {
+			if prefix := viewAsString(row.GetKeyPrefix()); !prefixes[prefix] {
+				prefixes[prefix] = true
+				g.conflictingRows.addKey(row.Key)
+			}
+		}
 	}
 	return err
 }

@@ -32,7 +32,7 @@ func validateResultIndexes(operation *pb.BatchOperation, index int) error {
 
 // buildValue returns the value of the operation at index, followed by the results that it appends. A result may itself contain
 // results, so the sizes can grow exponentially: it checks the limits before it allocates.
-func (p *Plan) buildValue(index int, results [][]byte) ([]byte, *pb.Error) {
+func (p *Plan) buildValue(index int, results [][]byte, arena *byteArena) ([]byte, *pb.Error) {
 	operation, appendedSize := p.operations[index], 0
 	for _, resultIndex := range operation.ResultIndexes {
 		appendedSize += len(results[resultIndex])
@@ -53,7 +53,7 @@ func (p *Plan) buildValue(index int, results [][]byte) ([]byte, *pb.Error) {
 			return nil, kv.ConvertError(err)
 		}
 	}
-	value := append(make([]byte, 0, size), operation.Value...)
+	value := append(arena.allocateBytes(size), operation.Value...)
 	for _, resultIndex := range operation.ResultIndexes {
 		value = append(value, results[resultIndex]...)
 	}

@@ -60,6 +60,7 @@ type Plan struct {
 
 	operations  []*pb.BatchOperation
 	sequences   sequenceState
+	derivedSize int // The expected bytes of the sums, keys and values that Evaluate builds.
 	chargedSize int // The part of AppendedSize that Charge has.
 }
 
@@ -130,6 +131,7 @@ func BuildPlan(operations []*pb.BatchOperation, keys []PlanKey, keyIndexes []int
 		}
 		plan.KeyIndexes[i] = index
 		plan.Keys[index].IsWritten = plan.Keys[index].IsWritten || !isCondition(operation.Kind)
+		plan.derivedSize += estimateDerivedSize(operation)
 		if isSequenced(operation) {
 			plan.sequences.insertCount++
 		}
@@ -161,15 +163,15 @@ func (p *Plan) Evaluate(values []Value, reader RowReader, response *pb.ExecuteBa
 	if p.sequences.insertCount > 0 {
 		p.resetRows()
 	}
-	results := make([][]byte, len(p.operations))
+	results, arena := make([][]byte, len(p.operations)), make(byteArena, 0, p.derivedSize)
 	for index, operation := range p.operations {
 		value, operand := &values[p.KeyIndexes[index]], operation.Value
 		if len(operation.ResultIndexes) > 0 {
-			if operand, response.Failure = p.buildValue(index, results); response.Failure != nil {
+			if operand, response.Failure = p.buildValue(index, results, &arena); response.Failure != nil {
 				return false
 			}
 		}
-		if failure := applyOperation(operation, operand, value); failure != nil {
+		if failure := applyOperation(operation, operand, value, &arena); failure != nil {
 			response.Failure = failure
 			response.FailedOperation = &pb.FailedOperation{Index: uint32(index), Value: value.Bytes, Found: value.Found}
 			return false
@@ -177,7 +179,7 @@ func (p *Plan) Evaluate(values []Value, reader RowReader, response *pb.ExecuteBa
 		if results[index] = value.Bytes; !isSequenced(operation) {
 			continue
 		}
-		key := slices.Concat(operation.KeyPrefix, value.Bytes)
+		key := append(append(arena.allocateBytes(len(operation.KeyPrefix)+int64Size), operation.KeyPrefix...), value.Bytes...)
 		if existing := p.insertRow(key, operand, values, reader); existing.Found {
 			response.Failure = kv.NewError(pb.Code_CODE_KEY_EXISTS,
 				"the key has a value: expected none: raise the counter at key=%.64q to the number of its last row", operation.Key)
@@ -198,7 +200,7 @@ func (p *Plan) CountKeysThrough(index int) int {
 }
 
 // applyOperation changes value, or returns the reason why operation fails. operand is the value that operation writes.
-func applyOperation(operation *pb.BatchOperation, operand []byte, value *Value) *pb.Error {
+func applyOperation(operation *pb.BatchOperation, operand []byte, value *Value, arena *byteArena) *pb.Error {
 	switch operation.Kind {
 	case pb.OperationKind_OPERATION_KIND_INSERT:
 		if value.Found {
@@ -223,16 +225,16 @@ func applyOperation(operation *pb.BatchOperation, operand []byte, value *Value) 
 			return newConditionError("the key is absent: expected a value")
 		}
 	case pb.OperationKind_OPERATION_KIND_INSERT_SEQUENCED:
-		return applyAddition(value, 1, math.MinInt64)
+		return applyAddition(value, 1, math.MinInt64, arena)
 	case pb.OperationKind_OPERATION_KIND_ADD:
-		return applyAddition(value, operation.Delta, math.MinInt64)
+		return applyAddition(value, operation.Delta, math.MinInt64, arena)
 	default:
-		return applyAddition(value, operation.Delta, operation.Minimum)
+		return applyAddition(value, operation.Delta, operation.Minimum, arena)
 	}
 	return nil
 }
 
-func applyAddition(value *Value, delta, minimum int64) *pb.Error {
+func applyAddition(value *Value, delta, minimum int64, arena *byteArena) *pb.Error {
 	var current int64
 	if value.Found {
 		if len(value.Bytes) != int64Size {
@@ -247,7 +249,7 @@ func applyAddition(value *Value, delta, minimum int64) *pb.Error {
 	if sum < minimum {
 		return newConditionError("value=%d plus delta=%d is below minimum=%d", current, delta, minimum)
 	}
-	*value = Value{appendInt64(nil, sum), true}
+	*value = Value{appendInt64(arena.allocateBytes(int64Size), sum), true}
 	return nil
 }
 
@@ -299,7 +301,7 @@ func (p *Plan) ListDryRunMutations() []*pb.Mutation {
 			mutation.Kind, mutation.Value = GetMutationKind(true, value), value.Bytes
 		}
 	}
-	for _, row := range p.ListExpectedRows() {
+	for _, row := range p.listExpectedRows() {
 		mutations = append(mutations, &pb.Mutation{Key: row.Key, Kind: pb.MutationKind_MUTATION_KIND_PUT, Value: row.Value})
 	}
 	return mutations

@@ -14,6 +14,9 @@ import (
 // counter is an ordinary key of the Plan. The row's key is known only after Evaluate, so it is never a primary or a home key, and the
 // caller of Evaluate must lock it together with the other keys. See journal/sequenced-values.md.
 
+// keyBufferSize is the size up to which a temporary key needs no allocation.
+const keyBufferSize = 64
+
 // SequencedRow is a key outside Plan.Keys that a sequenced insert writes.
 type SequencedRow struct{ Key, Value []byte }
 
@@ -48,24 +51,35 @@ func isSequenced(operation *pb.BatchOperation) bool {
 // CountSequencedInserts returns the number of rows that a successful evaluation inserts, at most.
 func (p *Plan) CountSequencedInserts() int { return p.sequences.insertCount }
 
-// AppendTailKey appends the key that a sequenced insert produces at the highest count. It stands for the next row in routing,
+// appendTailKey appends the key that a sequenced insert produces at the highest count. It stands for the next row in routing,
 // because a range splits only at existing rows by itself.
-func AppendTailKey(buffer, keyPrefix []byte) []byte {
+func appendTailKey(buffer, keyPrefix []byte) []byte {
 	return appendInt64(append(buffer, keyPrefix...), math.MaxInt64)
 }
 
-// ListExpectedRows returns the rows of the last evaluation, or before that a row at the tail key of each sequenced insert.
-func (p *Plan) ListExpectedRows() []SequencedRow {
+// listExpectedRows returns the rows of the last evaluation, or before that a row at the tail key of each sequenced insert.
+func (p *Plan) listExpectedRows() []SequencedRow {
 	if len(p.Rows) > 0 || p.sequences.insertCount == 0 {
 		return p.Rows
 	}
 	rows := make([]SequencedRow, 0, p.sequences.insertCount)
 	for _, operation := range p.operations {
 		if isSequenced(operation) {
-			rows = append(rows, SequencedRow{AppendTailKey(nil, operation.KeyPrefix), operation.Value})
+			rows = append(rows, SequencedRow{appendTailKey(nil, operation.KeyPrefix), operation.Value})
 		}
 	}
 	return rows
+}
+
+// HasFailingRow reports whether one of listExpectedRows is in a range that may refuse its prewrite.
+func (p *Plan) HasFailingRow(router *routing.Router) bool {
+	if len(p.Rows) > 0 || p.sequences.insertCount == 0 {
+		return slices.ContainsFunc(p.Rows, func(row SequencedRow) bool { return router.MayRefuseKey(row.Key) })
+	}
+	var buffer [keyBufferSize]byte
+	return slices.ContainsFunc(p.operations, func(operation *pb.BatchOperation) bool {
+		return isSequenced(operation) && router.MayRefuseKey(appendTailKey(buffer[:0], operation.KeyPrefix))
+	})
 }
 
 // findOverlappingKeys fills p.sequences.overlaps. An insert may depend on the previous value of such a key, so it is read.
@@ -138,7 +152,7 @@ func areSequencesLocal(operations []*pb.BatchOperation, routeIndexes []int, rout
 		if !isSequenced(operation) {
 			continue
 		}
-		var firstBuffer, lastBuffer [64]byte
+		var firstBuffer, lastBuffer [keyBufferSize]byte
 		firstKey := appendInt64(append(firstBuffer[:0], operation.KeyPrefix...), 0)
 		lastKey := appendInt64(append(lastBuffer[:0], operation.KeyPrefix...), -1)
 		for routeIndex, route := range routes {

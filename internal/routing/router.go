@@ -92,6 +92,12 @@ func NewBackoff() retry.Backoff {
 // GetCachedRoute returns the route of the range that holds key, or nil. It does not block.
 func (r *Router) GetCachedRoute(key []byte) *Route { return r.cache.findRoute(key, false) }
 
+// MayRefuseKey reports whether the cached range of key may refuse a prewrite. It does not block.
+func (r *Router) MayRefuseKey(key []byte) bool {
+	route := r.GetCachedRoute(key)
+	return route != nil && route.MayRefusePrewrite()
+}
+
 // IsRouteFailing reports whether the last attempt on the cached range of key found no leader. It does not block.
 func (r *Router) IsRouteFailing(key []byte) bool {
 	route := r.GetCachedRoute(key)

@@ -88,7 +88,9 @@ func executeSequencedTransfer(ctx context.Context, database database, t *transfe
 // readSequencedStatement reads a balance with its newest entries, and checks invariants 5 and 6 on them. The statement must reach
 // minimumNumber.
 func (r *runner) readSequencedStatement(ctx context.Context, reader client.Reader, walletID, minimumNumber int64) error {
-	startKey, endKey := append(appendWalletPrefix(nil, walletID), entryMark), append(appendWalletPrefix(nil, walletID), counterMark)
+	bounds := append(appendWalletPrefix(make([]byte, 0, 2*balanceKeySize), walletID), entryMark)
+	bounds = append(appendWalletPrefix(bounds, walletID), counterMark)
+	startKey, endKey := bounds[:balanceKeySize], bounds[balanceKeySize:]
 	var statement struct {
 		rowCount                      int
 		balance, number, newestNumber int64 // The next, older entry is expected to have balance and number.

@@ -46,12 +46,7 @@ func (e *Executor) checkFailingRanges(m *member) (mayJoinHome bool) {
 }
 
 func (m *member) hasFailingRange(router *routing.Router) bool {
-	return slices.ContainsFunc(m.Keys, func(key batch.PlanKey) bool { return mayRefuseKey(router, key.Key) }) || m.hasFailingRow(router)
-}
-
-func mayRefuseKey(router *routing.Router, key []byte) bool {
-	route := router.GetCachedRoute(key)
-	return route != nil && route.MayRefusePrewrite()
+	return slices.ContainsFunc(m.Keys, func(key batch.PlanKey) bool { return router.MayRefuseKey(key.Key) }) || m.HasFailingRow(router)
 }
 
 // failMembers ends the attempts of all members with err. A refusal may be due to one member, so it is final only for a

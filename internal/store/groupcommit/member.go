@@ -63,7 +63,7 @@ type member struct {
 }
 
 // inlineKeyCount is the number of operations up to which a member needs no further memory.
-const inlineKeyCount = 4
+const inlineKeyCount = 6
 
 // initialize makes the unused m the batch of request.
 func (m *member) initialize(request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) error {

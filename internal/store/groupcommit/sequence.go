@@ -2,14 +2,12 @@ package groupcommit
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
-	"github.com/perkv/perkv/internal/routing"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -150,9 +148,4 @@ func (g *group) recordRowConflict(err error) error {
 		}
 	}
 	return err
-}
-
-// hasFailingRow reports whether a row of m is expected in a range that may refuse its prewrite.
-func (m *member) hasFailingRow(router *routing.Router) bool {
-	return slices.ContainsFunc(m.ListExpectedRows(), func(row batch.SequencedRow) bool { return mayRefuseKey(router, row.Key) })
 }

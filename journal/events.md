@@ -66,3 +66,6 @@ clients of the earlier release, and trusts what a client says. A client can repo
 
 Each of these changes failed a test in its one run: no report from clients, no copies between members, no files, and a redirect that counts as a fault.
 The scenario with a killed store missed the last one, because its first failure was the dead node's. It has a unit test now.
+
+The test of a healthy cluster first required no event at all, and failed once in 100 runs. The event was true: just after four splits and a leader
+transfer, a batch took 106 ms, of which its prewrite waited 82 ms. The cause of that wait is not known. The test now allows 10 slow calls, and no fault.

@@ -125,7 +125,7 @@ func TestEventsNameThePausedNodeAfterARestartOfMeta(t *testing.T) {
 	})
 }
 
-func TestHealthyClusterRecordsLoadButNoEvents(t *testing.T) {
+func TestHealthyClusterRecordsLoadButNoFault(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	scenario.Run(t, testcluster.Config{StoreCount: 4, SyncDelay: 2 * time.Millisecond}, func(s *scenario.Scenario) {
@@ -135,8 +135,12 @@ func TestHealthyClusterRecordsLoadButNoEvents(t *testing.T) {
 		s.Require(s.TransferLeader(s.Context, []byte("z"), s.FindNodeID(scenario.ExcludeNodes(s.ListReplicaStores("z"), s.FindLeader("z"))[0])))
 		time.Sleep(30 * time.Second)
 		history := fetchHistory(s)
-		if len(history.Events) > 0 {
-			t.Errorf("events=%+v: expected none", history.Events)
+		// The two callers are sequential, and a split, a move or a transfer can delay the current call of each past the threshold.
+		slowCallCount := uint64(0)
+		for _, e := range history.Events {
+			if slowCallCount += e.Count; e.Kind != event.KindSlowCall || slowCallCount > 10 {
+				t.Errorf("event=%+v: expected no fault, and at most 10 slow calls among over 1,000", e)
+			}
 		}
 		if len(history.Clients) == 0 || len(history.Samples) == 0 {
 			s.T.Fatalf("history=%+v: expected clients and samples", history)

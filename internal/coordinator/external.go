@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/routing"
@@ -12,8 +13,8 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// This file relays the second phase for an external coordinator, such as a TiKV client. Its requests list keys without
-// naming the primary, and it chooses the commit timestamp.
+// This file commits for an external coordinator, such as a TiKV client. The requests of its second phase list keys without
+// naming the primary, and it chooses their commit timestamp.
 
 // CommitTSExpiredError reports that a reader has invalidated a commit timestamp. The transaction is still undecided.
 type CommitTSExpiredError struct {
@@ -24,6 +25,37 @@ type CommitTSExpiredError struct {
 func (e *CommitTSExpiredError) Error() string {
 	return fmt.Sprintf("primary_key=%q start_ts=%d commit_ts=%d is below min_commit_ts=%d: retry with a new commit_ts",
 		e.PrimaryKey, e.StartTS, e.CommitTS, e.MinCommitTS)
+}
+
+// CommitForExternalCaller runs both phases for an external coordinator whose one request has all of its mutations, of which one
+// locks prewrite.PrimaryKey. That coordinator may repeat the request through another process at any time, or finish the transaction
+// itself. The locks are therefore those of PrewriteKeys, and nothing is rolled back without the primary.
+//
+// CODE_OUTCOME_UNKNOWN means that this call may have committed. After any other error it has not, but its locks may remain.
+func (c *Coordinator) CommitForExternalCaller(ctx context.Context, prewrite Prewrite, mutations []*pb.Mutation) (kv.Timestamp, error) {
+	state := &commitState{prewriteState: prewriteState{Prewrite: prewrite}, mutations: sortMutations(mutations)}
+	state.unlocked, state.keepAlive.startTime = state.mutations, time.Now()
+	if count, _ := measureRequest(state.mutations, nil, describeMutation); count == len(mutations) && !state.IsLarge {
+		if commitTS, err := c.tryOnePhaseCommit(ctx, state); commitTS != 0 || err != nil {
+			return commitTS, removeUnknownCode(err)
+		}
+	}
+	lockedKeys := appendLockedKeys(nil, state.mutations)
+	var commitTS kv.Timestamp
+	var committedKeys indexSpan
+	err := removeUnknownCode(c.sendPrewrites(ctx, &state.prewriteState, state.unlocked))
+	if err == nil {
+		commitTS, committedKeys, err = c.decideTransaction(ctx, &state.prewriteState, lockedKeys)
+	}
+	if err != nil && state.mayHaveCommitted {
+		commitTS, err = c.waitForOutcome(ctx, state.StartTS, state.PrimaryKey, err)
+	}
+	if err != nil {
+		return 0, err
+	}
+	c.ResolveLocksInBackground(state.StartTS, commitTS, lockedKeys[:committedKeys.start])
+	c.ResolveLocksInBackground(state.StartTS, commitTS, lockedKeys[committedKeys.end:])
+	return commitTS, nil
 }
 
 // CommitExternalKeys commits the prewritten keys and returns the timestamp that the primary has recorded. If keys

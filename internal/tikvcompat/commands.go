@@ -52,9 +52,11 @@ func (s *storeService) executeCommand(callCtx context.Context, request *commandR
 	case *tikvpb.BatchCommandsRequest_Request_Scan:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Scan{Scan: s.scanRange(callCtx, command.Scan)}
 	case *tikvpb.BatchCommandsRequest_Request_Prewrite:
-		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Prewrite{
-			Prewrite: s.prewriteKeys(ctx, command.Prewrite),
+		result, err := s.prewriteKeys(ctx, command.Prewrite)
+		if err != nil {
+			return nil, err
 		}
+		response.Cmd = &tikvpb.BatchCommandsResponse_Response_Prewrite{Prewrite: result}
 	case *tikvpb.BatchCommandsRequest_Request_BatchRollback:
 		response.Cmd = &tikvpb.BatchCommandsResponse_Response_BatchRollback{
 			BatchRollback: s.rollBackKeys(ctx, command.BatchRollback),

@@ -1,6 +1,7 @@
 package tikvcompat
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -62,8 +63,17 @@ func (s *storeService) convertRemainingTTL(startTS kv.Timestamp, remainingMS uin
 	return uint64(s.getTransactionAge(startTS).Milliseconds()) + uint64(max(remainingMS, 1))
 }
 
-// prewriteKeys declines async commit and one-phase commit by leaving their timestamps 0.
-func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.PrewriteRequest) *kvrpcpb.PrewriteResponse {
+// isOnePhaseRequest reports whether the front end commits the transaction of request, whose keys are mutations.
+func isOnePhaseRequest(request *kvrpcpb.PrewriteRequest, mutations []*pb.Mutation) bool {
+	return request.TryOnePc && slices.ContainsFunc(mutations, func(mutation *pb.Mutation) bool {
+		return mutation.Kind != pb.MutationKind_MUTATION_KIND_CHECK && bytes.Equal(mutation.Key, request.PrimaryLock)
+	})
+}
+
+// prewriteKeys declines async commit by leaving its timestamp 0. It returns an error if a one-phase commit has an unknown outcome
+// (invariant 2). The client then reports every later failure of the request as undetermined.
+func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
+	var commitTS kv.Timestamp
 	mutations, err := convertMutations(request)
 	if err == nil {
 		err = s.admitWrite(ctx, request.Context, request.StartVersion)
@@ -75,19 +85,22 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 		if request.Size() >= fullPrewriteSize {
 			lockTTL = s.keepUploadAlive(ctx, request, lockTTL)
 		}
-		_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, coordinator.Prewrite{
-			StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock, LockTTL: lockTTL, IsLarge: isLarge,
-		}, mutations)
+		prewrite := coordinator.Prewrite{StartTS: request.StartVersion, PrimaryKey: request.PrimaryLock, LockTTL: lockTTL, IsLarge: isLarge}
+		if !isOnePhaseRequest(request, mutations) {
+			_, err = s.Cluster.Coordinator.PrewriteKeys(ctx, prewrite, mutations)
+		} else if commitTS, err = s.Cluster.Coordinator.CommitForExternalCaller(ctx, prewrite, mutations); isUnknownOutcome(err) {
+			return nil, s.newUnknownOutcomeError(request.StartVersion, err)
+		}
 	}
 	if err == nil {
-		return &kvrpcpb.PrewriteResponse{}
+		return &kvrpcpb.PrewriteResponse{OnePcCommitTs: commitTS}, nil
 	}
 	regionError, keyError := convertPrewriteError(request, err)
 	if isLarge && isOverload(err) { // Its own locks may be the overload, and the client would keep them while it retries.
 		regionError, keyError = nil, newAbortError(err)
 	}
 	if regionError != nil {
-		return &kvrpcpb.PrewriteResponse{RegionError: regionError}
+		return &kvrpcpb.PrewriteResponse{RegionError: regionError}, nil
 	}
 	if isAdmitted && request.TryOnePc { // The client assumes that the request locked nothing, and sends no rollback.
 		keys := make([][]byte, len(mutations))
@@ -96,7 +109,14 @@ func (s *storeService) prewriteKeys(ctx context.Context, request *kvrpcpb.Prewri
 		}
 		_ = s.Cluster.Coordinator.RollbackExternalKeys(ctx, request.StartVersion, keys) // Remaining locks expire.
 	}
-	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}
+	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{keyError}}, nil
+}
+
+func isUnknownOutcome(err error) bool { return kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN) }
+
+func (s *storeService) newUnknownOutcomeError(startTS kv.Timestamp, cause error) error {
+	s.Logger.Debug("the outcome of a commit is unknown", "start_ts", startTS, "error", cause)
+	return newTransportError(fmt.Errorf("the outcome of start_ts=%d is unknown: %w", startTS, cause))
 }
 
 // keepUploadAlive takes a prewrite for a heartbeat, and returns lockTTL, lengthened for a slow upload. client-go sends
@@ -190,8 +210,7 @@ func (s *storeService) commitKeys(
 	case pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE, pb.Code_CODE_FUTURE_TIMESTAMP:
 		return &kvrpcpb.CommitResponse{Error: newAbortError(err)}, nil
 	}
-	s.Logger.Debug("the outcome of a commit is unknown", "start_ts", request.StartVersion, "error", err)
-	return nil, newTransportError(fmt.Errorf("the outcome of start_ts=%d is unknown: %w", request.StartVersion, err))
+	return nil, s.newUnknownOutcomeError(request.StartVersion, err)
 }
 
 func (s *storeService) rollBackKeys(

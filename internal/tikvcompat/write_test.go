@@ -42,10 +42,10 @@ func checkOldLockExpiry(t *testing.T, valueSize int) {
 			t.Fatal(err)
 		}
 		time.Sleep(age)
-		if response := service.prewriteKeys(t.Context(), &kvrpcpb.PrewriteRequest{
+		if response, err := service.prewriteKeys(t.Context(), &kvrpcpb.PrewriteRequest{
 			StartVersion: startTS, PrimaryLock: key, LockTtl: uint64((age + ttl).Milliseconds()),
 			Mutations: []*kvrpcpb.Mutation{{Key: key, Value: make([]byte, valueSize)}},
-		}); response.Size() > 0 {
+		}); err != nil || response.Size() > 0 {
 			t.Fatal(response)
 		}
 		startTime := time.Now()
@@ -67,10 +67,10 @@ func TestPrewritesKeepASlowUploadAlive(t *testing.T) {
 			t.Fatal(err)
 		}
 		for index := range prewriteCount {
-			if response := service.prewriteKeys(t.Context(), &kvrpcpb.PrewriteRequest{
+			if response, err := service.prewriteKeys(t.Context(), &kvrpcpb.PrewriteRequest{
 				StartVersion: startTS, PrimaryLock: primaryKey, LockTtl: uint64(ttl.Milliseconds()),
 				Mutations: []*kvrpcpb.Mutation{{Key: fmt.Append(nil, index), Value: make([]byte, 16<<10)}},
-			}); response.Size() > 0 {
+			}); err != nil || response.Size() > 0 {
 				t.Fatal(response)
 			}
 			time.Sleep(2 * time.Second)

@@ -109,6 +109,7 @@ func (w *transferWorkload) runTiKVTransfer() {
 	if err != nil {
 		return
 	}
+	transaction.SetEnable1PC(rand.N(2) == 0)
 	entries, err := transaction.BatchGet(w.ctx, keys)
 	if err != nil {
 		return

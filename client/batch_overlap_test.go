@@ -1,13 +1,11 @@
 package client_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 )
 
@@ -15,16 +13,11 @@ import (
 func TestManyOverlappingLargeBatchesMeetTheirDeadlines(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount, timeout = 128, 120, 240, 3 * time.Second
-	knownbug.ExpectFailure(t, "overlapping large batches miss their deadlines", func() (violation error) {
-		runWithDefaults(t, func(f *fixture) {
-			var batches errgroup.Group
-			for range batchCount {
-				batches.Go(func() error { return f.incrementByBatch(timeout, selectSpreadKeys(walletCount, keyCount)) })
-			}
-			if violation = batches.Wait(); violation != nil {
-				f.requireError(violation, context.DeadlineExceeded)
-			}
-		})
-		return violation
+	runWithDefaults(t, func(f *fixture) {
+		var batches errgroup.Group
+		for range batchCount {
+			batches.Go(func() error { return f.incrementByBatch(timeout, selectSpreadKeys(walletCount, keyCount)) })
+		}
+		f.requireSuccess(batches.Wait())
 	})
 }

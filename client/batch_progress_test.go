@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perkv/perkv/client"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/simnet"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/transport"
@@ -132,31 +131,24 @@ func TestOverlappingBatchesAndTransactionsMakeProgress(t *testing.T) {
 	})
 }
 
-// Each busy key of a batch counts against the store's limit of 4,096 waits.
+// A wait for each busy key would exceed the store's limit of 4,096 waits.
 func TestWaitLimitAdmitsOverlappingBatches(t *testing.T) {
 	testtier.RequireIntegration(t)
 	const batchCount, keyCount, walletCount, timeout = 1500, 16, 1000, 200 * time.Millisecond
-	knownbug.ExpectFailure(t, "overlapping batches exhaust the wait limit", func() (violation error) {
-		runWithDefaults(t, func(f *fixture) {
-			var batches errgroup.Group
-			for index := range batchCount {
-				keys := [][]byte{fmt.Append(nil, "a/payer", index)}
-				for _, walletIndex := range rand.Perm(walletCount)[:keyCount] {
-					keys = append(keys, fmt.Append(nil, "a/wallet", walletIndex))
-				}
-				batches.Go(func() error {
-					err := f.incrementByBatch(timeout, keys)
-					if errors.Is(err, client.ErrOverloaded) {
-						return err
-					}
-					if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-						f.Errorf("err=%v: expected a commit or a timeout", err)
-					}
-					return nil
-				})
+	runWithDefaults(t, func(f *fixture) {
+		var batches errgroup.Group
+		for index := range batchCount {
+			keys := [][]byte{fmt.Append(nil, "a/payer", index)}
+			for _, walletIndex := range rand.Perm(walletCount)[:keyCount] {
+				keys = append(keys, fmt.Append(nil, "a/wallet", walletIndex))
 			}
-			violation = batches.Wait()
-		})
-		return violation
+			batches.Go(func() error {
+				if err := f.incrementByBatch(timeout, keys); !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrOverloaded) {
+					return err
+				}
+				return nil
+			})
+		}
+		f.requireSuccess(batches.Wait())
 	})
 }

@@ -70,8 +70,16 @@ func (l *hotKeyLoad) finishBatch() { l.inFlightCount.Add(-1) }
 // selectSharedHome returns the shared home of descriptor's range that hash selects, or nil if operations are too large
 // for one.
 func selectSharedHome(descriptor *pb.RangeDescriptor, operations []*pb.BatchOperation, hash uint64) []byte {
-	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + byte(hash%sharedHomeCount)})
-	if !IsSmall(operations) || len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
+	if !IsSmall(operations) {
+		return nil
+	}
+	return buildSharedHomeKey(descriptor, byte(hash%sharedHomeCount))
+}
+
+// buildSharedHomeKey returns the shared home of descriptor's range with index, or nil if the range's bounds exclude that key.
+func buildSharedHomeKey(descriptor *pb.RangeDescriptor, index byte) []byte {
+	key := slices.Concat(descriptor.StartKey, []byte(sharedHomeInfix), []byte{'0' + index})
+	if len(key) > kv.MaxKeySize || !kv.ContainsKey(descriptor, key) {
 		return nil
 	}
 	return key

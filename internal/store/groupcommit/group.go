@@ -48,6 +48,9 @@ type group struct {
 // runGroup commits the members that are ready. The caller is the goroutine of leader, which was ready when it was
 // appointed. Members may yield claims during the wait for the home key, so the group can lack leader, or be empty.
 func (h *home) runGroup(leader *member) {
+	if batch.IsOverlapHomeKey(h.key) {
+		h.waitForOtherMembers()
+	}
 	read, err := h.reserveHomeKey(leader)
 	g := h.collectGroup()
 	if err == nil {
@@ -65,6 +68,17 @@ func (h *home) runGroup(leader *member) {
 	g.finishGroup(err)
 	if err == nil { // A failed commit may still read its transaction.
 		h.spares.releaseGroup(g)
+	}
+}
+
+// waitForOtherMembers lets the replies in flight arrive before a group starts. The first member to become ready would otherwise
+// consume claims of all others, and commit alone.
+func (h *home) waitForOtherMembers() {
+	h.shard.mutex.Lock()
+	hasUnreadyMember := slices.ContainsFunc(h.members, func(m *member) bool { return !m.isReady() })
+	h.shard.mutex.Unlock()
+	if hasUnreadyMember {
+		time.Sleep(h.Host.GetExpectedLockTime() / 2)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/perkv/perkv/internal/batch"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/reservation"
 )
@@ -77,6 +78,8 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 		e.Ranks.RecordContention(hash)
 	}
 	m.reservesBlindWrites = h.mustReserveBlindWrites(m)
+	m.isBehindOlderMember = m.isBehindOlderMember || batch.IsOverlapHomeKey(key) &&
+		slices.ContainsFunc(h.members, func(other *member) bool { return other.priority < m.priority })
 	m.isQueued, h.members = len(h.members) > 0, append(h.members, m)
 	m.claims, m.isInGroup, m.hasLeft = m.inlineClaims[:0], false, false
 	unread = m.inlineUnread[:0]
@@ -88,6 +91,7 @@ func (e *Executor) joinHome(m *member) (h *home, unread []*claim, err error) {
 				c.state, c.priority, unread = claimFetching, m.priority, append(unread, c)
 				c.isInBulkRequest = m.usesBulkRequests()
 			} else if c.isRequested() && (m.priority < c.priority || c.memberCount == 1) {
+				c.isInBulkRequest = c.isInBulkRequest && m.usesBulkRequests()
 				h.setPriority(c, m.priority)
 			}
 			if c.memberCount > 1 && m.request.HomeRank > 0 && index == m.KeyIndexes[m.request.HomeIndex] {

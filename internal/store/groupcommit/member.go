@@ -49,6 +49,7 @@ type member struct {
 	readsRows           bool  // A row of a sequenced insert may exist or be locked.
 	hasLostToOthers     bool  // Other writers of its keys have ended an attempt.
 	isBehindOlderBatch  bool  // An attempt has met an older batch of another home.
+	isBehindOlderMember bool  // An attempt has met an older batch at an overlap home.
 	spaceError          error // Not nil if a range has refused the dry run of this attempt for lack of disk space.
 	retryCause          error // Not nil if the attempt had no effect and another may succeed.
 
@@ -106,13 +107,17 @@ func (m *member) isExpired(now time.Time) bool { return !now.Before(m.deadline) 
 
 func (m *member) isLarge() bool { return len(m.Keys) > reservation.MaxSmallKeyCount }
 
-func (m *member) usesBulkRequests() bool { return len(m.Keys) > maxQueuedKeyCount }
+// usesBulkRequests is false after a loss at an overlap home. A request that its members share then needs the priority of the
+// oldest: with a younger one, it can wait for a transaction that waits for the home's other claims.
+func (m *member) usesBulkRequests() bool {
+	return len(m.Keys) > maxQueuedKeyCount && (!m.hasLostToOthers || !batch.IsOverlapHomeKey(m.request.SharedHomeKey))
+}
 
 // newTimeoutError leaves a large batch to its client once other writers have outrun it here in a repeated request. A
 // transaction can hold all of its reservations for as long as it needs. A batch behind older ones only awaits its turn,
 // unless it has over maxQueuedKeyCount keys.
 func (m *member) newTimeoutError(cause error) *pb.Error {
-	keepsWaiting := m.isBehindOlderBatch && !m.usesBulkRequests()
+	keepsWaiting := m.isBehindOlderBatch && !m.usesBulkRequests() || m.isBehindOlderMember
 	if m.isLarge() && m.hasLostToOthers && !keepsWaiting && m.request.Priority != 0 {
 		return kv.NewError(pb.Code_CODE_TOO_LARGE, "batch_id=%d has too many contended keys for a group: %v",
 			m.request.BatchId, cause)

@@ -1,0 +1,238 @@
+package batch
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/reservation"
+	"github.com/perkv/perkv/internal/routing"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// Batches of different homes commit one after another on a common key, and each waits for every busy key. Thousands that overlap in
+// several keys would exhaust a store's waits and their own deadlines. A client that observes such a queue sends its batches to an
+// overlap home: a shared home at which they have one reservation for each key, and commit in groups.
+//
+// Two overlap homes with common keys would take turns too, and a home is the primary of its batches' locks. Each connected set of
+// overlapping keys therefore has one home, in the range of its lowest key. Clients agree on it without a message, and the outage of
+// a range stops no other set. See journal/bugs/batches-exhaust-the-wait-limit.md.
+const (
+	// minOverlapKeyCount exceeds the contended keys of a transfer between two wallets.
+	minOverlapKeyCount = 3
+	// An attempt is slow after minSlowAttemptDuration plus slowRoundTripCount round trips.
+	minSlowAttemptDuration = 100 * time.Millisecond
+	slowRoundTripCount     = 16
+	// overlapTTL is the lifetime of a key's last use, and of a set that has had no slow attempt and no group of minUsefulGroupSize.
+	overlapTTL         = 3 * time.Second
+	minUsefulGroupSize = 4
+	maxOverlapKeyCount = 1 << 16
+
+	// overlapHomeIndex follows the shared homes of uncontended batches, which must not wait for these groups.
+	overlapHomeIndex = sharedHomeCount
+)
+
+// IsOverlapHomeKey reports whether key is an overlap home.
+func IsOverlapHomeKey(key []byte) bool {
+	return IsSharedHomeKey(key) && key[len(key)-1] == '0'+overlapHomeIndex
+}
+
+// overlapSet is a node of a disjoint-set forest. Only the other fields of a root are valid.
+type overlapSet struct {
+	parent     *overlapSet
+	lowestKey  []byte
+	expiryTime time.Time
+}
+
+// findLiveRoot returns nil if s is nil or has expired.
+func (s *overlapSet) findLiveRoot(now time.Time) *overlapSet {
+	for s != nil && s.parent != nil {
+		s = s.parent
+	}
+	if s == nil || now.After(s.expiryTime) {
+		return nil
+	}
+	return s
+}
+
+// keyUse is the last attempt with a key that was slow or went to an overlap home.
+type keyUse struct {
+	batchIdentity uint64 // The same in all attempts of a batch.
+	homeHash      reservation.KeyHash
+	time          time.Time
+	set           *overlapSet // Nil unless batches have overlapped in the key.
+}
+
+// overlapTable finds the sets of a client's overlapping keys. Its zero value is empty. It is safe for concurrent use.
+type overlapTable struct {
+	hasLiveSet atomic.Bool // While it is false, a batch that is not slow takes no mutex.
+
+	mutex      sync.Mutex
+	uses       map[reservation.KeyHash]keyUse
+	expiryTime time.Time // The latest of any set.
+}
+
+// findLowestKey returns the lowest key of the set that operations overlap, or nil. It ends a set for whose lowest key isUsable
+// returns false, so that slow attempts form another.
+func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable func(key []byte) bool) []byte {
+	if len(operations) < minOverlapKeyCount || !t.hasLiveSet.Load() {
+		return nil
+	}
+	now := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.After(t.expiryTime) {
+		t.hasLiveSet.Store(false)
+		t.uses = nil
+		return nil
+	}
+	var lowest *overlapSet
+	var keys distinctKeyCounter
+	for _, operation := range operations {
+		hash := reservation.HashKey(operation.Key)
+		if set := t.uses[hash].set.findLiveRoot(now); set != nil {
+			if keys.addKey(hash); lowest == nil || bytes.Compare(set.lowestKey, lowest.lowestKey) < 0 {
+				lowest = set
+			}
+		}
+	}
+	if keys.count < minOverlapKeyCount {
+		return nil
+	}
+	if !isUsable(lowest.lowestKey) {
+		lowest.expiryTime = time.Time{}
+		return nil
+	}
+	return lowest.lowestKey
+}
+
+// distinctKeyCounter counts distinct keys, up to minOverlapKeyCount.
+type distinctKeyCounter struct {
+	hashes [minOverlapKeyCount]reservation.KeyHash
+	count  int
+}
+
+func (c *distinctKeyCounter) addKey(hash reservation.KeyHash) {
+	if c.count < len(c.hashes) && !slices.Contains(c.hashes[:c.count], hash) {
+		c.hashes[c.count] = hash
+		c.count++
+	}
+}
+
+// overlapAttempt is an attempt that was slow, or that went to an overlap home.
+type overlapAttempt struct {
+	operations    []*pb.BatchOperation
+	batchIdentity uint64
+	homeKey       []byte
+	isSetNeeded   bool // The attempt was slow, or committed in a group of minUsefulGroupSize.
+}
+
+// recordAttempt joins the keys in which attempt overlaps other batches in one set, if there are minOverlapKeyCount of them. Batches
+// at one ordinary home already commit together, so they do not count. A key for which isUsable returns false is not the lowest.
+func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key []byte) bool) {
+	use := keyUse{batchIdentity: attempt.batchIdentity, homeHash: reservation.HashKey(attempt.homeKey), time: time.Now()}
+	isAtOverlapHome := IsOverlapHomeKey(attempt.homeKey)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.makeRoom(len(attempt.operations), use.time)
+	var commonKeys [][]byte
+	for _, operation := range attempt.operations {
+		hash := reservation.HashKey(operation.Key)
+		previous := t.uses[hash]
+		if previous.batchIdentity != use.batchIdentity && use.time.Sub(previous.time) <= overlapTTL &&
+			(isAtOverlapHome || previous.homeHash != use.homeHash) {
+			commonKeys = append(commonKeys, operation.Key)
+		}
+		use.set = previous.set.findLiveRoot(use.time)
+		t.uses[hash] = use
+	}
+	if len(commonKeys) >= minOverlapKeyCount {
+		t.joinKeys(commonKeys, attempt.isSetNeeded, use.time, isUsable)
+	}
+}
+
+// joinKeys puts keys and their sets in one set.
+func (t *overlapTable) joinKeys(keys [][]byte, isSetNeeded bool, now time.Time, isUsable func(key []byte) bool) {
+	var root *overlapSet
+	for _, key := range keys {
+		switch set := t.uses[reservation.HashKey(key)].set.findLiveRoot(now); {
+		case set == nil, set == root:
+		case root == nil:
+			root = set
+		case bytes.Compare(set.lowestKey, root.lowestKey) < 0:
+			root.parent, root = set, set
+		default:
+			set.parent = root
+		}
+	}
+	if root == nil {
+		root = new(overlapSet)
+	}
+	for _, key := range keys {
+		hash := reservation.HashKey(key)
+		use := t.uses[hash]
+		use.set = root
+		t.uses[hash] = use
+		if (root.lowestKey == nil || bytes.Compare(key, root.lowestKey) < 0) && isUsable(key) {
+			root.lowestKey = bytes.Clone(key)
+		}
+	}
+	if isSetNeeded && root.lowestKey != nil {
+		root.expiryTime = now.Add(overlapTTL)
+		t.expiryTime = root.expiryTime
+		t.hasLiveSet.Store(true)
+	}
+}
+
+// makeRoom keeps the table within maxOverlapKeyCount after keyCount more keys. It removes the keys outside of sets first.
+func (t *overlapTable) makeRoom(keyCount int, now time.Time) {
+	if len(t.uses)+keyCount > maxOverlapKeyCount {
+		maps.DeleteFunc(t.uses, func(_ reservation.KeyHash, use keyUse) bool {
+			return use.set.findLiveRoot(now) == nil || now.Sub(use.time) > overlapTTL
+		})
+		if len(t.uses) > maxOverlapKeyCount/2 {
+			t.uses = nil
+		}
+	}
+	if t.uses == nil {
+		t.uses = make(map[reservation.KeyHash]keyUse)
+	}
+}
+
+// isRouteUsable reports whether the range of key is cached, and is not known to lack a leader or to reject prewrites.
+func (s *Sender) isRouteUsable(key []byte) bool {
+	route := s.connection.Router.GetCachedRoute(key)
+	return route != nil && !route.MayRefusePrewrite()
+}
+
+// selectOverlapHome returns the overlap home of operations and its route, or nil.
+func (s *Sender) selectOverlapHome(operations []*pb.BatchOperation) ([]byte, *routing.Route) {
+	lowestKey := s.overlaps.findLowestKey(operations, s.isRouteUsable)
+	if lowestKey == nil {
+		return nil, nil
+	}
+	route := s.connection.Router.GetCachedRoute(lowestKey)
+	if route == nil {
+		return nil, nil
+	}
+	return buildSharedHomeKey(route.Range, overlapHomeIndex), route
+}
+
+// recordOverlap follows an attempt of request at homeKey that took duration, and ended with response and err.
+func (s *Sender) recordOverlap(
+	request *pb.ExecuteBatchRequest, homeKey []byte, duration time.Duration, response *pb.ExecuteBatchResponse, err error,
+) {
+	isSlow := duration > minSlowAttemptDuration+slowRoundTripCount*s.connection.Meta.GetRoundTripTime() ||
+		err != nil && kv.ConvertError(err).IsQueueFull
+	if len(request.Operations) >= minOverlapKeyCount && (isSlow || IsOverlapHomeKey(homeKey)) {
+		s.overlaps.recordAttempt(overlapAttempt{
+			operations: request.Operations, batchIdentity: cmp.Or(request.Priority, request.BatchId), homeKey: homeKey,
+			isSetNeeded: isSlow || response.Sequence+1 >= minUsefulGroupSize,
+		}, s.isRouteUsable)
+	}
+}

@@ -28,9 +28,13 @@ const (
 	// An attempt is slow after minSlowAttemptDuration plus slowRoundTripCount round trips.
 	minSlowAttemptDuration = 100 * time.Millisecond
 	slowRoundTripCount     = 16
-	// overlapTTL is the lifetime of a key's last use, and of a set that has had no slow attempt and no group of minUsefulGroupSize.
-	overlapTTL         = 3 * time.Second
-	minUsefulGroupSize = 4
+	// overlapTTL is the lifetime of a key's last use. A set ends that long after the last slow attempt at an ordinary home, unless
+	// its batches commit with a mean Sequence of minUsefulSequence, as in groups of four.
+	overlapTTL          = 3 * time.Second
+	minUsefulSequence   = 1.5
+	sequenceSampleCount = 16 // The span of that moving average.
+	// After a set has ended without such groups, as beside many transactions, only failed attempts form one for probationDuration.
+	probationDuration  = 30 * time.Second
 	maxOverlapKeyCount = 1 << 16
 
 	// overlapHomeIndex follows the shared homes of uncontended batches, which must not wait for these groups.
@@ -44,9 +48,10 @@ func IsOverlapHomeKey(key []byte) bool {
 
 // overlapSet is a node of a disjoint-set forest. Only the other fields of a root are valid.
 type overlapSet struct {
-	parent     *overlapSet
-	lowestKey  []byte
-	expiryTime time.Time
+	parent       *overlapSet
+	lowestKey    []byte
+	expiryTime   time.Time
+	meanSequence float64
 }
 
 // findLiveRoot returns nil if s is nil or has expired.
@@ -72,9 +77,11 @@ type keyUse struct {
 type overlapTable struct {
 	hasLiveSet atomic.Bool // While it is false, a batch that is not slow takes no mutex.
 
-	mutex      sync.Mutex
-	uses       map[reservation.KeyHash]keyUse
-	expiryTime time.Time // The latest of any set.
+	mutex            sync.Mutex
+	uses             map[reservation.KeyHash]keyUse
+	expiryTime       time.Time // The latest of any set.
+	hadUsefulGroups  bool      // Since hasLiveSet was set.
+	probationEndTime time.Time
 }
 
 // findLowestKey returns the lowest key of the set that operations overlap, or nil. It ends a set for whose lowest key isUsable
@@ -87,8 +94,10 @@ func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable f
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.After(t.expiryTime) {
-		t.hasLiveSet.Store(false)
-		t.uses = nil
+		if t.hasLiveSet.Swap(false) && !t.hadUsefulGroups {
+			t.probationEndTime = t.expiryTime.Add(probationDuration)
+		}
+		t.uses, t.hadUsefulGroups = nil, false
 		return nil
 	}
 	var lowest *overlapSet
@@ -129,7 +138,9 @@ type overlapAttempt struct {
 	operations    []*pb.BatchOperation
 	batchIdentity uint64
 	homeKey       []byte
-	isSetNeeded   bool // The attempt was slow, or committed in a group of minUsefulGroupSize.
+	hasFailed     bool // It timed out, or met a full queue.
+	isCommitted   bool
+	sequence      uint32
 }
 
 // recordAttempt joins the keys in which attempt overlaps other batches in one set, if there are minOverlapKeyCount of them. Batches
@@ -151,13 +162,25 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 		use.set = previous.set.findLiveRoot(use.time)
 		t.uses[hash] = use
 	}
-	if len(commonKeys) >= minOverlapKeyCount {
-		t.joinKeys(commonKeys, attempt.isSetNeeded, use.time, isUsable)
+	if len(commonKeys) < minOverlapKeyCount {
+		return
+	}
+	set := t.joinKeys(commonKeys, use.time, isUsable)
+	isNeeded := !isAtOverlapHome && (attempt.hasFailed || use.time.After(t.probationEndTime))
+	if isAtOverlapHome && attempt.isCommitted {
+		set.meanSequence += (float64(attempt.sequence) - set.meanSequence) / sequenceSampleCount
+		isNeeded = set.meanSequence >= minUsefulSequence
+		t.hadUsefulGroups = t.hadUsefulGroups || isNeeded
+	}
+	if isNeeded && set.lowestKey != nil {
+		set.expiryTime = use.time.Add(overlapTTL)
+		t.expiryTime = set.expiryTime
+		t.hasLiveSet.Store(true)
 	}
 }
 
-// joinKeys puts keys and their sets in one set.
-func (t *overlapTable) joinKeys(keys [][]byte, isSetNeeded bool, now time.Time, isUsable func(key []byte) bool) {
+// joinKeys puts keys and their sets in one set, and returns it.
+func (t *overlapTable) joinKeys(keys [][]byte, now time.Time, isUsable func(key []byte) bool) *overlapSet {
 	var root *overlapSet
 	for _, key := range keys {
 		switch set := t.uses[reservation.HashKey(key)].set.findLiveRoot(now); {
@@ -182,11 +205,7 @@ func (t *overlapTable) joinKeys(keys [][]byte, isSetNeeded bool, now time.Time, 
 			root.lowestKey = bytes.Clone(key)
 		}
 	}
-	if isSetNeeded && root.lowestKey != nil {
-		root.expiryTime = now.Add(overlapTTL)
-		t.expiryTime = root.expiryTime
-		t.hasLiveSet.Store(true)
-	}
+	return root
 }
 
 // makeRoom keeps the table within maxOverlapKeyCount after keyCount more keys. It removes the keys outside of sets first.
@@ -223,6 +242,11 @@ func (s *Sender) selectOverlapHome(operations []*pb.BatchOperation) ([]byte, *ro
 	return buildSharedHomeKey(route.Range, overlapHomeIndex), route
 }
 
+func (s *Sender) hasOverlapHome(request *pb.ExecuteBatchRequest) bool {
+	homeKey, _ := s.selectOverlapHome(request.Operations)
+	return homeKey != nil
+}
+
 // recordOverlap follows an attempt of request at homeKey that took duration, and ended with response and err.
 func (s *Sender) recordOverlap(
 	request *pb.ExecuteBatchRequest, homeKey []byte, duration time.Duration, response *pb.ExecuteBatchResponse, err error,
@@ -232,7 +256,7 @@ func (s *Sender) recordOverlap(
 	if len(request.Operations) >= minOverlapKeyCount && (isSlow || IsOverlapHomeKey(homeKey)) {
 		s.overlaps.recordAttempt(overlapAttempt{
 			operations: request.Operations, batchIdentity: cmp.Or(request.Priority, request.BatchId), homeKey: homeKey,
-			isSetNeeded: isSlow || response.Sequence+1 >= minUsefulGroupSize,
+			hasFailed: err != nil, isCommitted: err == nil && response.CommitTs != 0, sequence: response.Sequence,
 		}, s.isRouteUsable)
 	}
 }

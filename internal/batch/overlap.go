@@ -23,8 +23,8 @@ import (
 // overlapping keys therefore has one home, in the range of its lowest key. Clients agree on it without a message, and the outage of
 // a range stops no other set. See journal/bugs/batches-exhaust-the-wait-limit.md.
 const (
-	// minOverlapKeyCount exceeds the contended keys of a transfer between two wallets.
-	minOverlapKeyCount = 3
+	// MinOverlapKeyCount exceeds the contended keys of a transfer between two wallets.
+	MinOverlapKeyCount = 3
 	// An attempt is slow after minSlowAttemptDuration plus slowRoundTripCount round trips.
 	minSlowAttemptDuration = 100 * time.Millisecond
 	slowRoundTripCount     = 16
@@ -87,7 +87,7 @@ type overlapTable struct {
 // findLowestKey returns the lowest key of the set that operations overlap, or nil. It ends a set for whose lowest key isUsable
 // returns false, so that slow attempts form another.
 func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable func(key []byte) bool) []byte {
-	if len(operations) < minOverlapKeyCount || !t.hasLiveSet.Load() {
+	if len(operations) < MinOverlapKeyCount || !t.hasLiveSet.Load() {
 		return nil
 	}
 	now := time.Now()
@@ -104,13 +104,15 @@ func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable f
 	var keys distinctKeyCounter
 	for _, operation := range operations {
 		hash := reservation.HashKey(operation.Key)
-		if set := t.uses[hash].set.findLiveRoot(now); set != nil {
-			if keys.addKey(hash); lowest == nil || bytes.Compare(set.lowestKey, lowest.lowestKey) < 0 {
-				lowest = set
-			}
+		set := t.uses[hash].set.findLiveRoot(now)
+		if set != nil || isAddition(operation.Kind) { // A client with few callers knows only a part of the set.
+			keys.addKey(hash)
+		}
+		if set != nil && (lowest == nil || bytes.Compare(set.lowestKey, lowest.lowestKey) < 0) {
+			lowest = set
 		}
 	}
-	if keys.count < minOverlapKeyCount {
+	if lowest == nil || keys.count < MinOverlapKeyCount {
 		return nil
 	}
 	if !isUsable(lowest.lowestKey) {
@@ -120,9 +122,9 @@ func (t *overlapTable) findLowestKey(operations []*pb.BatchOperation, isUsable f
 	return lowest.lowestKey
 }
 
-// distinctKeyCounter counts distinct keys, up to minOverlapKeyCount.
+// distinctKeyCounter counts distinct keys, up to MinOverlapKeyCount.
 type distinctKeyCounter struct {
-	hashes [minOverlapKeyCount]reservation.KeyHash
+	hashes [MinOverlapKeyCount]reservation.KeyHash
 	count  int
 }
 
@@ -138,12 +140,15 @@ type overlapAttempt struct {
 	operations    []*pb.BatchOperation
 	batchIdentity uint64
 	homeKey       []byte
-	hasFailed     bool // It timed out, or met a full queue.
-	isCommitted   bool
-	sequence      uint32
+	// contendedRanks is pb.ExecuteBatchResponse.Ranks if the response has IsOverlapping. A client with few callers would not see
+	// the overlap among its own batches.
+	contendedRanks []uint32
+	hasFailed      bool // It timed out, or met a full queue.
+	isCommitted    bool
+	sequence       uint32
 }
 
-// recordAttempt joins the keys in which attempt overlaps other batches in one set, if there are minOverlapKeyCount of them. Batches
+// recordAttempt joins the keys in which attempt overlaps other batches in one set, if there are MinOverlapKeyCount of them. Batches
 // at one ordinary home already commit together, so they do not count. A key for which isUsable returns false is not the lowest.
 func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key []byte) bool) {
 	use := keyUse{batchIdentity: attempt.batchIdentity, homeHash: reservation.HashKey(attempt.homeKey), time: time.Now()}
@@ -152,17 +157,21 @@ func (t *overlapTable) recordAttempt(attempt overlapAttempt, isUsable func(key [
 	defer t.mutex.Unlock()
 	t.makeRoom(len(attempt.operations), use.time)
 	var commonKeys [][]byte
-	for _, operation := range attempt.operations {
+	var commonCount distinctKeyCounter
+	for index, operation := range attempt.operations {
 		hash := reservation.HashKey(operation.Key)
 		previous := t.uses[hash]
-		if previous.batchIdentity != use.batchIdentity && use.time.Sub(previous.time) <= overlapTTL &&
-			(isAtOverlapHome || previous.homeHash != use.homeHash) {
+		isUsedByOther := previous.batchIdentity != use.batchIdentity && use.time.Sub(previous.time) <= overlapTTL &&
+			(isAtOverlapHome || previous.homeHash != use.homeHash)
+		isContended := index < len(attempt.contendedRanks) && attempt.contendedRanks[index] > 1
+		if isUsedByOther || isContended {
 			commonKeys = append(commonKeys, operation.Key)
+			commonCount.addKey(hash)
 		}
 		use.set = previous.set.findLiveRoot(use.time)
 		t.uses[hash] = use
 	}
-	if len(commonKeys) < minOverlapKeyCount {
+	if commonCount.count < MinOverlapKeyCount {
 		return
 	}
 	set := t.joinKeys(commonKeys, use.time, isUsable)
@@ -251,12 +260,17 @@ func (s *Sender) hasOverlapHome(request *pb.ExecuteBatchRequest) bool {
 func (s *Sender) recordOverlap(
 	request *pb.ExecuteBatchRequest, homeKey []byte, duration time.Duration, response *pb.ExecuteBatchResponse, err error,
 ) {
-	isSlow := duration > minSlowAttemptDuration+slowRoundTripCount*s.connection.Meta.GetRoundTripTime() ||
+	isSlow := s.isSharingForced || duration > minSlowAttemptDuration+slowRoundTripCount*s.connection.Meta.GetRoundTripTime() ||
 		err != nil && kv.ConvertError(err).IsQueueFull
-	if len(request.Operations) >= minOverlapKeyCount && (isSlow || IsOverlapHomeKey(homeKey)) {
-		s.overlaps.recordAttempt(overlapAttempt{
-			operations: request.Operations, batchIdentity: cmp.Or(request.Priority, request.BatchId), homeKey: homeKey,
-			hasFailed: err != nil, isCommitted: err == nil && response.CommitTs != 0, sequence: response.Sequence,
-		}, s.isRouteUsable)
+	if len(request.Operations) < MinOverlapKeyCount || !isSlow && !IsOverlapHomeKey(homeKey) {
+		return
 	}
+	attempt := overlapAttempt{
+		operations: request.Operations, batchIdentity: cmp.Or(request.Priority, request.BatchId), homeKey: homeKey,
+		hasFailed: err != nil, isCommitted: err == nil && response.CommitTs != 0, sequence: response.Sequence,
+	}
+	if response.IsOverlapping {
+		attempt.contendedRanks = response.Ranks
+	}
+	s.overlaps.recordAttempt(attempt, s.isRouteUsable)
 }

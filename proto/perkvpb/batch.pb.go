@@ -349,6 +349,7 @@ type ExecuteBatchResponse struct {
 	IsRedirected    bool             `protobuf:"varint,6,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`         // The batch had no effect. ranks selects another home key.
 	// Empty, or for each operation 1 + the rank of its key, and 0 if that is unknown.
 	Ranks         []uint32 `protobuf:"varint,7,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	IsOverlapping bool     `protobuf:"varint,210,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"` // The batch has waited behind batches of other homes for several keys.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +431,13 @@ func (x *ExecuteBatchResponse) GetRanks() []uint32 {
 		return x.Ranks
 	}
 	return nil
+}
+
+func (x *ExecuteBatchResponse) GetIsOverlapping() bool {
+	if x != nil {
+		return x.IsOverlapping
+	}
+	return false
 }
 
 // OperationsRequest carries the operations of a batch that lie in one range, for a client that coordinates the batch. The leader
@@ -1099,7 +1107,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x06R\bpriority\x12!\n" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
 	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\x9d\x02\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\xc5\x02\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +
@@ -1107,7 +1115,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x14.perkv.cluster.ErrorR\afailure\x12I\n" +
 	"\x10failed_operation\x18\x05 \x01(\v2\x1e.perkv.cluster.FailedOperationR\x0ffailedOperation\x12#\n" +
 	"\ris_redirected\x18\x06 \x01(\bR\fisRedirected\x12\x14\n" +
-	"\x05ranks\x18\a \x03(\rR\x05ranks\"\xd2\x01\n" +
+	"\x05ranks\x18\a \x03(\rR\x05ranks\x12&\n" +
+	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\"\xd2\x01\n" +
 	"\x11OperationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +

@@ -103,6 +103,7 @@ func (m *ExecuteBatchResponse) CloneVT() *ExecuteBatchResponse {
 	r.Failure = m.Failure.CloneVT()
 	r.FailedOperation = m.FailedOperation.CloneVT()
 	r.IsRedirected = m.IsRedirected
+	r.IsOverlapping = m.IsOverlapping
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -509,6 +510,9 @@ func (this *ExecuteBatchResponse) EqualVT(that *ExecuteBatchResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsOverlapping != that.IsOverlapping {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1043,6 +1047,18 @@ func (m *ExecuteBatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOverlapping {
+		i--
+		if m.IsOverlapping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Ranks) > 0 {
 		var pksize2 int
@@ -1822,6 +1838,9 @@ func (m *ExecuteBatchResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsOverlapping {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2816,6 +2835,26 @@ func (m *ExecuteBatchResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranks", wireType)
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverlapping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverlapping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4927,6 +4966,26 @@ func (m *ExecuteBatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranks", wireType)
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverlapping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverlapping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -180,6 +180,18 @@ func (m *member) setFailure(err error) {
 	}
 }
 
+// isOverlapping reports whether batches of other homes have competed for so many claims of m that, with its home key, they reach
+// batch.MinOverlapKeyCount.
+func (m *member) isOverlapping() bool {
+	keyCount := 1
+	for _, c := range m.claims {
+		if c != nil && c.competingPriority != 0 {
+			keyCount++
+		}
+	}
+	return keyCount >= batch.MinOverlapKeyCount
+}
+
 // setRanks teaches the client the ranks of m's keys, if any of them is hot or the client believes so.
 func (m *member) setRanks(homeRank uint32) {
 	hasRank := homeRank > 0 || m.request.HomeRank > 0
@@ -189,7 +201,7 @@ func (m *member) setRanks(homeRank uint32) {
 	if !hasRank {
 		return
 	}
-	m.response.Ranks = make([]uint32, len(m.KeyIndexes))
+	m.response.Ranks, m.response.IsOverlapping = make([]uint32, len(m.KeyIndexes)), m.isOverlapping()
 	for i, keyIndex := range m.KeyIndexes {
 		if c := m.claims[keyIndex]; c == nil {
 			m.response.Ranks[i] = 1 + homeRank

@@ -13,7 +13,7 @@ import (
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
-// On the fast path, the client coordinates a small batch without a hot key: the leader of each range evaluates that range's
+// On the fast path, the client coordinates a small batch with at most one hot key: the leader of each range evaluates that range's
 // operations while it locks their keys. That saves a round trip, a command and all requests between stores. Any contention or
 // failure makes the batch fall back to its home. See journal/fast-path.md.
 
@@ -76,24 +76,18 @@ type fastAttempt struct {
 	rangeIndexes [MaxFastOperationCount]uint8 // For each operation, its index in Ranges.
 }
 
-// selectPrimary returns the index of the operation whose range commits last. Conditions tend to come first, and one that fails in the
-// first request locks nothing. The last key that is incremented is the likeliest to be busy, and a primary is locked for the
-// shortest time.
-func selectPrimary(operations []*pb.BatchOperation) int {
-	for index, operation := range slices.Backward(operations) {
-		if isAddition(operation.Kind) {
-			return index
-		}
-	}
-	return len(operations) - 1
-}
-
-// newFastAttempt groups operations by range. It returns nil if a range is not cached or has just failed, or if an operation
-// needs several ranges.
-func (s *Sender) newFastAttempt(operations []*pb.BatchOperation) *fastAttempt {
-	primaryKey := operations[selectPrimary(operations)].Key
-	routes := append(make([]*routing.Route, 0, MaxFastOperationCount), s.connection.Router.GetCachedRoute(primaryKey))
+// newFastAttempt groups operations by range. The range of busiestKey commits last. It returns nil if a range is not cached or has just
+// failed, if an operation needs several ranges, if the attempt would probably be rejected, or if isHot and busiestKey cannot be queued.
+func (s *Sender) newFastAttempt(operations []*pb.BatchOperation, busiestKey []byte, isHot bool) *fastAttempt {
+	routes := append(make([]*routing.Route, 0, MaxFastOperationCount), s.connection.Router.GetCachedRoute(busiestKey))
 	if !s.connection.Coordinator.CanCommitOperations(routes[0]) {
+		return nil
+	}
+	primaryKey, queuedKey := selectPrimaryBeside(busiestKey, routes[0].Range, operations), busiestKey
+	if primaryKey == nil {
+		primaryKey, queuedKey = busiestKey, nil
+	}
+	if isHot && queuedKey == nil || s.recentWrites.containsAnyKey(operations, queuedKey) || !s.waste.admitAttempt() {
 		return nil
 	}
 	var routeIndexes [MaxFastOperationCount]int
@@ -129,6 +123,10 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation) *fastAttempt {
 		}
 		r := &a.Ranges[rangeIndex]
 		r.Route, r.Request.Operations, r.Response.Values = route, grouped[start:], values[start:start:len(grouped)]
+		if routeIndex == 0 && queuedKey != nil {
+			isQueued := func(operation *pb.BatchOperation) bool { return bytes.Equal(operation.Key, queuedKey) }
+			r.Request.QueuedOperationNumber = uint32(1 + slices.IndexFunc(r.Request.Operations, isQueued))
+		}
 	}
 	return a
 }
@@ -136,11 +134,15 @@ func (s *Sender) newFastAttempt(operations []*pb.BatchOperation) *fastAttempt {
 // SendOnFastPath makes one attempt of the non-empty request.Operations, and sets request.BatchId. Its results are those of
 // SendBatch, or ErrFallback, or the CODE_OVERLOADED of a store.
 func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchRequest, response *pb.ExecuteBatchResponse) (err error) {
-	if s.isFastPathDisabled || request.IsLowPriority || !IsSmall(request.Operations) ||
-		s.recentWrites.containsAnyKey(request.Operations) || !s.waste.admitAttempt() {
+	if s.isFastPathDisabled || request.IsLowPriority || !IsSmall(request.Operations) {
 		return ErrFallback
 	}
-	a := s.newFastAttempt(request.Operations)
+	busiestIndex, isHot := int(request.HomeIndex), request.HomeRank > 0
+	if !isHot {
+		busiestIndex = selectBusiestOperation(request.Operations)
+	}
+	busiestKey := request.Operations[busiestIndex].Key
+	a := s.newFastAttempt(request.Operations, busiestKey, isHot)
 	if a == nil {
 		return ErrFallback
 	}
@@ -152,6 +154,9 @@ func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchReq
 	switch {
 	case commitTS != 0:
 		s.waste.recordAttempt(false)
+		if last := &a.Ranges[len(a.Ranges)-1]; last.IsEvaluated && last.Request.QueuedOperationNumber != 0 {
+			s.recordQueuedCommit(busiestKey, &last.Response)
+		}
 		a.collectValues(commitTS, response)
 		return nil
 	case kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN):

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +25,12 @@ func (w *recentWrites) recordKeys(operations []*pb.BatchOperation) {
 	}
 }
 
-func (w *recentWrites) containsAnyKey(operations []*pb.BatchOperation) bool {
+// containsAnyKey ignores queuedKey, which may be nil.
+func (w *recentWrites) containsAnyKey(operations []*pb.BatchOperation, queuedKey []byte) bool {
 	for _, operation := range operations {
+		if bytes.Equal(operation.Key, queuedKey) {
+			continue
+		}
 		hash := uint64(reservation.HashKey(operation.Key))
 		if slot := w[hash%uint64(len(w))].Load(); slot>>32 == hash>>32 &&
 			time.Duration(getMilliseconds()-uint32(slot))*time.Millisecond <= metaclient.MaxPrefetchAge {

@@ -51,6 +51,7 @@ func (c *inFlightCounts) getCounter(rangeID kv.RangeID) *atomic.Int32 {
 type hotKeyLoad struct {
 	inFlightCount atomic.Int32
 	isSharing     atomic.Bool
+	home          homePreference
 }
 
 // startBatch counts a batch and reports whether it shares a home. rangeCount is the entry of inFlightCounts.

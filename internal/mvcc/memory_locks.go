@@ -25,64 +25,115 @@ import (
 func (r *Range) EvaluateOnePhaseCommit(effects *Effects, request *pb.PrewriteRequest, term uint64, minCommitTS kv.Timestamp,
 	fetch func(*Lock) (kv.Timestamp, error),
 ) (kv.Timestamp, error) {
-	locks, primary := newMemoryLocks(request, max(minCommitTS, request.StartTs+1))
-	if primary == nil || !request.IsLeaderTimed {
-		return 0, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
-			"one-phase commit of start_ts=%d: expected is_leader_timed and a mutation that locks primary_key=%q",
-			request.StartTs, request.PrimaryKey)
+	commits := [1]OnePhaseCommit{{Request: request}}
+	err := r.EvaluateOnePhaseCommits(effects, commits[:], nil, term, minCommitTS, fetch)
+	return commits[0].CommitTS, err
+}
+
+// OnePhaseCommit is one of the transactions that a command commits in order.
+type OnePhaseCommit struct {
+	Request      *pb.PrewriteRequest
+	PrewriteSize int          // Of its effect. The effects of all end Effects.Data, in order.
+	CommitTS     kv.Timestamp // The result.
+	primary      *Lock
+}
+
+// EvaluateOnePhaseCommits is EvaluateOnePhaseCommit for transactions that have no common key other than queuedKey, which is the primary
+// of none. fetch returns the first of len(commits) consecutive timestamps.
+//
+// queuedKey has only the memory lock of the first transaction. A read that may ignore that one may ignore the others, which commit later.
+func (r *Range) EvaluateOnePhaseCommits(effects *Effects, commits []OnePhaseCommit, queuedKey []byte, term uint64, minCommitTS kv.Timestamp,
+	fetch func(*Lock) (kv.Timestamp, error),
+) error {
+	locks, err := newMemoryLocks(commits, queuedKey, minCommitTS)
+	if err != nil {
+		return err
 	}
 	for index := range locks {
 		// The coordinator has given this request up and has prewritten the key. Its commit request decides the transaction.
-		if key := locks[index].Key; r.locks.getLock(key, locks[index].keyHash) != nil {
-			return 0, kv.NewError(pb.Code_CODE_KEY_LOCKED, "one-phase commit of start_ts=%d: key=%q is already prewritten",
-				request.StartTs, key)
+		if lock := &locks[index]; r.locks.getLock(lock.Key, lock.keyHash) != nil {
+			return kv.NewError(pb.Code_CODE_KEY_LOCKED, "one-phase commit of start_ts=%d: key=%q is already prewritten", lock.StartTS, lock.Key)
 		}
 	}
 	if err := r.locks.addMemoryLocks(locks, term); err != nil {
-		return 0, err
+		return err
 	}
 	effects.memoryLocks = locks
-	commitTS, err := r.SelectCommitTS(primary, fetch)
-	if err != nil {
-		return 0, err
+	for _, commit := range commits[1:] {
+		commit.primary.commitTS.Store(pendingCommitTS)
 	}
-	effects.onePhaseCommitTS = commitTS
-	writer := r.newCommitWriter(effects, request.StartTs, commitTS)
-	for index := range locks {
-		writer.addKey(locks[index].Key)
+	if effects.onePhaseCommitTS, err = r.SelectCommitTS(commits[0].primary, fetch); err != nil {
+		return err
 	}
-	writer.finish(effects)
-	return commitTS, nil
+	laterSize := 0
+	for _, commit := range commits[1:] {
+		laterSize += commit.PrewriteSize
+	}
+	// Each commit must precede the next prewrite of queuedKey.
+	firstEnd := len(effects.Data) - laterSize
+	laterPrewrites := bytes.Clone(effects.Data[firstEnd:])
+	effects.Data = effects.Data[:firstEnd]
+	for index := range commits {
+		commit := &commits[index]
+		if commit.CommitTS = effects.onePhaseCommitTS + kv.Timestamp(index); index > 0 {
+			commit.primary.commitTS.Store(commit.CommitTS)
+			r.locks.notifyWatchers(commit.primary)
+			effects.Data, laterPrewrites = append(effects.Data, laterPrewrites[:commit.PrewriteSize]...), laterPrewrites[commit.PrewriteSize:]
+		}
+		writer := r.newCommitWriter(effects, commit.Request.StartTs, commit.CommitTS)
+		for _, mutation := range commit.Request.Mutations {
+			if mutation.Kind != pb.MutationKind_MUTATION_KIND_CHECK {
+				writer.addKey(mutation.Key)
+			}
+		}
+		writer.finish(effects)
+	}
+	return nil
 }
 
-// newMemoryLocks returns the locks of request, which share no memory with it. primary is nil if request does not lock that key.
-func newMemoryLocks(request *pb.PrewriteRequest, minCommitTS kv.Timestamp) (locks []Lock, primary *Lock) {
-	keySize := 0
-	for _, mutation := range request.Mutations {
-		keySize += len(mutation.Key)
-	}
-	locks = make([]Lock, 0, len(request.Mutations))
-	keys, now := make([]byte, 0, keySize), time.Now()
-	for _, mutation := range request.Mutations {
-		if mutation.Kind == pb.MutationKind_MUTATION_KIND_CHECK {
-			continue
-		}
-		keys = append(keys, mutation.Key...)
-		locks = append(locks, Lock{
-			Lock: percolator.Lock{
-				Key: keys[len(keys)-len(mutation.Key) : len(keys) : len(keys)], StartTS: request.StartTs, MinCommitTS: minCommitTS,
-				Kind: mutation.Kind, IsLeaderTimed: true,
-			},
-			keyHash: hashKey(mutation.Key), ttlMS: request.LockTtlMs, appliedAt: now,
-		})
-		if bytes.Equal(mutation.Key, request.PrimaryKey) {
-			primary = &locks[len(locks)-1]
+// newMemoryLocks returns the locks of commits, which share no memory with their requests, and sets the primary of each.
+func newMemoryLocks(commits []OnePhaseCommit, queuedKey []byte, minCommitTS kv.Timestamp) ([]Lock, error) {
+	keyCount, keySize := 0, 0
+	for _, commit := range commits {
+		minCommitTS, keyCount = max(minCommitTS, commit.Request.StartTs+1), keyCount+len(commit.Request.Mutations)
+		for _, mutation := range commit.Request.Mutations {
+			keySize += len(mutation.Key)
 		}
 	}
-	for index := 0; primary != nil && index < len(locks); index++ {
-		locks[index].PrimaryKey = primary.Key
+	locks, keys, now := make([]Lock, 0, keyCount), make([]byte, 0, keySize), time.Now()
+	for commitIndex := range commits {
+		commit, firstIndex := &commits[commitIndex], len(locks)
+		request := commit.Request
+		for _, mutation := range request.Mutations {
+			kind, isQueued := mutation.Kind, queuedKey != nil && bytes.Equal(mutation.Key, queuedKey)
+			if kind == pb.MutationKind_MUTATION_KIND_CHECK || isQueued && commitIndex > 0 {
+				continue
+			}
+			if isQueued && len(commits) > 1 { // Readers ignore a lock that only locks, but a later transaction may write the key.
+				kind = pb.MutationKind_MUTATION_KIND_PUT
+			}
+			keys = append(keys, mutation.Key...)
+			locks = append(locks, Lock{
+				Lock: percolator.Lock{
+					Key: keys[len(keys)-len(mutation.Key) : len(keys) : len(keys)], StartTS: request.StartTs, MinCommitTS: minCommitTS,
+					Kind: kind, IsLeaderTimed: true,
+				},
+				keyHash: hashKey(mutation.Key), ttlMS: request.LockTtlMs, appliedAt: now,
+			})
+			if !isQueued && bytes.Equal(mutation.Key, request.PrimaryKey) {
+				commit.primary = &locks[len(locks)-1]
+			}
+		}
+		if commit.primary == nil || !request.IsLeaderTimed {
+			return nil, kv.NewError(pb.Code_CODE_INVALID_ARGUMENT,
+				"one-phase commit of start_ts=%d: expected is_leader_timed and a mutation that locks primary_key=%q",
+				request.StartTs, request.PrimaryKey)
+		}
+		for index := firstIndex; index < len(locks); index++ {
+			locks[index].PrimaryKey = commit.primary.Key
+		}
 	}
-	return locks, primary
+	return locks, nil
 }
 
 // ReleaseMemoryLocks removes the memory locks of effects, if it has any. The command was applied, was never proposed, or was

@@ -15,6 +15,14 @@ import (
 func (r *Range) EvaluatePrewrite(effects *Effects, request *pb.PrewriteRequest, minCommitTS kv.Timestamp) (
 	commitTS kv.Timestamp, foreignLock *Lock, err error,
 ) {
+	return r.EvaluateQueuedPrewrite(effects, request, minCommitTS, nil)
+}
+
+// EvaluateQueuedPrewrite is EvaluatePrewrite for a part of EvaluateOnePhaseCommits. It locks queuedKey, which may be nil, without any
+// check: the caller has found no lock on that key, and has computed the mutation from its newest value.
+func (r *Range) EvaluateQueuedPrewrite(effects *Effects, request *pb.PrewriteRequest, minCommitTS kv.Timestamp, queuedKey []byte) (
+	commitTS kv.Timestamp, foreignLock *Lock, err error,
+) {
 	effectSize, hasPrimary, err := validatePrewrite(request)
 	if err != nil {
 		return 0, nil, err
@@ -32,6 +40,10 @@ func (r *Range) EvaluatePrewrite(effects *Effects, request *pb.PrewriteRequest, 
 	// A check leaves no record, so its failure is final only once no other key shows that the transaction committed.
 	var checkErr error
 	for _, mutation := range request.Mutations {
+		if queuedKey != nil && bytes.Equal(mutation.Key, queuedKey) {
+			writer.addMutation(mutation)
+			continue
+		}
 		conflictTS := percolator.GetConflictTS(mutation, startTS)
 		state, err := r.loadState(reader, mutation.Key, startTS, conflictTS, mutation.RequireAbsent)
 		if err != nil || state.OwnCommitTS != 0 {

@@ -169,9 +169,10 @@ func (p *pointReader) visitRecordsAfter(column byte, key []byte, timestamp kv.Ti
 }
 
 // findOwnCommit returns the commit timestamp of the transaction that started at startTS, or 0. p.record is key's
-// newest record in column. By invariant 3, only the oldest record above startTS can belong to the transaction.
+// newest record in column. By invariant 3, only the oldest record above startTS can belong to the transaction, unless key is its
+// queued key. A newer record of a queued key may have any start timestamp.
 func (p *pointReader) findOwnCommit(column byte, key []byte, startTS kv.Timestamp) (kv.Timestamp, error) {
-	if p.record.startTS > startTS {
+	if p.record.commitTS > startTS && p.record.startTS != startTS {
 		if err := p.visitRecordsAfter(column, key, startTS, func() bool { return false }); err != nil {
 			return 0, err
 		}

@@ -4,7 +4,8 @@
 // Invariants for each key:
 //  1. At most one lock exists.
 //  2. Every commit record has CommitTS > StartTS.
-//  3. No commit timestamp lies strictly between the StartTS and CommitTS of another commit record.
+//  3. No commit timestamp lies strictly between the StartTS and CommitTS of another commit record. The exception is the record
+//     of a batch's queued key, which is evaluated, locked and committed in one command. No request asks for it, as it is no primary.
 //  4. Each StartTS has at most one of a lock, a commit record and a rollback record.
 package percolator
 

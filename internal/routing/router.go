@@ -89,6 +89,9 @@ func NewBackoff() retry.Backoff {
 	return retry.Backoff{Initial: initialBackoff, Maximum: maximumBackoff}
 }
 
+// GetCachedRouteCount returns the number of ranges that the cache holds.
+func (r *Router) GetCachedRouteCount() int { return r.cache.published.Load().Len() }
+
 // GetCachedRoute returns the route of the range that holds key, or nil. It does not block.
 func (r *Router) GetCachedRoute(key []byte) *Route { return r.cache.findRoute(key, false) }
 

@@ -14,6 +14,7 @@ type txnState struct {
 	statuses            statusTable
 	resolutions         resolutionTable
 	reservations        reservation.Table
+	commitQueues        commitQueueTable
 	ranks               reservation.RankTable
 	executor            *groupcommit.Executor
 	isOracleUnavailable atomic.Bool // The last request to the oracle failed.

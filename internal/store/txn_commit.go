@@ -76,7 +76,12 @@ func (s *store) hasLock(keys [][]byte, startTS kv.Timestamp) bool {
 }
 
 func (s *store) fetchCommitTS(lock *mvcc.Lock) (kv.Timestamp, error) {
-	commitTS, err := s.fetchTimestamp()
+	return s.fetchCommitTimestamps(lock, 1)
+}
+
+// fetchCommitTimestamps returns the first of count consecutive timestamps, of which none is below the MinCommitTS of lock.
+func (s *store) fetchCommitTimestamps(lock *mvcc.Lock, count int) (kv.Timestamp, error) {
+	commitTS, err := s.fetchTimestamps(count)
 	if err != nil {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -31,6 +32,15 @@ type operationsCall struct {
 	prewrite  pb.PrewriteRequest
 	rows      sequencedRows
 
+	queuedIndex  int // In keys, or -1. The remaining fields of this block are valid only with a queued key.
+	queuedHash   reservation.KeyHash
+	queuedValue  queuedValue
+	leaderSignal chan bool // Ends the wait in the queue: with true to run the next round, and with false once roundError is set.
+	roundError   error
+	round        commitRound // If the call runs one.
+	callArray    [1]*operationsCall
+	commitArray  [1]mvcc.OnePhaseCommit
+
 	planKeyArray  [batch.MaxFastOperationCount]batch.PlanKey
 	keyIndexArray [batch.MaxFastOperationCount]int
 	keyArray      [batch.MaxFastOperationCount][]byte
@@ -38,6 +48,14 @@ type operationsCall struct {
 	mutationArray [batch.MaxFastOperationCount]pb.Mutation
 	pointerArray  [batch.MaxFastOperationCount]*pb.Mutation
 }
+
+// queuedValue is the value of a queued key before the operations of a request.
+type queuedValue struct {
+	batch.Value
+	commitTS kv.Timestamp // uncommittedTS if an earlier request of the round has produced it.
+}
+
+const uncommittedTS = ^kv.Timestamp(0)
 
 var operationsCallPool syncutil.Pool[operationsCall]
 
@@ -69,7 +87,7 @@ func (s *store) executeOperations(
 	c := operationsCallPool.Get()
 	defer func() {
 		c.rows.releaseLatches()
-		*c = operationsCall{}
+		*c = operationsCall{leaderSignal: c.leaderSignal}
 		operationsCallPool.Put(c)
 		s.statistics.waits.recordFastPath(err)
 	}()
@@ -85,13 +103,47 @@ func (s *store) executeOperations(
 	for index, key := range c.plan.Keys {
 		c.keys[index] = key.Key
 	}
+	if err := c.findQueuedKey(); err != nil {
+		return err
+	}
 	if len(s.writePauses.listPauses()) > 0 || slices.ContainsFunc(c.keys, c.isKeyHot) {
 		return errKeyContended
 	}
-	if err = s.executeWrite(ctx, c.keys, c.evaluateOperations); err != nil && kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
+	if c.queuedIndex >= 0 {
+		err = c.commitInQueue()
+	} else {
+		err = s.executeWrite(ctx, c.keys, c.evaluateOperations)
+	}
+	if err != nil && kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
 		return kv.NewQueueFullError("%v", err) // Only this range is affected, so the client must not throttle its other calls.
 	}
 	return err
+}
+
+// findQueuedKey sets queuedIndex and queuedHash. It rejects a request whose error would otherwise fail a whole round.
+func (c *operationsCall) findQueuedKey() error {
+	number := int(c.request.QueuedOperationNumber)
+	if c.queuedIndex = -1; number == 0 {
+		return nil
+	}
+	isPrimaryKey := func(key []byte) bool { return bytes.Equal(key, c.request.PrimaryKey) }
+	if !c.isPrimary || number > len(c.plan.KeyIndexes) || c.plan.HasSequencedInserts() || !slices.ContainsFunc(c.keys, isPrimaryKey) ||
+		isPrimaryKey(c.request.Operations[number-1].Key) {
+		return kv.NewError(pb.Code_CODE_INVALID_ARGUMENT, "queued_operation_number=%d of %d: expected a commit without a sequenced insert, "+
+			"in which another operation has primary_key=%.64q", number, len(c.plan.KeyIndexes), c.request.PrimaryKey)
+	}
+	c.queuedIndex = c.plan.KeyIndexes[number-1]
+	c.queuedHash = reservation.HashKey(c.getQueuedKey())
+	_, err := c.findLeader(c.getCallContext(), c.keys...)
+	return err
+}
+
+// getQueuedKey returns nil for a request without one.
+func (c *operationsCall) getQueuedKey() []byte {
+	if c.queuedIndex < 0 {
+		return nil
+	}
+	return c.keys[c.queuedIndex]
 }
 
 // isKeyHot reports whether key belongs in a commit queue. A secondary's lock would stall that queue for several round trips. The
@@ -101,7 +153,7 @@ func (c *operationsCall) isKeyHot(key []byte) bool {
 	if !c.isPrimary {
 		return c.ranks.GetRank(hash) > 0
 	}
-	if view := c.replicas.findByKey(key); view == nil || !view.latches.isLatched(key) {
+	if view := c.replicas.findByKey(key); view == nil || bytes.Equal(key, c.getQueuedKey()) || !view.latches.isLatched(key) {
 		return false
 	}
 	c.ranks.RecordContention(hash)
@@ -115,7 +167,17 @@ func (c *operationsCall) rejectKey(key []byte) error {
 }
 
 // evaluateOperations is the evaluator of the request. A failed operation has no effects, so executeWrite confirms it as a read.
-func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effects) error {
+func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effects) (err error) {
+	minCommitTS := c.meta.GetHighestTimestamp() + 1
+	if err := c.evaluatePrewrite(view, effects, minCommitTS); err != nil || !c.isPrimary || c.response.FailedOperation != nil {
+		return err
+	}
+	c.response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, &c.prewrite, view.leadership.Term, minCommitTS, c.fetchCommitTS)
+	return err
+}
+
+// evaluatePrewrite appends the effect that locks the results of the operations, or sets the failed operation in the response.
+func (c *operationsCall) evaluatePrewrite(view *rangeView, effects *mvcc.Effects, minCommitTS kv.Timestamp) error {
 	c.response.Reset()
 	if err := view.checkRestoreWrite(false); err != nil {
 		return err
@@ -130,6 +192,8 @@ func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effec
 		return c.rows.err
 	case !isSuccess && c.response.FailedOperation == nil:
 		return c.response.Failure
+	case !isSuccess && c.queuedValue.commitTS > c.request.StartTs: // The values of the other ranges may not have held together with it.
+		return errKeyContended
 	case !isSuccess:
 		return c.checkSafePoint(c.request.StartTs)
 	}
@@ -139,8 +203,7 @@ func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effec
 	}
 	view.recordWrite(keys)
 	view.recordWrittenSize(c.keys[0], size)
-	minCommitTS := c.meta.GetHighestTimestamp() + 1
-	commitTS, lock, err := view.columns.EvaluatePrewrite(effects, &c.prewrite, minCommitTS)
+	commitTS, lock, err := view.columns.EvaluateQueuedPrewrite(effects, &c.prewrite, minCommitTS, c.getQueuedKey())
 	if conflict, isCoded := errors.AsType[*pb.Error](err); isCoded && conflict.Code == pb.Code_CODE_WRITE_CONFLICT {
 		return c.rejectKey(conflict.Key)
 	}
@@ -156,16 +219,15 @@ func (c *operationsCall) evaluateOperations(view *rangeView, effects *mvcc.Effec
 	if err := c.checkSafePoint(c.request.StartTs); err != nil {
 		return err
 	}
-	if reserved := c.findForeignReservation(keys, 0); reserved.key != nil {
-		return c.rejectKey(reserved.key)
+	for index := range keys {
+		if index != c.queuedIndex && c.findForeignReservation(keys[index:index+1], 0).key != nil {
+			return c.rejectKey(keys[index])
+		}
 	}
-	if c.isPrimary {
-		c.response.CommitTs, err = view.columns.EvaluateOnePhaseCommit(effects, &c.prewrite, view.leadership.Term, minCommitTS, c.fetchCommitTS)
-	}
-	return err
+	return nil
 }
 
-// readValues fills values, for the keys that the batch reads. Each value has held since the start timestamp, so the values of all
+// readValues fills values, for the keys that the batch reads. Each value but that of the queued key has held since the start timestamp, so the values of all
 // ranges held together when the first of them was read. The client relies on that to report a failed operation. A duplicate finds
 // the lock of its original and is rejected, so no operation is applied twice.
 func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error {
@@ -174,7 +236,15 @@ func (c *operationsCall) readValues(view *rangeView, values []batch.Value) error
 		if !key.IsRead {
 			continue
 		}
-		switch latest, lock, err := view.columns.GetLatestValue(key.Key); {
+		latest := mvcc.LatestValue{Value: c.queuedValue.Bytes, Found: c.queuedValue.Found}
+		var lock *mvcc.Lock
+		var err error
+		if index != c.queuedIndex {
+			latest, lock, err = view.columns.GetLatestValue(key.Key)
+		} else if c.queuedValue.commitTS > c.request.StartTs && c.queuedValue.commitTS != uncommittedTS {
+			c.ranks.RecordContention(c.queuedHash)
+		}
+		switch {
 		case err != nil:
 			return err
 		case lock != nil || latest.CommitTS > c.request.StartTs:

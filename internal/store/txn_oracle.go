@@ -9,9 +9,12 @@ import (
 
 const oracleProbeInterval = 200 * time.Millisecond
 
-func (s *store) fetchTimestamp() (kv.Timestamp, error) {
+func (s *store) fetchTimestamp() (kv.Timestamp, error) { return s.fetchTimestamps(1) }
+
+// fetchTimestamps returns the first of count consecutive timestamps.
+func (s *store) fetchTimestamps(count int) (kv.Timestamp, error) {
 	defer s.recordOracleWait(s.meta.GetCluster().LeaderAddress, s.pool.Events.ReadClock())
-	ts, err := s.meta.GetTimestamp(s.getCallContext())
+	ts, err := s.meta.GetTimestamps(s.getCallContext(), count)
 	return ts, s.recordOracleResult(err)
 }
 

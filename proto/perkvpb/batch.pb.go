@@ -348,8 +348,11 @@ type ExecuteBatchResponse struct {
 	FailedOperation *FailedOperation `protobuf:"bytes,5,opt,name=failed_operation,json=failedOperation,proto3" json:"failed_operation,omitempty"` // With CODE_KEY_EXISTS and CODE_CONDITION_FAILED.
 	IsRedirected    bool             `protobuf:"varint,6,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`         // The batch had no effect. ranks selects another home key.
 	// Empty, or for each operation 1 + the rank of its key, and 0 if that is unknown.
-	Ranks         []uint32 `protobuf:"varint,7,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	IsOverlapping bool     `protobuf:"varint,210,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"` // The batch has waited behind batches of other homes for several keys.
+	Ranks []uint32 `protobuf:"varint,7,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	// The next two fields follow a commit of an OperationsRequest with a queued key.
+	QueueIndex    uint32 `protobuf:"varint,211,opt,name=queue_index,json=queueIndex,proto3" json:"queue_index,omitempty"` // The batches that precede this one in its command.
+	QueuedKeyRank uint32 `protobuf:"varint,212,opt,name=queued_key_rank,json=queuedKeyRank,proto3" json:"queued_key_rank,omitempty"`
+	IsOverlapping bool   `protobuf:"varint,210,opt,name=is_overlapping,json=isOverlapping,proto3" json:"is_overlapping,omitempty"` // The batch has waited behind batches of other homes for several keys.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +436,20 @@ func (x *ExecuteBatchResponse) GetRanks() []uint32 {
 	return nil
 }
 
+func (x *ExecuteBatchResponse) GetQueueIndex() uint32 {
+	if x != nil {
+		return x.QueueIndex
+	}
+	return 0
+}
+
+func (x *ExecuteBatchResponse) GetQueuedKeyRank() uint32 {
+	if x != nil {
+		return x.QueuedKeyRank
+	}
+	return 0
+}
+
 func (x *ExecuteBatchResponse) GetIsOverlapping() bool {
 	if x != nil {
 		return x.IsOverlapping
@@ -447,14 +464,17 @@ func (x *ExecuteBatchResponse) GetIsOverlapping() bool {
 // The request waits for no other writer. It fails with CODE_WRITE_CONFLICT if a key is hot, locked or reserved, or has a commit
 // above start_ts. A client sends each request once.
 type OperationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       uint64                 `protobuf:"fixed64,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	PrimaryKey    []byte                 `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
-	Operations    []*BatchOperation      `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
-	LockTtlMs     uint32                 `protobuf:"varint,4,opt,name=lock_ttl_ms,json=lockTtlMs,proto3" json:"lock_ttl_ms,omitempty"`
-	IsFirstStep   bool                   `protobuf:"varint,5,opt,name=is_first_step,json=isFirstStep,proto3" json:"is_first_step,omitempty"` // No store has admitted the batch yet, so an overloaded one may reject it.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartTs     uint64                 `protobuf:"fixed64,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	PrimaryKey  []byte                 `protobuf:"bytes,2,opt,name=primary_key,json=primaryKey,proto3" json:"primary_key,omitempty"`
+	Operations  []*BatchOperation      `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	LockTtlMs   uint32                 `protobuf:"varint,4,opt,name=lock_ttl_ms,json=lockTtlMs,proto3" json:"lock_ttl_ms,omitempty"`
+	IsFirstStep bool                   `protobuf:"varint,5,opt,name=is_first_step,json=isFirstStep,proto3" json:"is_first_step,omitempty"` // No store has admitted the batch yet, so an overloaded one may reject it.
+	// Only for MethodCommitOperations: 0, or 1 + the index of an operation whose key is not primary_key. The request waits its turn on
+	// that key, which may be hot or have a commit above start_ts. It has no sequenced insert.
+	QueuedOperationNumber uint32 `protobuf:"varint,210,opt,name=queued_operation_number,json=queuedOperationNumber,proto3" json:"queued_operation_number,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OperationsRequest) Reset() {
@@ -520,6 +540,13 @@ func (x *OperationsRequest) GetIsFirstStep() bool {
 		return x.IsFirstStep
 	}
 	return false
+}
+
+func (x *OperationsRequest) GetQueuedOperationNumber() uint32 {
+	if x != nil {
+		return x.QueuedOperationNumber
+	}
+	return 0
 }
 
 type FailedOperation struct {
@@ -1107,7 +1134,7 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\bpriority\x18\x05 \x01(\x06R\bpriority\x12!\n" +
 	"\fmay_redirect\x18\x06 \x01(\bR\vmayRedirect\x12&\n" +
 	"\x0fshared_home_key\x18\a \x01(\fR\rsharedHomeKey\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\xc5\x02\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\x90\x03\n" +
 	"\x14ExecuteBatchResponse\x12\x1b\n" +
 	"\tcommit_ts\x18\x01 \x01(\x06R\bcommitTs\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x16\n" +
@@ -1115,8 +1142,11 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x14.perkv.cluster.ErrorR\afailure\x12I\n" +
 	"\x10failed_operation\x18\x05 \x01(\v2\x1e.perkv.cluster.FailedOperationR\x0ffailedOperation\x12#\n" +
 	"\ris_redirected\x18\x06 \x01(\bR\fisRedirected\x12\x14\n" +
-	"\x05ranks\x18\a \x03(\rR\x05ranks\x12&\n" +
-	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\"\xd2\x01\n" +
+	"\x05ranks\x18\a \x03(\rR\x05ranks\x12 \n" +
+	"\vqueue_index\x18\xd3\x01 \x01(\rR\n" +
+	"queueIndex\x12'\n" +
+	"\x0fqueued_key_rank\x18\xd4\x01 \x01(\rR\rqueuedKeyRank\x12&\n" +
+	"\x0eis_overlapping\x18\xd2\x01 \x01(\bR\risOverlapping\"\x8b\x02\n" +
 	"\x11OperationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x06R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1125,7 +1155,8 @@ const file_perkvpb_batch_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x1d.perkv.cluster.BatchOperationR\n" +
 	"operations\x12\x1e\n" +
 	"\vlock_ttl_ms\x18\x04 \x01(\rR\tlockTtlMs\x12\"\n" +
-	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\"y\n" +
+	"\ris_first_step\x18\x05 \x01(\bR\visFirstStep\x127\n" +
+	"\x17queued_operation_number\x18\xd2\x01 \x01(\rR\x15queuedOperationNumber\"y\n" +
 	"\x0fFailedOperation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +

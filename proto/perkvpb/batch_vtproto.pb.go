@@ -103,6 +103,8 @@ func (m *ExecuteBatchResponse) CloneVT() *ExecuteBatchResponse {
 	r.Failure = m.Failure.CloneVT()
 	r.FailedOperation = m.FailedOperation.CloneVT()
 	r.IsRedirected = m.IsRedirected
+	r.QueueIndex = m.QueueIndex
+	r.QueuedKeyRank = m.QueuedKeyRank
 	r.IsOverlapping = m.IsOverlapping
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -137,6 +139,7 @@ func (m *OperationsRequest) CloneVT() *OperationsRequest {
 	r.StartTs = m.StartTs
 	r.LockTtlMs = m.LockTtlMs
 	r.IsFirstStep = m.IsFirstStep
+	r.QueuedOperationNumber = m.QueuedOperationNumber
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -514,6 +517,12 @@ func (this *ExecuteBatchResponse) EqualVT(that *ExecuteBatchResponse) bool {
 	if this.IsOverlapping != that.IsOverlapping {
 		return false
 	}
+	if this.QueueIndex != that.QueueIndex {
+		return false
+	}
+	if this.QueuedKeyRank != that.QueuedKeyRank {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -557,6 +566,9 @@ func (this *OperationsRequest) EqualVT(that *OperationsRequest) bool {
 		return false
 	}
 	if this.IsFirstStep != that.IsFirstStep {
+		return false
+	}
+	if this.QueuedOperationNumber != that.QueuedOperationNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1048,6 +1060,20 @@ func (m *ExecuteBatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedKeyRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedKeyRank))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.QueueIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueIndex))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsOverlapping {
 		i--
 		if m.IsOverlapping {
@@ -1162,6 +1188,13 @@ func (m *OperationsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueuedOperationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedOperationNumber))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsFirstStep {
 		i--
@@ -1842,6 +1875,12 @@ func (m *ExecuteBatchResponse) SizeVT() (n int) {
 	if m.IsOverlapping {
 		n += 3
 	}
+	if m.QueueIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueIndex))
+	}
+	if m.QueuedKeyRank != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedKeyRank))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1870,6 +1909,9 @@ func (m *OperationsRequest) SizeVT() (n int) {
 	}
 	if m.IsFirstStep {
 		n += 2
+	}
+	if m.QueuedOperationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedOperationNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2855,6 +2897,44 @@ func (m *ExecuteBatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverlapping = bool(v != 0)
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueIndex", wireType)
+			}
+			m.QueueIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedKeyRank", wireType)
+			}
+			m.QueuedKeyRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedKeyRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3023,6 +3103,25 @@ func (m *OperationsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFirstStep = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedOperationNumber", wireType)
+			}
+			m.QueuedOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4986,6 +5085,44 @@ func (m *ExecuteBatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverlapping = bool(v != 0)
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueIndex", wireType)
+			}
+			m.QueueIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedKeyRank", wireType)
+			}
+			m.QueuedKeyRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedKeyRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5151,6 +5288,25 @@ func (m *OperationsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFirstStep = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedOperationNumber", wireType)
+			}
+			m.QueuedOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

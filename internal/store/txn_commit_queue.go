@@ -1,0 +1,227 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/internal/batch"
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/mvcc"
+	"github.com/perkv/perkv/internal/reservation"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// This file commits the requests of the fast path that name a queued key. Those that wait for one key form a round: one command in
+// which each remains a transaction of its own, with its own primary and commit timestamp, and is evaluated on the value of the
+// queued key that the previous one has left. See journal/queued-commits.md.
+//
+// Invariants:
+//  1. The queued key is no primary, and no other key occurs in two requests of a round.
+//  2. The commit timestamps of a round ascend in the order of evaluation, and are fetched after all of its keys are locked.
+//  3. A failed operation is reported only if the queued key has had its value since the request's start timestamp.
+const (
+	maxRoundCallCount  = 256
+	maxQueuedCallCount = 4 * maxRoundCallCount // For each key.
+	queueShardCount    = 256
+)
+
+// errQueuedKeyBusy ends the evaluation of a round whose key another writer has locked or reserved.
+var errQueuedKeyBusy = fmt.Errorf("%w or reservation on a queued key", errLockFound)
+
+// commitQueueTable holds the calls that wait for each queued key. Its zero value is empty. It is safe for concurrent use.
+type commitQueueTable struct {
+	shards [queueShardCount]commitQueueShard
+}
+
+type commitQueueShard struct {
+	mutex sync.Mutex
+	// queues has an entry for a key while one of its rounds runs. Keys whose hashes collide share it, and take turns.
+	queues map[reservation.KeyHash][]*operationsCall
+}
+
+// joinQueue returns isLeader if c must run a round now, and otherwise whether c waits in the queue for a signal.
+func (t *commitQueueTable) joinQueue(c *operationsCall) (isLeader, isQueued bool) {
+	shard := &t.shards[c.queuedHash%queueShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	queue, isRunning := shard.queues[c.queuedHash]
+	if isQueued = isRunning && len(queue) < maxQueuedCallCount; isQueued {
+		queue = append(queue, c)
+	}
+	if shard.queues == nil {
+		shard.queues = make(map[reservation.KeyHash][]*operationsCall)
+	}
+	shard.queues[c.queuedHash] = queue
+	return !isRunning, isQueued
+}
+
+// takeCalls moves the first waiting calls with the queued key of calls[0] to calls, up to maxRoundCallCount.
+func (t *commitQueueTable) takeCalls(calls []*operationsCall) []*operationsCall {
+	leader := calls[0]
+	shard := &t.shards[leader.queuedHash%queueShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	queue, count := shard.queues[leader.queuedHash], 0
+	for count < len(queue) && len(calls)+count < maxRoundCallCount && bytes.Equal(queue[count].getQueuedKey(), leader.getQueuedKey()) {
+		count++
+	}
+	calls = append(calls, queue[:count]...)
+	shard.queues[leader.queuedHash] = slices.Delete(queue, 0, count)
+	return calls
+}
+
+// finishRound returns the call that runs the next round of hash, or nil.
+func (t *commitQueueTable) finishRound(hash reservation.KeyHash) (leader *operationsCall) {
+	shard := &t.shards[hash%queueShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if queue := shard.queues[hash]; len(queue) > 0 {
+		leader = queue[0]
+		shard.queues[hash] = slices.Delete(queue, 0, 1)
+	} else {
+		delete(shard.queues, hash)
+	}
+	return leader
+}
+
+// commitRound is the calls that one command commits.
+type commitRound struct {
+	*store
+	key     []byte
+	hash    reservation.KeyHash
+	calls   []*operationsCall
+	commits []mvcc.OnePhaseCommit // For each of the calls without a rejection or a failed operation.
+	owner   uint64                // Of the reservation of key, or 0.
+}
+
+// commitInQueue commits c, which has a queued key, in a round. Its wait is that of earlier rounds, each of which is bounded.
+func (c *operationsCall) commitInQueue() error {
+	if c.leaderSignal == nil {
+		c.leaderSignal = make(chan bool, 1)
+	}
+	if isLeader, isQueued := c.commitQueues.joinQueue(c); !isLeader {
+		if c.ranks.RecordContention(c.queuedHash); !isQueued {
+			return errKeyContended
+		}
+		if !<-c.leaderSignal {
+			return c.roundError
+		}
+	}
+	r := &c.round
+	*r = commitRound{store: c.store, key: c.getQueuedKey(), hash: c.queuedHash, calls: append(c.callArray[:0], c), commits: c.commitArray[:0]}
+	err := r.executeCalls()
+	if errors.Is(err, errQueuedKeyBusy) && r.reserveKey() {
+		err = r.executeCalls()
+	}
+	c.releaseReservations([][]byte{r.key}, r.owner)
+	if leader := c.commitQueues.finishRound(r.hash); leader != nil {
+		leader.leaderSignal <- true
+	}
+	r.finishCalls(err)
+	return c.roundError
+}
+
+// executeCalls adds the waiting calls to the round, and replicates those that succeed.
+func (r *commitRound) executeCalls() error {
+	r.calls = r.commitQueues.takeCalls(r.calls)
+	keys := slices.Clip(r.calls[0].keys)
+	for _, c := range r.calls[1:] {
+		keys = append(keys, c.keys...)
+	}
+	return r.executeWrite(r.getCallContext(), keys, r.evaluateCalls)
+}
+
+// reserveKey waits, as a transaction would, for the round's turn on a hot key. The calls hold locks in other ranges meanwhile. Only a
+// hot key is never the secondary of such a call, so a wait for any other could be part of a cycle.
+func (r *commitRound) reserveKey() (isReserved bool) {
+	if r.ranks.RecordContention(r.hash); r.ranks.GetRank(r.hash) == 0 {
+		return false
+	}
+	first := r.calls[0].request
+	ttl := min(time.Duration(first.LockTtlMs)*time.Millisecond, maxReserveWait)
+	ctx, cancel := context.WithTimeout(r.getCallContext(), ttl)
+	defer cancel()
+	r.owner = first.StartTs
+	request := &pb.ReserveKeysRequest{Keys: [][]byte{r.key}, Owner: r.owner, Priority: r.owner, TtlMs: kv.ConvertToMilliseconds(ttl)}
+	response := new(pb.ReserveKeysResponse)
+	return r.ReserveKeys(ctx, request, response) == nil && response.Status == pb.ReserveStatus_RESERVE_STATUS_GRANTED
+}
+
+// evaluateCalls is the evaluator of the round. It sets the roundError of each call that it rejects.
+func (r *commitRound) evaluateCalls(view *rangeView, effects *mvcc.Effects) error {
+	r.commits = r.commits[:0]
+	latest, lock, err := view.columns.GetLatestValue(r.key)
+	if err != nil {
+		return err
+	}
+	if lock != nil || r.findForeignReservation([][]byte{r.key}, r.owner).key != nil {
+		return errQueuedKeyBusy
+	}
+	value, needsConfirmation := queuedValue{batch.Value{Bytes: latest.Value, Found: latest.Found}, latest.CommitTS}, false
+	minCommitTS := r.meta.GetHighestTimestamp() + 1
+	var usedKeys map[string]bool
+	if len(r.calls) > 1 {
+		usedKeys = make(map[string]bool, 2*len(r.calls))
+	}
+	for _, c := range r.calls {
+		startOffset := len(effects.Data)
+		if c.roundError = errKeyContended; usedKeys == nil || c.claimKeys(usedKeys) {
+			c.queuedValue = value
+			c.roundError = c.evaluatePrewrite(view, effects, minCommitTS)
+		}
+		if _, isCoded := errors.AsType[*pb.Error](c.roundError); c.roundError != nil && !isCoded {
+			return c.roundError // The engine has failed.
+		}
+		if c.roundError != nil || c.response.FailedOperation != nil {
+			effects.Data = effects.Data[:startOffset]
+			needsConfirmation = needsConfirmation || c.roundError != errKeyContended //nolint:errorlint // Never wrapped.
+			continue
+		}
+		r.commits = append(r.commits, mvcc.OnePhaseCommit{Request: &c.prewrite, PrewriteSize: len(effects.Data) - startOffset})
+		value = queuedValue{c.valueArray[c.queuedIndex], uncommittedTS}
+	}
+	if len(r.commits) == 0 && needsConfirmation {
+		return nil
+	} else if len(r.commits) == 0 {
+		return errKeyContended
+	}
+	return view.columns.EvaluateOnePhaseCommits(effects, r.commits, r.key, view.leadership.Term, minCommitTS,
+		func(lock *mvcc.Lock) (kv.Timestamp, error) { return r.fetchCommitTimestamps(lock, len(r.commits)) })
+}
+
+// claimKeys adds the keys of c other than the queued one to usedKeys, and reports whether all were new.
+func (c *operationsCall) claimKeys(usedKeys map[string]bool) (areNew bool) {
+	areNew = true
+	for index, key := range c.keys {
+		if index != c.queuedIndex {
+			areNew = areNew && !usedKeys[string(key)]
+			usedKeys[string(key)] = true
+		}
+	}
+	return areNew
+}
+
+// finishCalls sets the result of each call from err, the result of the round, and wakes the calls after the first.
+func (r *commitRound) finishCalls(err error) {
+	if errors.Is(err, errQueuedKeyBusy) {
+		err = errKeyContended
+	}
+	rank, commitCount := r.ranks.GetRank(r.hash), 0
+	for index, c := range r.calls {
+		switch {
+		case err != nil: // A rejected call is in no command, but an unknown outcome is a safe result for it too.
+			c.roundError = err
+		case c.roundError == nil && c.response.FailedOperation == nil:
+			c.response.CommitTs, c.response.QueueIndex, c.response.QueuedKeyRank = r.commits[commitCount].CommitTS, uint32(commitCount), rank
+			commitCount++
+		}
+		if index > 0 {
+			c.leaderSignal <- false
+		}
+	}
+}

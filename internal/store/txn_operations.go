@@ -86,7 +86,6 @@ func (s *store) executeOperations(
 ) (err error) {
 	c := operationsCallPool.Get()
 	defer func() {
-		c.rows.releaseLatches()
 		*c = operationsCall{leaderSignal: c.leaderSignal}
 		operationsCallPool.Put(c)
 		s.statistics.waits.recordFastPath(err)
@@ -103,6 +102,9 @@ func (s *store) executeOperations(
 	for index, key := range c.plan.Keys {
 		c.keys[index] = key.Key
 	}
+	if err := validateKeys(c.keys); err != nil {
+		return err
+	}
 	if err := c.findQueuedKey(); err != nil {
 		return err
 	}
@@ -112,12 +114,26 @@ func (s *store) executeOperations(
 	if c.queuedIndex >= 0 {
 		err = c.commitInQueue()
 	} else {
-		err = s.executeWrite(ctx, c.keys, c.evaluateOperations)
+		err = c.executeAlone(ctx)
 	}
 	if err != nil && kv.HasCode(err, pb.Code_CODE_OVERLOADED) {
 		return kv.NewQueueFullError("%v", err) // Only this range is affected, so the client must not throttle its other calls.
 	}
 	return err
+}
+
+// executeAlone is executeWrite for a request without a queued key. An evaluation that a change of the view has voided still holds the
+// latches of its sequenced rows. The next one must not wait for its counters with them, behind a writer of both.
+func (c *operationsCall) executeAlone(ctx context.Context) error {
+	for {
+		view, err := c.findLeader(ctx, c.keys...)
+		if err == nil {
+			err = view.executeLatched(c.keys, c.evaluateOperations)
+		}
+		if c.rows.releaseLatches(); err != errViewChanged { //nolint:errorlint // Never wrapped.
+			return err
+		}
+	}
 }
 
 // findQueuedKey sets queuedIndex and queuedHash. It rejects a request whose error would otherwise fail a whole round.

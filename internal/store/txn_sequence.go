@@ -16,9 +16,8 @@ type sequencedRows struct {
 	guardArray [2]*latchGuard
 }
 
-// startEvaluation forgets an earlier evaluation of the request, which a split has interrupted.
+// startEvaluation follows the releaseLatches of any earlier evaluation of the request.
 func (r *sequencedRows) startEvaluation(view *rangeView, startTS kv.Timestamp) {
-	r.releaseLatches()
 	r.view, r.startTS, r.guards, r.err = view, startTS, r.guardArray[:0], nil
 }
 

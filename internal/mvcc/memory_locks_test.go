@@ -56,3 +56,24 @@ func TestMemoryLockEndsWithItsTerm(t *testing.T) {
 		t.Fatalf("err=%v filter_count=%d after an evaluation of term=1: expected CODE_NOT_LEADER and 0", err, count)
 	}
 }
+
+// The newest record of "hot" has a start timestamp below that of the transaction whose primary it is.
+func TestCommitIsFoundBehindTheRecordOfAQueuedKey(t *testing.T) {
+	f := newFixture(t)
+	f.write(20, newPut("hot", "transaction"))
+	request, effects := newPrewrite(10, newPut("primary", ""), newPut("hot", "batch")), new(Effects)
+	request.IsLeaderTimed = true
+	_, _, err := f.EvaluateQueuedPrewrite(effects, request, 21, []byte("hot"))
+	requireNoError(t, err)
+	requireNoError(t, f.EvaluateOnePhaseCommits(effects, []OnePhaseCommit{{Request: request}}, []byte("hot"), 1, 21,
+		func(*Lock) (kv.Timestamp, error) { return 30, nil }))
+	f.applyEffects(effects)
+	f.ReleaseMemoryLocks(effects)
+	f.expectValue("hot", 30, "batch")
+
+	response := new(pb.CheckStatusResponse)
+	requireNoError(t, f.EvaluateStatus(new(Effects), &pb.CheckStatusRequest{PrimaryKey: []byte("hot"), StartTs: 19}, 31, response))
+	if response.CommitTs != 20 {
+		t.Errorf("status=%v: expected the commit at 20", response)
+	}
+}

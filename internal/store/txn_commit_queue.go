@@ -51,7 +51,7 @@ func (t *commitQueueTable) joinQueue(c *operationsCall) (isLeader, isQueued bool
 	defer shard.mutex.Unlock()
 	queue, isRunning := shard.queues[c.queuedHash]
 	if isQueued = isRunning && len(queue) < maxQueuedCallCount; isQueued {
-		queue = append(queue, c)
+		c.leaderSignal, queue = make(chan bool, 1), append(queue, c)
 	}
 	if shard.queues == nil {
 		shard.queues = make(map[reservation.KeyHash][]*operationsCall)
@@ -101,9 +101,6 @@ type commitRound struct {
 
 // commitInQueue commits c, which has a queued key, in a round. Its wait is that of earlier rounds, each of which is bounded.
 func (c *operationsCall) commitInQueue() error {
-	if c.leaderSignal == nil {
-		c.leaderSignal = make(chan bool, 1)
-	}
 	if isLeader, isQueued := c.commitQueues.joinQueue(c); !isLeader {
 		if c.ranks.RecordContention(c.queuedHash); !isQueued {
 			return errKeyContended

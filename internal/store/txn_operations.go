@@ -86,7 +86,7 @@ func (s *store) executeOperations(
 ) (err error) {
 	c := operationsCallPool.Get()
 	defer func() {
-		*c = operationsCall{leaderSignal: c.leaderSignal}
+		*c = operationsCall{}
 		operationsCallPool.Put(c)
 		s.statistics.waits.recordFastPath(err)
 	}()

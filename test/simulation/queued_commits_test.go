@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/perkv/perkv/client"
+	"github.com/perkv/perkv/internal/retry"
+)
+
+const (
+	streamQueuedCommits = 210
+	burstBatchCount     = 6
+)
+
+// sendBursts sends batches that increment one counter at about the same time, so that they share the rounds of its queue, until ctx
+// ends. Each also inserts a row beside the counter and one in another range.
+func (s *simulation) sendBursts(ctx context.Context) {
+	random := s.newRandom(streamQueuedCommits)
+	for burst := 0; retry.Sleep(ctx, drawDuration(random, 0, time.Second)) == nil; burst++ {
+		burstContext, cancel := context.WithTimeout(ctx, callTimeout)
+		s.checkBurst(burstContext, random, fmt.Sprintf("%04d/", burst))
+		cancel()
+	}
+}
+
+// checkBurst requires that each snapshot has as many rows on both sides as the counter says, and that the snapshot of a commit
+// has at least the value that its batch returned. It checks nothing where a fault prevents a write or a read.
+func (s *simulation) checkBurst(ctx context.Context, random *rand.Rand, name string) {
+	database, counterKey := s.clients[0], []byte("z/burst/"+name)
+	keys := [][]byte{counterKey}
+	for index := range burstBatchCount {
+		keys = append(keys, fmt.Append(nil, "a/burst/", name, index), fmt.Append(nil, string(counterKey), index))
+	}
+	checkSnapshot := func(minCount uint64, snapshot *client.Snapshot, err error) {
+		if err != nil {
+			return
+		}
+		defer snapshot.Close()
+		values, err := snapshot.GetValues(ctx, keys)
+		var count uint64
+		if value, isFound := values[string(counterKey)]; isFound {
+			count = binary.BigEndian.Uint64(value)
+			delete(values, string(counterKey))
+		}
+		if err == nil && (uint64(len(values)) != 2*count || count < minCount) {
+			s.t.Errorf("key=%q has count=%d and %d rows at read_ts=%d: expected two rows for each, and a count of at least %d",
+				counterKey, count, len(values), snapshot.GetTimestamp(), minCount)
+		}
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for index := range burstBatchCount {
+		writeDelay, readDelay := drawDuration(random, 0, 2*s.link.Latency+s.syncDelay), drawDuration(random, 0, 16*s.link.Latency+4*s.syncDelay)
+		calls.Go(func() {
+			time.Sleep(writeDelay)
+			result, err := database.ExecuteBatch(ctx,
+				client.InsertValue(keys[1+2*index], nil), client.AddInt64(counterKey, 1), client.SetValue(keys[2+2*index], nil))
+			if err == nil && result.Values != nil {
+				snapshot, err := database.OpenSnapshotAt(ctx, result.CommitTS)
+				checkSnapshot(binary.BigEndian.Uint64(result.Values[1]), snapshot, err)
+			}
+		})
+		calls.Go(func() {
+			time.Sleep(readDelay)
+			snapshot, err := s.clients[1].OpenSnapshot(ctx)
+			checkSnapshot(0, snapshot, err)
+		})
+	}
+}

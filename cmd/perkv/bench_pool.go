@@ -126,6 +126,9 @@ func (p *workerPool) runMix(ctx context.Context, config workload.Config) (*workl
 		return nil, err
 	}
 	procCount := (p.session.chooseProcCount(config.Rate) + len(shares) - 1) / len(shares)
+	if config.Rate/float64(len(shares)) >= maxSingleProcRate {
+		procCount = max(procCount, min(2, p.session.availableProcs))
+	}
 	for index, share := range shares {
 		p.sendInput(index, workerRun{share, httpAddresses, procCount})
 	}

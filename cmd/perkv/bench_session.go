@@ -20,6 +20,8 @@ const (
 	// delay the servers of a local cluster.
 	minClientProcs      = 8
 	transferRatePerProc = 6000
+	// From this rate, a process gets two threads. A single one reads no reply while it runs the report or a collection.
+	maxSingleProcRate = 2000
 )
 
 // benchSession is the connection of one benchmark process.

@@ -194,9 +194,8 @@ func planCluster(options Options) (*Cluster, error) {
 		maxProcs := cmp.Or(options.MetaMaxProcs, min(max(coreCount/8, 2), 4))
 		if index >= options.MetaCount {
 			role, number = RoleStore, number-options.MetaCount
-			// Threads beyond a store's share of the cores only spin and migrate. A large machine also runs the clients.
-			share := coreCount / options.StoreCount
-			maxProcs = cmp.Or(options.StoreMaxProcs, max(min(share+1, share/2+3), 2))
+			// Threads beyond a store's share of the cores only spin and migrate.
+			maxProcs = cmp.Or(options.StoreMaxProcs, max(coreCount/options.StoreCount+1, 2))
 			memoryLimit = cmp.Or(options.StoreMemoryLimit, max(memorySize/2/int64(options.StoreCount), minMemoryLimit))
 		}
 		name := role + "-" + strconv.Itoa(number)

@@ -21,7 +21,8 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 
 ## Storage
 
-- [version-gc](version-gc.md): Fewer compactions and scans as data grows, and why memtables stay at 256 MiB.
+- [version-gc](version-gc.md): Fewer compactions and scans as data grows.
+- [long-run](long-run.md): Failed calls after a restart, the build with cgo, and the size of flushes.
 - [storage-layout](storage-layout.md): Versions in Pebble, and locks in memory.
 - [deferred-apply](deferred-apply.md): Followers apply effects in bulk.
 - [empty-spans](empty-spans.md): Scans skip the deleted rows at the head of a queue.

@@ -46,6 +46,7 @@ func getKeptPercent(category vfs.DiskWriteCategory) int {
 }
 
 type spaceState struct {
+	diskSize    atomic.Int64
 	reserveSize atomic.Int64
 	needsRefill atomic.Bool
 
@@ -74,9 +75,11 @@ func (d *Directory) CheckSpace() (availableBytes uint64, isFull bool) {
 	switch usage, err := d.fs.GetDiskUsage(d.path); {
 	case errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0:
 		s.availableBytes = ampleSize
+		s.diskSize.Store(ampleSize)
 		s.reserveSize.Store(maxReserveSize)
 	case err == nil: // A failing disk is reported by the writes to it.
 		s.availableBytes = usage.AvailBytes
+		s.diskSize.Store(int64(usage.TotalBytes))
 		s.reserveSize.Store(int64(min(maxReserveSize, usage.TotalBytes/20)))
 		s.ballast.targetSize = min(maxBallastSize, s.reserveSize.Load()/2) &^ (allocationUnit - 1)
 		previousSize := s.ballast.size
@@ -100,6 +103,9 @@ func (d *Directory) SetPendingSize(size int64) {
 	defer d.space.mutex.Unlock()
 	d.space.pendingSize = uint64(size)
 }
+
+// GetDiskSize returns the size of the file system at the last CheckSpace.
+func (d *Directory) GetDiskSize() int64 { return d.space.diskSize.Load() }
 
 // GetReserveSize returns the reserve of the last CheckSpace.
 func (d *Directory) GetReserveSize() int64 { return d.space.reserveSize.Load() }

@@ -12,6 +12,8 @@ const (
 	// minCacheSizePerProcessor gives each of Pebble's 4 shards for a processor room for several filters of full tables.
 	minCacheSizePerProcessor = 64 << 20
 	minCacheProcessorCount   = 8
+	// reservationUnit bounds the blocks that are evicted under one shard's mutex, for which nearly every read waits.
+	reservationUnit = 1 << 20
 )
 
 // blockCache is Pebble's cache with a bound on its number of entries.
@@ -21,14 +23,15 @@ const (
 // large blocks, so they may still fill the whole cache. See journal/garbage-collector.md.
 type blockCache struct {
 	*pebble.Cache
-	minSize            int64 // Of the blocks, whatever their number.
-	memTableSize       int64
-	releaseReservation func()
+	minSize       int64 // Of the blocks, whatever their number.
+	memTableSize  int64
+	getSharedSize func() int64 // See Config.GetSharedCacheSize.
+	reservations  []func()     // Each releases one reservationUnit.
 }
 
-func newBlockCache(maxSize, memTableSize int64) *blockCache {
+func newBlockCache(maxSize, memTableSize int64, getSharedSize func() int64) *blockCache {
 	minSize := minCacheSizePerProcessor * int64(max(runtime.GOMAXPROCS(0), minCacheProcessorCount))
-	return &blockCache{pebble.NewCache(maxSize), minSize, memTableSize, func() {}}
+	return &blockCache{Cache: pebble.NewCache(maxSize), minSize: minSize, memTableSize: memTableSize, getSharedSize: getSharedSize}
 }
 
 // limitEntryCount evicts the excess blocks, and reserves the part of the cache that blocks may not use until the next
@@ -39,9 +42,18 @@ func (c *blockCache) limitEntryCount(metrics *pebble.Metrics) {
 	blockSize := max(c.minSize, metrics.BlockCache.Size+c.minSize-metrics.BlockCache.Count*sizePerEntry)
 	// Pebble has reserved the memtables itself.
 	excessSize := c.MaxSize() - int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize) - blockSize
-	c.releaseReservation()
-	c.releaseReservation = c.Reserve(int(max(excessSize-c.memTableSize, 0)))
-	if excessSize > 0 {
-		c.Reserve(int(min(excessSize, c.memTableSize)))()
+	sharedSize := c.getSharedSize()
+	c.setReservedSize(max(excessSize, sharedSize))
+	c.setReservedSize(max(excessSize-c.memTableSize, sharedSize))
+}
+
+func (c *blockCache) setReservedSize(size int64) {
+	unitCount := int(size / reservationUnit)
+	for len(c.reservations) < unitCount {
+		c.reservations = append(c.reservations, c.Reserve(reservationUnit))
 	}
+	for _, release := range c.reservations[unitCount:] {
+		release()
+	}
+	c.reservations = c.reservations[:unitCount]
 }

@@ -9,9 +9,9 @@ import (
 )
 
 // readThroughBlockCache reads 64 MiB of values through a cache of that size, and returns the cache's metrics.
-func readThroughBlockCache(t *testing.T, minSize int64, valueSize int) pebble.CacheMetrics {
+func readThroughBlockCache(t *testing.T, minSize, sharedSize int64, valueSize int) pebble.CacheMetrics {
 	const dataSize, memTableSize = 64 << 20, 1 << 20
-	cache := newBlockCache(dataSize, memTableSize)
+	cache := newBlockCache(dataSize, memTableSize, func() int64 { return sharedSize })
 	cache.minSize = minSize
 	defer cache.Unref()
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Cache: cache.Cache, DisableWAL: true,
@@ -46,11 +46,18 @@ func readThroughBlockCache(t *testing.T, minSize int64, valueSize int) pebble.Ca
 func TestBlockCacheHoldsFewSmallBlocksButFillsWithLargeOnes(t *testing.T) {
 	const minSize = 8 << 20
 	const maxEntryCount = 2 * minSize / DataBlockSize * 5 / 4
-	if metrics := readThroughBlockCache(t, minSize, DataBlockSize); metrics.Count > maxEntryCount || metrics.Size < minSize/2 {
+	if metrics := readThroughBlockCache(t, minSize, 0, DataBlockSize); metrics.Count > maxEntryCount || metrics.Size < minSize/2 {
 		t.Errorf("cache has %d entries and %d bytes of small blocks: expected at most %d entries and at least %d bytes",
 			metrics.Count, metrics.Size, maxEntryCount, minSize/2)
 	}
-	if metrics := readThroughBlockCache(t, minSize, 64<<10); metrics.Size < 5*minSize {
+	if metrics := readThroughBlockCache(t, minSize, 0, 64<<10); metrics.Size < 5*minSize {
 		t.Errorf("cache has %d bytes of large blocks: expected at least %d", metrics.Size, 5*minSize)
+	}
+}
+
+func TestBlockCacheLeavesRoomForTheSharedCache(t *testing.T) {
+	const sharedSize, maxSize = 40 << 20, 24 << 20
+	if metrics := readThroughBlockCache(t, 8<<20, sharedSize, 64<<10); metrics.Size > maxSize || metrics.Size < maxSize/2 {
+		t.Errorf("cache has %d bytes of blocks: expected %d to %d", metrics.Size, maxSize/2, maxSize)
 	}
 }

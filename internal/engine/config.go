@@ -17,10 +17,12 @@ type Config struct {
 	FS          vfs.FS
 	Directory   string
 	Comparer    *pebble.Comparer // The first byte of a key is its column. No table spans two columns.
-	MemoryLimit int64            // At least MinMemoryLimit. The memtables and the block cache take 11/20 of it.
+	MemoryLimit int64            // At least MinMemoryLimit. The memtables and the caches take 19/20 of it.
 	Logger      *slog.Logger
 	// BlockPropertyCollectors summarize the keys of each new table and of its blocks.
 	BlockPropertyCollectors []func() pebble.BlockPropertyCollector
+	// GetSharedCacheSize, if not nil, returns the size of the caller's own cache, by which the block cache shrinks.
+	GetSharedCacheSize func() int64
 	// OnFlushEnd, if not nil, is called under Pebble's mutex.
 	OnFlushEnd func(pebble.FlushInfo)
 	// OnFailure is called once, when the engine cannot continue. It must not block or call the engine.
@@ -49,6 +51,9 @@ func (c *Config) SetDefaults() {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.ReserveSize = cmp.Or(c.ReserveSize, defaultReserveSize)
+	if c.GetSharedCacheSize == nil {
+		c.GetSharedCacheSize = func() int64 { return 0 }
+	}
 	if c.IsDiskFull == nil {
 		c.IsDiskFull = func() bool { return false }
 	}

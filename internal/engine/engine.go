@@ -54,7 +54,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 		config.AdjustOptions(d.Options)
 	}
 	d.Options.AddEventListener(pebble.EventListener{FlushEnd: config.OnFlushEnd})
-	blocks := newBlockCache(d.Options.CacheSize, int64(d.Options.MemTableSize))
+	blocks := newBlockCache(d.Options.CacheSize, int64(d.Options.MemTableSize), config.GetSharedCacheSize)
 	defer blocks.Unref() // Pebble holds its own reference.
 	d.Options.Cache = blocks.Cache
 	scheduler := newCompactionScheduler()

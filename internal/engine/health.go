@@ -27,8 +27,8 @@ const (
 	diskFullDuration = 3 * RetryDelay
 	// iteratorLifetime is the usual duration of a scan of a whole range, whose iterator keeps a flushed memtable in use.
 	iteratorLifetime = 3 * time.Second
-	// fullMemTableSize is above the size that a checkpoint flushes, and of a memtable that is slow to allocate.
-	fullMemTableSize = maxMemTableSize / 32 * 31
+	// minSlowMemTableSize is the size from which a memtable is slow to allocate.
+	minSlowMemTableSize = 256 << 20
 )
 
 // healthMonitor turns Pebble's events into a failure or a backlog. It implements pebble.Logger.
@@ -173,7 +173,8 @@ func (h *healthMonitor) handleFlushEnd(info pebble.FlushInfo) {
 	if info.Err == nil {
 		h.flushedSize.Store(h.flushingSize)
 	}
-	if info.Err == nil && info.InputBytes >= fullMemTableSize {
+	// A checkpoint flushes a memtable before it is 31/32 full.
+	if info.Err == nil && int64(info.InputBytes) >= max(h.fill.memTableSize, minSlowMemTableSize)/32*31 {
 		h.spareTime = time.Now().Add(iteratorLifetime)
 	}
 	if h.flushEnded != nil {

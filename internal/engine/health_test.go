@@ -15,7 +15,9 @@ func TestCheckpointWaitsForTheIteratorsOfAFullMemTable(t *testing.T) {
 		maxMemTableSize / 10 * 9: flushTime,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			health, info := newHealthMonitor(t.Context(), newTestConfig()), pebble.FlushInfo{InputBytes: inputSize}
+			config := newTestConfig()
+			config.MemoryLimit = 16 * maxMemTableSize
+			health, info := newHealthMonitor(t.Context(), config), pebble.FlushInfo{InputBytes: inputSize}
 			health.handleFlushBegin(info)
 			time.AfterFunc(flushTime, func() { health.handleFlushEnd(info) })
 			startTime := time.Now()

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxMemTableSize bounds the time for which writes wait while Go zeroes a new memtable. See journal/version-gc.md.
-	maxMemTableSize = 256 << 20
+	// maxMemTableSize bounds the replay after a crash. See journal/long-run.md.
+	maxMemTableSize = 512 << 20
+	// maxBaseLevelSize is the largest size of the level below level 0. It must fit into the reserve of a full disk.
+	maxBaseLevelSize = 1 << 30
 	// MaxMemTableCount is the number of memtables at which writes stall.
 	MaxMemTableCount = 6
 
@@ -37,12 +39,12 @@ func NewPebbleOptions(memoryLimit int64, comparer *pebble.Comparer) *pebble.Opti
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		DisableWAL:                  true,
 		DisableConsistencyCheck:     true,                  // It would reject a repaired table.
-		CacheSize:                   memoryLimit / 20 * 11, // Pebble charges the memtables to it.
+		CacheSize:                   memoryLimit / 20 * 19, // Pebble charges the memtables to it.
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: pebbleStallThreshold,
 		L0CompactionThreshold:       8, // Compaction starts at half as many sublevels.
 		L0StopWritesThreshold:       pebbleStallThreshold,
-		LBaseMaxBytes:               4 * memTableSize,
+		LBaseMaxBytes:               min(4*memTableSize, maxBaseLevelSize),
 		MaxOpenFiles:                16384,
 		FlushDelayDeleteRange:       10 * time.Second, // Returns the space of a destroyed range without further writes.
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
@@ -59,7 +61,7 @@ func NewPebbleOptions(memoryLimit int64, comparer *pebble.Comparer) *pebble.Opti
 		options.TargetFileSizes[level] = min(max(memTableSize/8, 2<<20)<<level, 32<<20)
 	}
 	options.Experimental.L0CompactionConcurrency = 6
-	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableSize)
+	options.Experimental.CompactionDebtConcurrency = uint64(2 * options.LBaseMaxBytes)
 	options.Experimental.ReadSamplingMultiplier = -1 // Uniform reads would trigger compactions that gain nothing.
 	// Garbage collection spreads tombstones over all keys, so compactions by their density would rewrite whole levels.
 	// Package mvcc compacts the spans in which it has deleted much.

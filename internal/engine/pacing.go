@@ -24,12 +24,14 @@ const (
 	// overloadUrgency is the least urgency of a compaction under overload. Pauses protect no latency then, and the
 	// sublevels that they leave would slow the reads for about 10 s afterwards.
 	overloadUrgency = 0.75
+	// Under overload, garbage collection gets 1/overloadShareDivisor of its share. Its passes are then rarer, and each deletes more.
+	overloadShareDivisor = 4
 )
 
 // pacer inserts pauses into a long task.
 type pacer struct {
 	health      *healthMonitor
-	pauseFactor float64 // A pause, as a multiple of the work before it.
+	pauseFactor float64 // The usual pause, as a multiple of the work before it.
 	checkTime   time.Time
 	applyCount  uint64 // As of checkTime.
 }
@@ -38,16 +40,16 @@ func (h *healthMonitor) newPacer() pacer {
 	return pacer{h, process.GetPauseFactor(1), time.Now(), h.applyCount.Load()}
 }
 
-// pauseIfDue sleeps if a check is due and the store has applied writes since the last one, or is busy. getUrgency
-// returns the fraction of the pause to omit, from 0 to 1.
-func (p *pacer) pauseIfDue(getUrgency func() float64) {
+// pauseIfDue sleeps if a check is due and the store has applied writes since the last one, or is busy. getPauseFactor
+// returns the pause as a multiple of the work before it.
+func (p *pacer) pauseIfDue(getPauseFactor func() float64) {
 	workTime := p.health.getWorkTime(p.checkTime)
 	if workTime < PacingInterval {
 		return
 	}
 	h, previousCount := p.health, p.applyCount
 	p.applyCount = h.applyCount.Load()
-	pause := time.Duration((1 - getUrgency()) * p.pauseFactor * float64(min(workTime, maxCountedWorkTime)))
+	pause := time.Duration(getPauseFactor() * float64(min(workTime, maxCountedWorkTime)))
 	if pause > 0 && (p.applyCount != previousCount || h.isBusy != nil && h.isBusy()) {
 		time.Sleep(pause)
 	}
@@ -62,11 +64,13 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	if f.pauseIfDue(f.getUrgency); f.isFlush {
+	if f.pauseIfDue(f.getPauseFactor); f.isFlush {
 		defer f.health.flushOutputSize.Add(int64(len(data)))
 	}
 	return f.File.Write(data)
 }
+
+func (f *pacedFile) getPauseFactor() float64 { return (1 - f.getUrgency()) * f.pauseFactor }
 
 // getUrgency rises from 0 to 1 with the backlog that the file's flush or compaction reduces.
 func (f *pacedFile) getUrgency() float64 {
@@ -115,7 +119,14 @@ func (p *GarbagePacer) CountRecord() {
 }
 
 // CheckPause pauses if a pause is due. It follows a step that costs more than a record, such as a seek.
-func (p *GarbagePacer) CheckPause() { p.pauseIfDue(func() float64 { return 0 }) }
+func (p *GarbagePacer) CheckPause() { p.pauseIfDue(p.getPauseFactor) }
+
+func (p *GarbagePacer) getPauseFactor() float64 {
+	if p.health.wasOverloaded != nil && p.health.wasOverloaded() {
+		return process.GetPauseFactor(overloadShareDivisor)
+	}
+	return p.pauseFactor
+}
 
 // IngestFiles adds tables to Pebble. It may wait for a flush and runs on an event loop, so it suspends the pacing.
 func (d *DB) IngestFiles(paths []string) error {

@@ -71,3 +71,21 @@ func TestTableWritePausesFollowTheLoadAndTheBacklog(t *testing.T) {
 		})
 	}
 }
+
+func TestGarbageCollectionYieldsToAnOverload(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	for wasOverloaded, expectedPause := range map[bool]time.Duration{false: 0, true: 3 * PacingInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			config := newTestConfig()
+			config.WasOverloaded = func() bool { return wasOverloaded }
+			db := &DB{health: newHealthMonitor(t.Context(), config)}
+			pacer := db.NewGarbagePacer()
+			db.CountAppliedBatch()
+			time.Sleep(PacingInterval)
+			startTime := time.Now()
+			if pacer.CheckPause(); time.Since(startTime) != expectedPause {
+				t.Errorf("was_overloaded=%t pause=%s: expected %s", wasOverloaded, time.Since(startTime), expectedPause)
+			}
+		})
+	}
+}

@@ -14,9 +14,8 @@ import (
 
 const (
 	truncationInterval = 250 * time.Millisecond
-	// A checkpoint bounds the replay after a restart. It is due after checkpointInterval, or once about a
+	// A checkpoint bounds the replay after a restart. It is due by checkpointTimer, or once about a
 	// checkpointSizeDivisor-th of MaxLogSize has been applied.
-	checkpointInterval    = 30 * time.Second
 	checkpointSizeDivisor = 5
 	delayedSizeDivisor    = 2       // It replaces checkpointSizeDivisor while Config.IsFlushPremature is true.
 	idleSizeDivisor       = 16      // An idle node keeps this fraction of MaxLogSize.
@@ -28,7 +27,9 @@ const (
 // runTruncation checkpoints the state machines, and truncates the log as far as its size requires. The rest stays, so
 // that a follower can catch up without a snapshot.
 func (h *Host) runTruncation() {
-	lastTime, maxSize := time.Now(), h.getMaxLogSize()
+	var timer checkpointTimer
+	timer.resetTimer()
+	maxSize := h.getMaxLogSize()
 	var lastSize int64
 	// Replicas apply the same bytes, so a fixed size would make them flush and compact together. See journal/overload.md.
 	drawDueSize := func(minPercent, maxPercent int64) int64 {
@@ -41,10 +42,10 @@ func (h *Host) runTruncation() {
 			dueSize = drawDueSize(75, 110)
 		}
 		size, appliedSize := h.log.GetSize(), h.appliedSize.Load()
-		isDue := time.Since(lastTime) >= checkpointInterval
+		isPremature := h.config.IsFlushPremature != nil && h.config.IsFlushPremature()
+		isDue := timer.checkIsDue(appliedSize, maxSize, isPremature)
 		retainedSize, isRequested := int64(math.MaxInt64), h.isCheckpointRequested.Load()
-		isSizeDue := appliedSize >= dueSize &&
-			(appliedSize >= maxSize/delayedSizeDivisor || h.config.IsFlushPremature == nil || !h.config.IsFlushPremature())
+		isSizeDue := appliedSize >= dueSize && (appliedSize >= maxSize/delayedSizeDivisor || !isPremature)
 		switch {
 		case h.log.IsOutOfSpace() && size > lastSize+h.config.LogSegmentSize/4, // The log cannot grow to maxSize.
 			size > maxSize && (isDue || size > lastSize+maxSize/checkpointSizeDivisor): // The log may be pinned.
@@ -60,7 +61,8 @@ func (h *Host) runTruncation() {
 		h.appliedSize.Add(-appliedSize)
 		dueSize = drawDueSize(75, 110)
 		err := h.truncateLog(retainedSize, size-2*maxSize)
-		lastTime, lastSize = time.Now(), h.log.GetSize()
+		timer.resetTimer()
+		lastSize = h.log.GetSize()
 		h.isCheckpointRequested.CompareAndSwap(isRequested, false)
 		return false, err
 	})

@@ -47,7 +47,7 @@ const (
 )
 
 // Config configures an Engine. MemoryLimit also covers the version cache and the recent-write tables, and OpenEngine
-// sets Comparer, BlockPropertyCollectors and OnFlushEnd.
+// sets Comparer, BlockPropertyCollectors, GetSharedCacheSize and OnFlushEnd.
 type Config struct {
 	engine.Config
 	ClusterID uint64
@@ -89,8 +89,9 @@ type Engine struct {
 
 	lastGeneration     atomic.Uint32
 	lastSnapshotNumber atomic.Uint64
-	layoutFlushNumber  atomic.Uint64 // Of the flush that covers the last split or removal of a range.
-	isMeasuring        atomic.Bool   // A background goroutine measures a range.
+	layoutFlushNumber  atomic.Uint64    // Of the flush that covers the last split or removal of a range.
+	isMeasuring        atomic.Bool      // A background goroutine measures a range.
+	measurementMutex   syncutil.IOMutex // Lets one measurement of a large range run at a time.
 	hasQuarantine      atomic.Bool
 	scannedCount       atomic.Uint64
 	collectedCount     atomic.Uint64
@@ -116,6 +117,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 		config:            config,
 		emptySpanPolicy:   defaultEmptySpanPolicy,
 		probes:            make(chan spanProbe, maxQueuedProbeCount),
+		measurementMutex:  syncutil.NewIOMutex(),
 		safePointMutex:    syncutil.NewIOMutex(),
 		cache:             newVersionCache(config.MemoryLimit / 5 * 2),
 		recentVersions:    make(recentTable, slotCount),
@@ -129,6 +131,7 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.keyFilters.initialize(config.MemoryLimit)
 	e.memTableFilter.initialize(config.GetMemTableSize())
 	config.OnFlushEnd = e.memTableFilter.handleFlushEnd
+	config.GetSharedCacheSize = func() int64 { return int64(e.cache.getStatistics().allocatedSize) }
 
 	var err error
 	if e.db, err = engine.Open(e.lifetime, config.Config); err != nil {

@@ -193,6 +193,10 @@ func (m *measurement) addVersion(recordKey, value []byte, isNewKey bool) error {
 
 // measureVersions reads the write column and corrects the range's totals.
 func (r *Range) measureVersions(maxVersionCount int64) (m measurement, err error) {
+	if maxVersionCount > smallVersionCount { // Ranges that grow evenly reach their split size together.
+		r.engine.measurementMutex.Lock()
+		defer r.engine.measurementMutex.Unlock()
+	}
 	captured, err := r.capture()
 	if captured.iterator == nil {
 		return m, err

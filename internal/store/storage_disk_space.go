@@ -187,9 +187,10 @@ func (r *replica) updateExhaustionDuration(isExhausted bool) time.Duration {
 	return 0
 }
 
-// getLogSizes returns the segment size and the maximum size of the Raft log. The reserve bounds them, and with them the
-// unflushed writes.
+// getLogSizes returns the segment size and the maximum size of the Raft log. The log takes at most 5% of the disk. On
+// a small disk that is the reserve, which thus bounds the unflushed writes. The largest log holds the entries of two memtables.
 func getLogSizes(config node.Config, directory *datadir.Directory) (segmentSize, maxSize int64) {
 	memoryLimit, reserveSize := config.MemoryLimit, max(directory.GetReserveSize(), minLogReserveSize)
-	return min(memoryLimit/128, 32<<20, reserveSize/reserveSegmentCount), min(memoryLimit/8, 1<<30, reserveSize)
+	return min(memoryLimit/128, 32<<20, reserveSize/reserveSegmentCount),
+		min(memoryLimit/8, 2<<30, max(reserveSize, directory.GetDiskSize()/20))
 }

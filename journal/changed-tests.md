@@ -118,3 +118,9 @@ The batches of the first four tests could take the fast path, so they no longer 
 | --- | --- | --- |
 | `TestLogIsPacedOnlyWhileMostPeersHaveAHighLatency` | `TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed` | The pacing of loops replaces that of syncs. The new test has the same three steps, counts entries instead of reading the setting, and times a single caller. |
 | `TestPacedWriterDelaysOnlyFramesThatFollowAWrite` | `TestPacedWriterDelaysOnlyFramesThatFollowAWriteOfABusyConnection` | The same assertions, after the connection has become busy. Before that, no frame may wait. |
+
+## The safe point behind a slow clock
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestSeeds` | It fetches one timestamp before it waits for the GC safe point to advance | Seed 20003 left meta's clocks a minute behind, so an idle oracle stood still, and the safe point had already reached its last timestamp. The wait and its limit are unchanged. |

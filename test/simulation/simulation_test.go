@@ -348,6 +348,10 @@ func (s *simulation) waitForSafePoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// While meta's clock is behind, only a request advances the oracle, whose last timestamp the safe point may have reached.
+	if _, err := s.cluster.Admin.Meta.GetTimestamp(ctx); err != nil {
+		return err
+	}
 	return retry.WaitUntil(ctx, func() error {
 		status, err := s.cluster.GetStatus(ctx)
 		if err == nil && status.GcSafePoint <= initial.GcSafePoint {

@@ -162,7 +162,7 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 	}
 	if n.requiredPeerIDs != nil {
 		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
-			response := &pb.UpdateFencesResponse{IsApplied: true}
+			response := &pb.UpdateFencesResponse{IsApplied: true, Record: &pb.FenceRecord{}}
 			for _, nodeID := range n.requiredPeerIDs {
 				response.Peers = append(response.Peers, &pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]})
 			}

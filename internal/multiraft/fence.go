@@ -169,10 +169,14 @@ func (f *fencer) updateRecord(isStopping bool) error {
 		return err
 	}
 	response, err := h.config.UpdateFences(ctx, &pb.UpdateFencesRequest{NodeId: h.config.NodeID})
-	if err == nil {
-		f.response.Store(response)
+	if err != nil {
+		return err
 	}
-	return err
+	if f.response.Store(response); response.Record != nil {
+		return nil
+	}
+	f.saved, f.needsSync = nil, true // A recovery of meta has deleted the record, which must list the pending peers.
+	return f.saveRecord(ctx, true)
 }
 
 // selectFences deletes the fences that the next update lifts, and returns the peers that need a new one.

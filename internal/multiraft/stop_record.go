@@ -37,10 +37,12 @@ func (h *Host) applyStopRecord(fences *pb.FenceRecord) bool {
 	return true
 }
 
-// isFromLastProcess reports whether no process has updated fences, which may be nil, since the one that wrote record.
+// isFromLastProcess reports whether no process has updated fences, which may be nil, since the one that wrote record. Nil proves
+// nothing, because a recovery of meta deletes every FenceRecord.
 func isFromLastProcess(record *pb.StopRecord, fences *pb.FenceRecord) bool {
 	version, nonce := fences.GetVersion(), fences.GetWriterNonce()
-	return version == record.FenceVersion || version == record.FenceVersion+1 && nonce != 0 && nonce == record.Position.GetNonce()
+	isOwnUpdate := version == record.FenceVersion+1 && nonce != 0 && nonce == record.Position.GetNonce()
+	return fences != nil && (version == record.FenceVersion || isOwnUpdate)
 }
 
 // getWriterNonce returns the WriterNonce of the next update. Until the host has started, its log has the previous process's nonce.

@@ -71,4 +71,7 @@ func TestStopRecordCoversOnlyAnUnacknowledgedUpdateOfItsOwnProcess(t *testing.T)
 			t.Errorf("%s: is_valid=%v: expected %v", test.name, isValid, test.isValid)
 		}
 	}
+	if isFromLastProcess(&pb.StopRecord{}, nil) {
+		t.Error("fence_version=0 is valid without a fence record: expected that a deleted record proves nothing")
+	}
 }

@@ -88,7 +88,7 @@ func (x *PeerFence) GetUncommittedEnds() []*RaftLogEnd {
 type FenceRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NodeId         uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // The number of applied updates.
+	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // Each update raises it by 1, except that the first of a meta epoch exceeds those of earlier epochs.
 	Fences         []*PeerFence           `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
 	PendingNodeIds []uint32               `protobuf:"varint,4,rep,packed,name=pending_node_ids,json=pendingNodeIds,proto3" json:"pending_node_ids,omitempty"` // Peers whose logs the store has yet to match after a restart.
 	FloorNodeIds   []uint32               `protobuf:"varint,5,rep,packed,name=floor_node_ids,json=floorNodeIds,proto3" json:"floor_node_ids,omitempty"`       // Those of them whose fences make an answer unnecessary.

@@ -100,7 +100,8 @@ func (d Draft) updateFences(request *pb.UpdateFencesRequest) error {
 		return d.CheckNode(request.NodeId, false)
 	}
 	record := request.Record.CloneVT()
-	record.NodeId, record.Version = request.NodeId, record.Version+1
+	// A recovery deletes the records. A version must not recur after that, because it would validate an outdated pb.StopRecord.
+	record.NodeId, record.Version = request.NodeId, max(record.Version, uint64(d.Genesis.GetMetaEpoch())<<epochTermShift)+1
 	d.FenceRecords = slices.DeleteFunc(slices.Clone(d.FenceRecords), func(other *pb.FenceRecord) bool {
 		return other.NodeId == record.NodeId || d.GetNode(other.NodeId).GetPhase() == pb.NodePhase_NODE_PHASE_REMOVED
 	})

@@ -57,42 +57,54 @@ func (e logEntry) encodeObject(buffer []byte, clusterID string, block []byte) []
 	return append(content, checksum[:]...)
 }
 
+// logBlock is a valid change block.
+type logBlock struct {
+	encoded     []byte
+	changeCount int
+	dataSize    int64 // Of the keys and values.
+}
+
+func (b logBlock) listChanges() []kv.Change {
+	changes := make([]kv.Change, b.changeCount)
+	for index := range changes {
+		b.encoded, _ = kv.CutChange(b.encoded, &changes[index])
+	}
+	return changes
+}
+
 // decodeObject verifies content, and returns its changes.
-func (e logEntry) decodeObject(content []byte, clusterID string) (changes []kv.Change, err error) {
+func (e logEntry) decodeObject(content []byte, clusterID string) (block logBlock, err error) {
 	checkedSize := max(len(content)-sha256.Size, 0)
 	if checksum := sha256.Sum256(content[:checkedSize]); !bytes.Equal(checksum[:], content[checkedSize:]) {
-		return nil, errors.New("it does not match its checksum")
+		return block, errors.New("it does not match its checksum")
 	}
 	compressed, hasHeader := bytes.CutPrefix(content[:checkedSize], e.appendHeader(nil, clusterID))
 	if size, err := s2.DecodedLen(compressed); !hasHeader || err != nil || size > maxLogBlockSize {
-		return nil, errors.New("the header differs from the name, or the block size is invalid")
+		return block, errors.New("the header differs from the name, or the block size is invalid")
 	}
-	block, err := s2.Decode(nil, compressed)
-	if err != nil {
-		return nil, err
-	}
-	for minCommitTS := e.afterTS + 1; len(block) > 0; {
+	block.encoded, err = s2.Decode(nil, compressed)
+	for unread, minCommitTS := block.encoded, e.afterTS+1; err == nil && len(unread) > 0; block.changeCount++ {
 		var change kv.Change
-		remainder, isValid := kv.CutChange(block, &change)
+		remainder, isValid := kv.CutChange(unread, &change)
 		if !isValid || change.CommitTS < minCommitTS || change.CommitTS > e.untilTS || kv.ValidateRow(nil, change.Key, change.Value) != nil {
-			return nil, fmt.Errorf("change %d is invalid or out of order", len(changes))
+			return block, fmt.Errorf("change %d is invalid or out of order", block.changeCount)
 		}
-		changes, block, minCommitTS = append(changes, change), remainder, change.CommitTS
+		unread, minCommitTS, block.dataSize = remainder, change.CommitTS, block.dataSize+int64(len(change.Key)+len(change.Value))
 	}
-	return changes, nil
+	return block, err
 }
 
-func (c *catalog) readChanges(ctx context.Context, entry logEntry) ([]kv.Change, error) {
+func (c *catalog) readLogBlock(ctx context.Context, entry logEntry) (logBlock, error) {
 	name := entry.formatName(c.ClusterID)
 	content, err := c.getObject(ctx, name, 2*maxLogBlockSize, nil)
 	if err != nil {
-		return nil, err
+		return logBlock{}, err
 	}
-	changes, err := entry.decodeObject(content, c.ClusterID)
+	block, err := entry.decodeObject(content, c.ClusterID)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, objectstore.FormatLocation(c.Store, name), err)
+		return logBlock{}, fmt.Errorf("%w: %s: %w", ErrDamaged, objectstore.FormatLocation(c.Store, name), err)
 	}
-	return changes, nil
+	return block, nil
 }
 
 // logChain is the part of the log that continues from one timestamp without a gap.

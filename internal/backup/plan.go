@@ -36,6 +36,8 @@ func (c *catalog) planRestore(ctx context.Context, targetTS kv.Timestamp, resume
 	if resumed == nil || resumed.stage == stageBase {
 		plan.base, err = c.findBase(ctx, cmp.Or(startTS, targetTS))
 		switch {
+		case errors.Is(err, ErrDamaged) && resumed == nil && c.isContinuous():
+			return plan, fmt.Errorf("no base is usable, which is normal until `perkv backup --follow` has finished the first: %w", err)
 		case err != nil:
 			return plan, err
 		case resumed != nil && (plan.base == nil || plan.base.Timestamp != resumed.baseTS):
@@ -96,22 +98,15 @@ func (c *catalog) verifyPlan(ctx context.Context, plan restorePlan) (int64, erro
 	entries := plan.chain.entries
 	counter := progressCounter{report: c.ReportProgress, phase: PhaseVerifyLog, totalWeight: int64(len(entries))}
 	err := runInParallel(ctx, concurrency, len(entries), func(ctx context.Context, index int) error {
-		changes, err := c.readChanges(ctx, entries[index])
+		block, err := c.readLogBlock(ctx, entries[index])
 		if err != nil {
 			return fmt.Errorf("%w: to restore the time before it, pass --at %d", err, entries[index].afterTS)
 		}
-		changeCount.Add(int64(len(changes)))
-		counter.addProgress(1, measureChanges(changes))
+		changeCount.Add(int64(block.changeCount))
+		counter.addProgress(1, block.dataSize)
 		return nil
 	})
 	return changeCount.Load(), err
-}
-
-func measureChanges(changes []kv.Change) (size int64) {
-	for index := range changes {
-		size += int64(len(changes[index].Key) + len(changes[index].Value))
-	}
-	return size
 }
 
 func (o *Options) verifyBase(ctx context.Context, m *manifest, concurrency int) error {

@@ -21,6 +21,7 @@ const (
 	// A promotion stops waiting for an applier that has sent no report for applierSilenceMs, or applied nothing for applierStallTimeout.
 	applierSilenceMs    = 3000
 	applierStallTimeout = 10 * time.Second
+	applierStartDelay   = 2 * time.Second // For the first report of an applier that starts together with the promotion.
 	applierPollInterval = 100 * time.Millisecond
 	promotionRun        = "promotion"
 )
@@ -110,7 +111,7 @@ func (o *Options) waitForApplier(ctx context.Context, session *admin.Session) er
 		switch {
 		case targetTS != 0 && appliedTS >= targetTS, record.GetState().GetPhase() == pb.RestorePhase_RESTORE_PHASE_FINISHED:
 			return nil
-		case record.GetReportAgeMs() >= applierSilenceMs:
+		case record.GetReportAgeMs() >= applierSilenceMs && time.Since(progressTime) >= applierStartDelay:
 			o.reportEvent("`perkv restore --follow` does not run, so the backup may hold later commits than the promotion includes")
 			return nil
 		case time.Since(progressTime) >= applierStallTimeout:

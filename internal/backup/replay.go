@@ -33,6 +33,13 @@ type replayStep struct {
 	mutations   []*pb.Mutation
 }
 
+func measureChanges(changes []kv.Change) (size int64) {
+	for index := range changes {
+		size += int64(len(changes[index].Key) + len(changes[index].Value))
+	}
+	return size
+}
+
 func (s *replayStep) hasSpace(commit []kv.Change) bool {
 	return len(s.changes) == 0 || s.size+measureChanges(commit)+int64(len(s.changes)+len(commit))*lockOverhead <= replaySize
 }
@@ -120,10 +127,10 @@ func (c *catalog) readSteps(ctx context.Context, entries []logEntry, afterTS, ta
 		return addStep(flushed)
 	}
 	for group := range slices.Chunk(entries, prefetchCount) {
-		var changes [prefetchCount][]kv.Change
+		var blocks [prefetchCount]logBlock
 		var errs [prefetchCount]error
 		if err := runInParallel(ctx, prefetchCount, len(group), func(ctx context.Context, index int) error {
-			changes[index], errs[index] = c.readChanges(ctx, group[index])
+			blocks[index], errs[index] = c.readLogBlock(ctx, group[index])
 			return nil
 		}); err != nil {
 			return err
@@ -132,7 +139,7 @@ func (c *catalog) readSteps(ctx context.Context, entries []logEntry, afterTS, ta
 			if errs[index] != nil {
 				return cmp.Or(flushStep(), errs[index])
 			}
-			for remainder := changes[index]; len(remainder) > 0 && remainder[0].CommitTS <= targetTS; {
+			for remainder := blocks[index].listChanges(); len(remainder) > 0 && remainder[0].CommitTS <= targetTS; {
 				var commit []kv.Change
 				commit, remainder = cutCommit(remainder)
 				if commit[0].CommitTS <= step.untilTS {

@@ -40,6 +40,9 @@ func (j *restoreJob) startReporter(ctx context.Context) *restoreReporter {
 		State:    &pb.RestoreState{RestoreTs: j.marker.restoreTS, Phase: pb.RestorePhase_RESTORE_PHASE_LOADING},
 		Location: strings.ToValidUTF8(j.Store.GetLocation(), "?"), SourceClusterId: j.marker.clusterID, AppliedTs: j.marker.appliedTS,
 	}}
+	if j.marker.stage == stageStandby { // A promotion must see that this run works.
+		r.record.State = j.marker.getRangeState()
+	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	r.goroutine.Go(func() {
 		runTS, err := j.session.Meta.GetTimestamp(ctx)

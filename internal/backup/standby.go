@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/objectstore"
 	"github.com/perkv/perkv/internal/retry"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
 	logPollInterval = 250 * time.Millisecond
+	// creationTimeout is the time for which a standby waits for a backup to appear in an absent or empty location.
+	creationTimeout = 5 * time.Second
 	// maxFailureDelay bounds the time between two attempts of a job that follows.
 	maxFailureDelay = 2 * time.Second
 )
@@ -19,6 +22,14 @@ const (
 // FollowBackup restores the backup in options.Store as RestoreBackup does, but makes the cluster a read-only standby, and then applies
 // each new log object. It outlasts every failure from then on, and ends with ctx, with a promotion, or when another process takes over.
 func FollowBackup(ctx context.Context, session *admin.Session, options Options) (isPromoted bool, err error) {
+	options.startJob()
+	current, err := options.loadMarker(ctx, session)
+	if err == nil && current == nil {
+		err = options.waitForBase(ctx)
+	}
+	if err != nil {
+		return false, err
+	}
 	job := &restoreJob{RestoreOptions: RestoreOptions{Options: options}, session: session, follows: true}
 	_, err = job.runRestore(ctx, func(ctx context.Context) error {
 		err := job.followLog(ctx)
@@ -28,6 +39,26 @@ func FollowBackup(ctx context.Context, session *admin.Session, options Options) 
 		return err
 	})
 	return isPromoted, err
+}
+
+// waitForBase lets a standby start together with its backup.
+func (o *Options) waitForBase(ctx context.Context) error {
+	for startTime := time.Now(); ; {
+		c, err := o.openCatalog(ctx)
+		if err == nil && c.isContinuous() {
+			if base, err := c.findOptionalBase(ctx, 0); base != nil || err != nil {
+				return err
+			}
+		} else if !errors.Is(err, objectstore.ErrNotFound) || time.Since(startTime) >= creationTimeout {
+			return err
+		}
+		o.warnings.Do(func() {
+			o.reportEvent("waiting for `perkv backup --follow` to finish a base in %s", o.Store.GetLocation())
+		})
+		if err := retry.Sleep(ctx, logPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // findPromotion returns errTakenOver if another applier, and not a promotion, has replaced this run.

@@ -421,3 +421,40 @@ func TestStandbyStopsAtAGapAndContinuesOnceItIsFilled(t *testing.T) {
 		f.requireSourceRows(standby, lastTS)
 	})
 }
+
+func TestStandbyWaitsForTheFirstBaseButNotForAnAbsentBackup(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		standby := startSite(f.t, testcluster.Config{})
+		requireErrorIs(f.t, f.startApplier(standby.session).waitForExit(), backup.ErrDamaged)
+		lastTS := f.commitRows("a=1")
+		f.startApplier(standby.session)
+		time.Sleep(time.Second)
+		f.store.SetInterceptor(func(call faultstore.Call) error {
+			if call.IsWrite && strings.HasSuffix(call.Name, "manifest.json") {
+				time.Sleep(10 * time.Second)
+			}
+			return call.Run()
+		})
+		startProcess(f.t, func(ctx context.Context) error {
+			f.options.Store = f.store
+			_, err := backup.RunContinuousBackup(ctx, f.source.session, f.options)
+			return err
+		})
+		standby.waitForStandby(lastTS)
+		f.requireSourceRows(standby, lastTS)
+	})
+}
+
+func TestPromotionWaitsForAnApplierThatStartsWithIt(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		uploading := f.startBackup()
+		standby, running := f.startStandby(testcluster.Config{})
+		requireSuccess(f.t, running.stopProcess())
+		lastTS := f.commitRows("a=1")
+		requireSuccess(f.t, uploading.stopProcess())
+		time.Sleep(5 * time.Second) // The status now has the applier as stopped.
+		f.startApplier(standby.session)
+		standby.promoteStandby()
+		f.requireSourceRows(standby, lastTS)
+	})
+}

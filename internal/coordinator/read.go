@@ -44,6 +44,7 @@ func (c *Coordinator) readKey(ctx context.Context, readTS kv.Timestamp, key []by
 	}{}
 	read.keys[0], read.request.SkipsPush, read.request.IsLowPriority = key, skipsPush, admission.IsLowPriority(ctx)
 	read.request.ReadTs, read.request.Keys, read.response.Values = readTS, read.keys[:], read.values[:0]
+	read.request.IsRestore = hasRestoreAccess(ctx)
 	response := chargeResponse(ctx, &read.response)
 	if err := c.router.CallKey(ctx, key, transport.MethodGet, &read.request, response); err != nil {
 		return nil, false, err
@@ -83,7 +84,7 @@ func (c *Coordinator) GetValues(
 		isRead:       true,
 		describeItem: describeKey,
 		newCall: func(keys [][]byte) routing.Call {
-			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground, IsLowPriority: isLowPriority}
+			request := &pb.GetRequest{ReadTs: readTS, Keys: keys, IsBackground: isBackground, IsLowPriority: isLowPriority, IsRestore: hasRestoreAccess(ctx)}
 			response := &pb.GetResponse{Values: make([][]byte, 0, len(keys))}
 			return routing.Call{Method: transport.MethodGet, Request: request, Response: chargeResponse(ctx, response)}
 		},

@@ -92,7 +92,7 @@ func (s *store) serveGet(
 		if err != nil {
 			return err
 		}
-		if err := view.checkRestoreRead(len(request.Keys) == 1 && kv.IsRestoreMarker(request.Keys[0])); err != nil {
+		if err := view.checkRestoreRead(request.IsRestore || len(request.Keys) == 1 && kv.IsRestoreMarker(request.Keys[0])); err != nil {
 			return err
 		}
 		var sample requestSample

@@ -141,6 +141,7 @@ type GetRequest struct {
 	// The caller asks a quorum of that list to attest its term, in queries that it sends after read_ts was issued.
 	IsConfirmedByCaller bool `protobuf:"varint,261,opt,name=is_confirmed_by_caller,json=isConfirmedByCaller,proto3" json:"is_confirmed_by_caller,omitempty"`
 	IsLowPriority       bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	IsRestore           bool `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // As in ScanRequest.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -220,6 +221,13 @@ func (x *GetRequest) GetIsConfirmedByCaller() bool {
 func (x *GetRequest) GetIsLowPriority() bool {
 	if x != nil {
 		return x.IsLowPriority
+	}
+	return false
+}
+
+func (x *GetRequest) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
 	}
 	return false
 }
@@ -1654,7 +1662,7 @@ var File_perkvpb_store_txn_proto protoreflect.FileDescriptor
 
 const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x19perkvpb/attestation.proto\x1a\x14perkvpb/common.proto\"\x81\x02\n" +
+	"\x17perkvpb/store_txn.proto\x12\rperkv.cluster\x1a\x19perkvpb/attestation.proto\x1a\x14perkvpb/common.proto\"\xa1\x02\n" +
 	"\n" +
 	"GetRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x12\n" +
@@ -1664,7 +1672,9 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"skips_push\x18\x04 \x01(\bR\tskipsPush\x12#\n" +
 	"\rvoter_list_id\x18\x84\x02 \x01(\x06R\vvoterListId\x124\n" +
 	"\x16is_confirmed_by_caller\x18\x85\x02 \x01(\bR\x13isConfirmedByCaller\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"\xa2\x01\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12\x1e\n" +
+	"\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\"\xa2\x01\n" +
 	"\vGetResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x14\n" +
 	"\x05found\x18\x02 \x03(\bR\x05found\x12&\n" +

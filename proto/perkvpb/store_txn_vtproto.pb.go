@@ -31,6 +31,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.VoterListId = m.VoterListId
 	r.IsConfirmedByCaller = m.IsConfirmedByCaller
 	r.IsLowPriority = m.IsLowPriority
+	r.IsRestore = m.IsRestore
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -590,6 +591,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		return false
 	}
 	if this.IsLowPriority != that.IsLowPriority {
+		return false
+	}
+	if this.IsRestore != that.IsRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1278,6 +1282,18 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRestore {
+		i--
+		if m.IsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsLowPriority {
 		i--
@@ -2712,6 +2728,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.IsLowPriority {
 		n += 3
 	}
+	if m.IsRestore {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3381,6 +3400,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6660,6 +6699,26 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,7 @@ import (
 	"github.com/perkv/perkv/internal/backup"
 	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/node"
 	"github.com/perkv/perkv/internal/testutil/faultstore"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	"github.com/perkv/perkv/internal/testutil/testtier"
@@ -441,5 +442,64 @@ func TestContinuousBackupAndItsRestoreNeedAFinalizedUpgrade(t *testing.T) {
 		requireError(f.t, old.startUploader().waitForExit(), "perkv upgrade finalize")
 		_, err := f.restoreInto(f.t.Context(), old.source, 0, backup.Options{})
 		requireError(f.t, err, "perkv upgrade finalize")
+	})
+}
+
+// A coordinator probes a range that has failed with a read, which a range refuses to others during the restore.
+func TestReplayOutlastsTheFailureOfAStore(t *testing.T) {
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		f.commitRows("a=1", "z=1")
+		running := f.startBackup()
+		lastTS := f.commitRows("a=2", "z")
+		requireSuccess(f.t, running.stopProcess())
+		target := startSite(f.t, testcluster.Config{})
+		requireSuccess(f.t, target.SplitRange(f.t.Context(), []byte("m")))
+		var hasFailed atomic.Bool
+		failStore := func() {
+			store := target.ListStores()[0]
+			store.Kill()
+			ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+			defer cancel()
+			_, _, _ = target.Admin.Coordinator.GetValue(ctx, lastTS, []byte("z")) // The restore shares these routes.
+			if err := store.Start(); err != nil {
+				f.t.Error(err)
+			}
+		}
+		_, err := f.restoreInto(f.t.Context(), target, lastTS, onFirstProgress(backup.Options{}, backup.PhaseCompare, func() {
+			f.store.SetInterceptor(func(call faultstore.Call) error {
+				if strings.HasSuffix(call.Name, ".log") && !hasFailed.Swap(true) {
+					failStore()
+				}
+				return call.Run()
+			})
+		}))
+		requireSuccess(f.t, err)
+		f.requireSourceRows(target, lastTS)
+	})
+}
+
+func TestRestoreWithLittleMemoryShrinksItsStepsOrNamesTheCommit(t *testing.T) {
+	testtier.RequireIntegration(t)
+	runFixture(t, testcluster.Config{}, func(f *fixture) {
+		commitKeys := func(prefix string, keyCount int, more ...string) kv.Timestamp {
+			for index := range keyCount {
+				more = append(more, fmt.Sprintf("%s/%05d=%0200d", prefix, index, index))
+			}
+			return f.commitRows(more...)
+		}
+		f.commitRows("deleted=1")
+		running := f.startBackup()
+		var fittingTS kv.Timestamp
+		for index := range 6 {
+			fittingTS = commitKeys(fmt.Sprint(index), 3000, "deleted")
+		}
+		largeTS := commitKeys("large", 15000)
+		requireSuccess(f.t, running.stopProcess())
+		target := startSite(f.t, testcluster.Config{StoreCount: 3, ConfigureNode: func(_ *testcluster.Node, config *node.Config) { config.MemoryLimit = 16 << 20 }})
+		_, err := f.restoreInto(f.t.Context(), target, 0, backup.Options{})
+		requireError(f.t, err, "needs stores with a higher --memory-limit")
+		_, err = f.restoreInto(f.t.Context(), target, largeTS-1, backup.Options{})
+		requireSuccess(f.t, err)
+		f.requireSourceRows(target, fittingTS)
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// replaySize bounds the lock memory of a transaction of the replay, unless it has a single commit of the source. Each change counts
-	// with lockOverhead.
-	replaySize, lockOverhead = 12 << 20, 256
+	// A step has at most stepSizePerStore bytes for each store, within these bounds, unless it is a single commit of the source. Each
+	// change counts with lockOverhead. Large steps amortize the round trips of their transactions.
+	stepSizePerStore         = 4 << 20
+	minStepSize, maxStepSize = 256 << 10, 48 << 20
+	lockOverhead             = 256
 	// prefetchCount is the number of log objects that are read at once.
 	prefetchCount = 4
 )
@@ -40,8 +42,8 @@ func measureChanges(changes []kv.Change) (size int64) {
 	return size
 }
 
-func (s *replayStep) hasSpace(commit []kv.Change) bool {
-	return len(s.changes) == 0 || s.size+measureChanges(commit)+int64(len(s.changes)+len(commit))*lockOverhead <= replaySize
+func (s *replayStep) hasSpace(commit []kv.Change, maxSize int64) bool {
+	return len(s.changes) == 0 || s.size+measureChanges(commit)+int64(len(s.changes)+len(commit))*lockOverhead <= maxSize
 }
 
 // cutCommit returns the changes of the first commit of the non-empty changes, and the others.
@@ -72,9 +74,23 @@ func (s *replayStep) buildMutations() {
 	}
 }
 
-// replayChain applies the changes of chain from the marker's appliedTS to targetTS. It prepares each transaction while the previous
-// one commits. reportProgress may be nil.
+// replayChain applies the changes of chain from the marker's appliedTS to targetTS. It shrinks the steps until their locks fit in the
+// memory of the stores. reportProgress may be nil.
 func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS kv.Timestamp, reportProgress func(Progress)) error {
+	for {
+		entries := slices.DeleteFunc(slices.Clone(chain.entries), func(entry logEntry) bool { return entry.untilTS <= j.marker.appliedTS })
+		err := j.replayEntries(ctx, entries, targetTS, reportProgress)
+		if !kv.HasCode(err, pb.Code_CODE_TOO_LARGE) {
+			return err
+		} else if j.stepSize <= minStepSize {
+			return fmt.Errorf("the commit after %s needs stores with a higher --memory-limit: %w", FormatTimestamp(j.marker.appliedTS), err)
+		}
+		j.stepSize /= 2
+	}
+}
+
+// replayEntries prepares each transaction while the previous one commits.
+func (j *restoreJob) replayEntries(ctx context.Context, entries []logEntry, targetTS kv.Timestamp, reportProgress func(Progress)) error {
 	afterTS := j.marker.appliedTS
 	if afterTS >= targetTS {
 		return nil
@@ -84,7 +100,7 @@ func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS 
 	var readErr error // It must not cancel the transaction in progress, or a corrupt object would also block the earlier ones.
 	group.Go(func() error {
 		defer close(steps)
-		readErr = j.catalog.readSteps(ctx, chain.entries, afterTS, targetTS, func(step *replayStep) error {
+		readErr = j.catalog.readSteps(ctx, entries, afterTS, targetTS, j.stepSize, func(step *replayStep) error {
 			step.buildMutations()
 			select {
 			case steps <- step:
@@ -96,7 +112,7 @@ func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS 
 		return nil
 	})
 	group.Go(func() error {
-		counter := progressCounter{report: reportProgress, phase: PhaseReplay, totalWeight: int64(len(chain.entries))}
+		counter := progressCounter{report: reportProgress, phase: PhaseReplay, totalWeight: int64(len(entries))}
 		for step := range steps {
 			if err := j.commitStep(ctx, step); err != nil {
 				return err
@@ -116,7 +132,9 @@ func (j *restoreJob) replayChain(ctx context.Context, chain *logChain, targetTS 
 
 // readSteps divides the changes of entries in (afterTS, targetTS] into steps. After a failed read it still passes on the changes of
 // the earlier objects.
-func (c *catalog) readSteps(ctx context.Context, entries []logEntry, afterTS, targetTS kv.Timestamp, addStep func(*replayStep) error) error {
+func (c *catalog) readSteps(
+	ctx context.Context, entries []logEntry, afterTS, targetTS kv.Timestamp, maxSize int64, addStep func(*replayStep) error,
+) error {
 	step, startTS := &replayStep{untilTS: afterTS}, afterTS
 	flushStep := func() error {
 		if step.untilTS == startTS {
@@ -145,7 +163,7 @@ func (c *catalog) readSteps(ctx context.Context, entries []logEntry, afterTS, ta
 				if commit[0].CommitTS <= step.untilTS {
 					continue // An overlapping object or an earlier run has had it.
 				}
-				if !step.hasSpace(commit) {
+				if !step.hasSpace(commit, maxSize) {
 					if err := flushStep(); err != nil {
 						return err
 					}
@@ -202,7 +220,7 @@ func convertReplayError(err error) error {
 		pb.Code_CODE_SNAPSHOT_TOO_OLD,
 	} {
 		if kv.HasCode(err, code) {
-			return errors.Join(client.ErrUnavailable, err)
+			return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 		}
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 func TestReplayStepsHoldWholeCommitsOnceAndStayWithinTheirSize(t *testing.T) {
 	c := &catalog{Options: &Options{Store: objectstore.NewDirectory(vfs.NewMem(), "/")}, descriptor: descriptor{ClusterID: "source"}}
 	c.startJob()
-	const fullCount = replaySize / lockOverhead
+	const fullCount = minStepSize / lockOverhead
 	changeCounts := map[kv.Timestamp]int{11: 1, 12: 2, 14: 3, 16: fullCount / 2, 21: fullCount / 2, 22: fullCount + 1, 23: 4, 29: 5}
 	entries := []logEntry{{10, 15}, {11, 20}, {20, 30}}
 	for _, entry := range entries {
@@ -33,7 +33,7 @@ func TestReplayStepsHoldWholeCommitsOnceAndStayWithinTheirSize(t *testing.T) {
 		changeCount int
 	}
 	var actual []stepSummary
-	err := c.readSteps(t.Context(), entries, 11, 25, func(step *replayStep) error {
+	err := c.readSteps(t.Context(), entries, 11, 25, minStepSize, func(step *replayStep) error {
 		actual = append(actual, stepSummary{step.untilTS, len(step.changes)})
 		return nil
 	})

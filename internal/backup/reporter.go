@@ -22,7 +22,7 @@ func formatFailure(err error) string {
 	if err == nil {
 		return ""
 	}
-	return strings.ToValidUTF8(fmt.Sprintf("%.1000s", strings.ReplaceAll(err.Error(), "\n", ": ")), "?")
+	return strings.ToValidUTF8(fmt.Sprintf("%.1000s", err), "?")
 }
 
 // restoreReporter sends the progress of a restore to meta, for the status and for a promotion.

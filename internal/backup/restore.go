@@ -22,6 +22,7 @@ type restoreJob struct {
 	catalog   *catalog
 	follows   bool // The cluster becomes a standby.
 	rangeSize int64
+	stepSize  int64 // Of the replay.
 
 	manifest  *manifest // Nil if an earlier run has loaded the base.
 	marker    marker    // As this run last wrote it.
@@ -80,7 +81,7 @@ func (j *restoreJob) prepareRestore(ctx context.Context) (plan restorePlan, err 
 	if err != nil {
 		return plan, err
 	}
-	j.rangeSize = int64(status.Settings.RangeSizeBytes)
+	j.rangeSize, j.stepSize = int64(status.Settings.RangeSizeBytes), min(int64(max(len(status.Stores), 1))*stepSizePerStore, maxStepSize)
 	if j.protectsRanges() && !version.DecodePair(j.session.Meta.GetCluster().ClusterVersion).Active.Includes(version.ContinuousBackup) {
 		return plan, errors.New("a standby, and the restore of a continuous backup, need a finalized upgrade: run `perkv upgrade finalize`")
 	}

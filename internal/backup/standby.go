@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/perkv/perkv/internal/admin"
@@ -125,5 +126,5 @@ func (j *restoreJob) applyNewObjects(ctx context.Context) error {
 	if err := j.replayChain(ctx, chain, chain.endTS, nil); err != nil || !chain.hasGap() {
 		return err
 	}
-	return errors.Join(j.catalog.newGapError(chain), errors.New("a standby cannot pass a gap: make a new cluster the standby"))
+	return fmt.Errorf("%w: a standby cannot pass a gap: make a new cluster the standby", j.catalog.newGapError(chain))
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/retry"
 	"github.com/perkv/perkv/internal/routing"
@@ -87,9 +89,17 @@ func (c *Coordinator) reserveLockMemory(
 			c.router.NotifyStore(store, transport.MethodReserveLockMemory, request, &pb.Empty{})
 		}
 	}
-	for _, store := range stores {
-		requestedCount.Add(1)
-		if err := c.waitForLockMemory(ctx, store, requests[store]); err != nil {
+	groupSize := 1
+	if hasRestoreAccess(ctx) { // A restore is the only writer, so it cannot deadlock, and spares a round trip for each store.
+		groupSize = max(len(stores), 1)
+	}
+	for group := range slices.Chunk(stores, groupSize) {
+		requestedCount.Add(int64(len(group)))
+		var waits errgroup.Group
+		for _, store := range group {
+			waits.Go(func() error { return c.waitForLockMemory(ctx, store, requests[store]) })
+		}
+		if err := waits.Wait(); err != nil {
 			release()
 			return nil, err
 		}

@@ -39,6 +39,8 @@ func (e *Executor) checkFailingRanges(m *member) (mayJoinHome bool) {
 		return true
 	case isExpired && kv.HasCode(expired.Cause, pb.Code_CODE_OVERLOADED):
 		m.setFailure(kv.NewQueueFullError("%v", expired.Cause))
+	case errors.As(err, new(*routing.OutageError)): // setFailure would repeat the wait here, until m expires.
+		m.response.Failure = kv.NewError(pb.Code_CODE_UNAVAILABLE, "%v", err)
 	default:
 		m.setFailure(err)
 	}

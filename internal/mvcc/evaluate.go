@@ -165,6 +165,7 @@ func (r *Range) EvaluateResolution(effects *Effects, resolution *pb.LockResoluti
 			return err
 		} else if action != percolator.ActionNone {
 			writer.addKey(key)
+			state.lock.markCommitted(resolution.CommitTs) // A rollback leaves the mark at 0.
 		}
 	}
 	writer.finish(effects)

@@ -47,7 +47,7 @@ func checkPageSize(size, valueSize, maxSize int) error {
 // isBlockedBy reports whether lock, which may be nil, must be resolved before its key is read. getLock looks a key up
 // in the lock's range.
 func (o *ReadOptions) isBlockedBy(lock *Lock, getLock func(key []byte) *Lock) bool {
-	if lock == nil || !lock.CanChangeSnapshot(o.ReadTS) {
+	if lock == nil || !lock.CanChangeSnapshot(o.ReadTS) || lock.resolvedTS.Load() > o.ReadTS {
 		return false
 	}
 	if _, isIgnored := o.IgnoredStartTS[lock.StartTS]; isIgnored || !lock.IsLeaderTimed {
@@ -107,7 +107,12 @@ func (r *Range) readChunk(reader *pointReader, keys [][]byte, options *ReadOptio
 	reader.misses = reader.misses[:0]
 	for index, key := range keys {
 		keyHash := hashKey(key)
-		if lock := r.locks.getLock(key, keyHash); options.isBlockedBy(lock, r.GetLock) {
+		lock := r.locks.getLock(key, keyHash)
+		if committed, isVisible := lock.getCommittedVersion(options.ReadTS); isVisible {
+			response.Values, response.Found = append(response.Values, page.arena.copyBytes(committed.value)), append(response.Found, committed.hasValue)
+			continue
+		}
+		if options.isBlockedBy(lock, r.GetLock) {
 			blockingLock, keys = lock, keys[:index]
 			break
 		}
@@ -169,7 +174,11 @@ func (r *Range) readMissedVersion(reader *pointReader, key []byte, miss *cacheMi
 // The value is in buffer if it fits its capacity.
 func (r *Range) GetCachedValue(key []byte, readTS kv.Timestamp, buffer []byte) (value []byte, found, isHit bool) {
 	keyHash := hashKey(key)
-	if options := (ReadOptions{ReadTS: readTS}); options.isBlockedBy(r.locks.getLock(key, keyHash), r.GetLock) {
+	lock := r.locks.getLock(key, keyHash)
+	if committed, isVisible := lock.getCommittedVersion(readTS); isVisible {
+		return committed.value, committed.hasValue, true
+	}
+	if options := (ReadOptions{ReadTS: readTS}); options.isBlockedBy(lock, r.GetLock) {
 		return nil, false, false
 	}
 	newest, isHit, _ := r.engine.cache.getVersion(&cacheKey{key, keyHash, r.generation.Load()}, &byteArena{block: buffer[:0]})

@@ -77,3 +77,16 @@ func TestCommitIsFoundBehindTheRecordOfAQueuedKey(t *testing.T) {
 		t.Errorf("status=%v: expected the commit at 20", response)
 	}
 }
+
+// The resolution of a primary is its commit point, so a read must not see it before it is replicated.
+func TestOnlyASecondaryIsReadBeforeItsResolutionIsApplied(t *testing.T) {
+	f := newFixture(t)
+	request := newPrewrite(20, newPut("primary", "new"), newPut("secondary", "new"))
+	f.prewrite(request)
+	requireNoError(t, f.EvaluateResolution(new(Effects), &pb.LockResolution{StartTs: 20, CommitTs: 30, Keys: listKeys(request.Mutations)}))
+	for key, expected := range map[string]string{"primary": "", "secondary": "new"} {
+		if value, _, isHit := f.GetCachedValue([]byte(key), 30, nil); string(value) != expected || isHit != (expected != "") {
+			t.Errorf("key=%q has value=%q and is_hit=%t: expected %q", key, value, isHit, expected)
+		}
+	}
+}

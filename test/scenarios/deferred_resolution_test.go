@@ -1,9 +1,11 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/multiraft"
 	"github.com/perkv/perkv/internal/testutil/scenario"
@@ -16,7 +18,7 @@ import (
 const (
 	resolutionLatency = 50 * time.Microsecond // Of every link.
 	// undeferredDuration covers any of these tests' requests, and is less than the deferral.
-	undeferredDuration = multiraft.MaxProposalDelay / 4
+	undeferredDuration = 25 * resolutionLatency
 )
 
 // resolutionScenario has the primary "a" and the secondary "z" in different ranges.
@@ -81,7 +83,19 @@ func TestSecondaryCommitWaitsForAnotherCommandOfItsRange(t *testing.T) {
 
 func TestWaiterEndsTheDeferralOfASecondaryCommit(t *testing.T) {
 	for name, useKey := range map[string]func(resolutionScenario){
-		"read": func(s resolutionScenario) { s.RequireValueAt("z", s.GetTimestamp(), "new") },
+		"scan": func(s resolutionScenario) {
+			snapshot, err := s.Client.OpenSnapshot(s.Context)
+			s.Require(err)
+			defer snapshot.Close()
+			var values []string
+			for row, err := range snapshot.ScanRange(s.Context, []byte("z"), nil, client.ScanOptions{}) {
+				s.Require(err)
+				values = append(values, string(row.Value))
+			}
+			if !slices.Equal(values, []string{"new"}) {
+				s.T.Errorf(`values=%q: expected "new"`, values)
+			}
+		},
 		"write": func(s resolutionScenario) {
 			s.BeginTransaction("z", "next", time.Minute).LockKeys("z").RequireCommit("z")
 		},
@@ -96,6 +110,25 @@ func TestWaiterEndsTheDeferralOfASecondaryCommit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPointReadsPassADeferredSecondaryCommit(t *testing.T) {
+	runResolutionScenario(t, func(s resolutionScenario) {
+		startTS, commitTS := s.commitPrimary("new")
+		getDuration := s.startResolution(startTS, commitTS)
+		s.RequireDuration(undeferredDuration, func() {
+			s.RequireValueAt("z", commitTS, "new")
+			s.RequireValueAt("z", commitTS-1, "old")
+			var value string
+			s.Require(s.Admin.Coordinator.GetValues(s.Context, commitTS, [][]byte{[]byte("y"), []byte("z")}, func(_, found []byte) { value += string(found) }))
+			if value != "new" {
+				s.T.Errorf(`a read of two keys returned %q: expected "new"`, value)
+			}
+		})
+		if duration := getDuration(); duration < multiraft.MaxProposalDelay {
+			t.Errorf("resolution_duration=%v: expected the reads to leave the deferral of %v", duration, multiraft.MaxProposalDelay)
+		}
+	})
 }
 
 func TestSecondaryCommitThatAReadAwaitsIsNotDeferred(t *testing.T) {

@@ -124,3 +124,9 @@ The batches of the first four tests could take the fast path, so they no longer 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `TestSeeds` | It fetches one timestamp before it waits for the GC safe point to advance | Seed 20003 left meta's clocks a minute behind, so an idle oracle stood still, and the safe point had already reached its last timestamp. The wait and its limit are unchanged. |
+
+## Reads that pass a committed lock
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `TestWaiterEndsTheDeferralOfASecondaryCommit` | Its reader is a scan | A point read no longer waits. `TestPointReadsPassADeferredSecondaryCommit` holds it to the same 1.25 ms, which no longer follows the deferral. |

@@ -24,6 +24,16 @@ The delay is no sample of the replication time, from which readers estimate how 
 Each planted bug failed a test of `deferred_resolution_test.go` in 5 of 5 runs: no flush for a latch's waiter, none for a lock's, no check for
 an earlier reader, no suspension after a flush, a deferred rollback, and a lost error after a leader transfer.
 
-## Not done
-A leader could serve a committed lock's value before the resolution is replicated. No reader would then wait, and the delay could be much longer,
-which matters with thousands of ranges that each see a command every 50 ms. It needs scans to merge locks into their rows.
+## Point reads pass a committed lock
+
+The leader now marks a secondary lock with its commit timestamp when it evaluates the resolution, and a point read takes the value from the lock. Only
+writers and scans still end a deferral, so the delay is 50 ms. That suits ranges that see few commands. Three stores, 200 ranges and 8 cores, alternately:
+
+| Build | Entries for each transfer | Transfer p99, ms |
+| --- | --- | --- |
+| Before | 2.10, 2.13 | 59, 53 |
+| The mark, 5 ms | 2.12, 2.19 | 46, 46 |
+| The mark, 50 ms | 1.97, 1.95 | 47, 73 |
+
+The mark alone saves no entry, although each flush also suspends eight deferrals. Prewrites and commits alone are 1.9 commands. The difference in throughput
+was below the noise. A scan that merged locks into its rows was not built: scans are a tenth of the reads.

@@ -75,7 +75,8 @@ timestamp; a failure reported before an unevaluated operation; an unlocked compa
 unresponsive range; no wait for a failing range. Of four that ran in the simulation, it caught the early release, the ignored lock and the
 ignored commit. It missed the absent filter of duplicates in 30 seeds.
 
-The TiKV front end is unchanged: its clients choose the commit timestamp and may repeat a prewrite through another process.
+The TiKV front end commits a prewrite with `try_one_pc`. Its clients may repeat that request through another process, or through an older front end that
+declines it. So the secondary locks are those of any TiKV transaction, and only the primary decides a rollback. An unknown outcome fails the call, as for a commit.
 
 ## What went wrong
 

@@ -48,3 +48,19 @@ func TestRetriedBatchIsChargedForOneAttempt(t *testing.T) {
 		}
 	})
 }
+
+func TestAppendedResultsAreChargedBeforeTheyAreAllocated(t *testing.T) {
+	runWithDefaults(t, func(f *fixture) {
+		operations := []client.Operation{client.SetValue([]byte("a"), make([]byte, 8<<10))}
+		for range 1000 {
+			operations = append(operations, client.SetValue([]byte("copy"), nil).AppendResult(0))
+		}
+		budget := admission.MemoryBudget{Limit: 2 << 20}
+		ctx, charge := budget.StartCharge(f.ctx)
+		defer charge.Release()
+		_, err := f.client.ExecuteBatch(ctx, operations...)
+		f.requireError(err, client.ErrTooLarge)
+		f.requireValues("", "a", "copy")
+		f.executeBatch(operations...)
+	})
+}

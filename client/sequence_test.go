@@ -453,7 +453,8 @@ func TestBlockedRowsDoNotStopAHotKey(t *testing.T) {
 					return []client.Operation{client.AddInt64([]byte("hot"), 1), client.InsertSequencedValue([]byte("hot/count"), keyPrefix, nil)}
 				}, f.requireBlockedBatch)()
 				commitCount += f.requireHotKeyLatency(3*time.Second, 3*time.Second)
-				commitCount += f.requireHotKeyLatency(2*time.Second, 50*time.Millisecond)
+				// An aborted group takes at least 200 ms. A blocked batch whose home is the counter holds "hot" only for a reservation's TTL.
+				commitCount += f.requireHotKeyLatency(2*time.Second, 150*time.Millisecond)
 				f.requireInt64("hot", commitCount)
 			})
 		})

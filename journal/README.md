@@ -29,6 +29,7 @@ its time; [docs/](../docs) has the current ones. [bugs/](bugs) has one entry for
 - [storage-layout](storage-layout.md): Versions in Pebble, and locks in memory.
 - [deferred-apply](deferred-apply.md): Followers apply effects in bulk.
 - [empty-spans](empty-spans.md): Scans skip the deleted rows at the head of a queue.
+- [disk-reads](disk-reads.md): Cold caches, absent keys, and reads that reach the disk.
 - [memtable-filter](memtable-filter.md): Point reads skip the memtables.
 - [garbage-collector](garbage-collector.md): Go's collector and Pebble's block cache.
 - [bulk-load](bulk-load.md): Rows that are replicated as tables.

@@ -26,7 +26,7 @@ These were rejected by reasoning, except where a count is given.
 | One span for each queue, extended by each poll | Its timestamp is that of the newest delete, so a second consumer whose snapshot is 1 ms older steps over everything. `TestActiveQueueHasBoundedPolls` fails with it. Adjacent spans merge only when their timestamps differ by less than their age. |
 | Spans that reach the end of the scan | Each append would cut one. A span ends at its outermost deleted key, unless tombstones lie beyond. |
 | Eviction by last use | One export over sparse data would evict a queue's large span. Eviction by record count, with aging, keeps it. |
-| Spans built by apply from deletes | Apply does not know that no live key lies between two deleted ones. So the first scan pays in full. |
+| Spans built by apply from deletes | Apply does not know that no live key lies between two deleted ones. A background scan does, see [below](#the-first-poll). |
 
 ## Measurements
 
@@ -51,3 +51,23 @@ page, and one beyond a read error. The last survived at first: the span ended at
 
 The simulation creates a span for every deleted key and rereads whatever a scan skips. Of 8 seeds, 8 failed without the cut by apply, 7 without the cut by an
 ingestion, and 6 when older reads used the spans.
+
+## The first poll
+
+The first poll over 300,000 deleted rows still took up to 287 ms, against a target of 100. Stepping faster cannot reach it: the engine alone needs
+90 ms for the 600,000 records. A leader now scans outward from every 1,024th key that it deletes, up to the nearest row on each side. Scattered
+deletes cost two seeks for each sample, and a run is read once, because later samples skip its spans.
+
+| Case, three stores on 3 shared vCPUs | Before | After |
+| --- | --- | --- |
+| Slowest poll of one consumer, 300,000 deleted rows (one run each) | 287 ms | 8.3 ms |
+| First scan after a million deletes (before: the previous release) | 269, 385, 756 ms | 0.8, 0.9, 0.9 ms |
+
+The samples took 1.7% of the servers' CPU in a run that writes, scans and deletes a million rows. Followers take none: that would triple the
+cost, and would help only the first poll after a change of leader, which therefore still pays in full.
+
+## The cost of a row
+
+Full scans cost 8 to 26% more server CPU than in the previous release. The suspect was `Iterator.Stats`, which is called for each key, but it was
+1.5% of a scan's profile, and the finder 7%. Undoing the escape of a key with zeros was 20%, because it searched and copied once for each zero,
+and decoding a commit record 6%. Those two now have shorter paths, and the finder skips a call between adjacent rows.

@@ -69,7 +69,7 @@ type negativeAnswerError struct{ error }
 
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == localcluster.RoleStore {
-		process.LimitMallocArenas()
+		process.ConfigureMalloc()
 	}
 	stopSignals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.

@@ -14,37 +14,52 @@ const (
 	minCacheProcessorCount   = 8
 	// reservationUnit bounds the blocks that are evicted under one shard's mutex, for which nearly every read waits.
 	reservationUnit = 1 << 20
+	// With cgo, blocks leave a mallocSlackDivisor-th of the cache even to an empty shared cache, because the runtime's
+	// memory limit counts neither them nor the fragmentation of malloc.
+	mallocSlackDivisor = 4
 )
 
-// blockCache is Pebble's cache with a bound on its number of entries.
+// blockCache is Pebble's cache, with reservations that bound its blocks.
 //
 // Without cgo an entry is three objects on the Go heap, and a million of them take the collector a CPU-second to mark.
 // A small block that misses is cheap to read again from the kernel's page cache. Filters, indexes and long values are
 // large blocks, so they may still fill the whole cache. See journal/garbage-collector.md.
 type blockCache struct {
 	*pebble.Cache
-	minSize       int64 // Of the blocks, whatever their number.
+	// minSize is the size that the blocks may have whatever their number. With cgo it is the whole cache, because
+	// evictions cost more than entries. See journal/long-run.md.
+	minSize       int64
+	minSharedSize int64
 	memTableSize  int64
 	getSharedSize func() int64 // See Config.GetSharedCacheSize.
 	reservations  []func()     // Each releases one reservationUnit.
 }
 
 func newBlockCache(maxSize, memTableSize int64, getSharedSize func() int64) *blockCache {
-	minSize := minCacheSizePerProcessor * int64(max(runtime.GOMAXPROCS(0), minCacheProcessorCount))
-	return &blockCache{Cache: pebble.NewCache(maxSize), minSize: minSize, memTableSize: memTableSize, getSharedSize: getSharedSize}
+	c := &blockCache{Cache: pebble.NewCache(maxSize), memTableSize: memTableSize, getSharedSize: getSharedSize}
+	if isCacheInGoHeap {
+		c.minSize = minCacheSizePerProcessor * int64(max(runtime.GOMAXPROCS(0), minCacheProcessorCount))
+	} else {
+		c.minSize, c.minSharedSize = maxSize, maxSize/mallocSlackDivisor
+	}
+	return c
 }
 
-// limitEntryCount evicts the excess blocks, and reserves the part of the cache that blocks may not use until the next
-// call. It leaves room for a new memtable, for which Pebble would otherwise evict blocks while every write waits.
-func (c *blockCache) limitEntryCount(metrics *pebble.Metrics) {
+// limitBlocks evicts the excess blocks, and reserves the part of the cache that blocks may not use until the next call.
+// Until Pebble has two memtables of the full size, which it then reuses, limitBlocks also makes room for the next one.
+// Pebble would otherwise evict as many bytes while every write waits.
+func (c *blockCache) limitBlocks(metrics *pebble.Metrics) {
 	// Pebble keeps an entry for about as many evicted blocks as cached ones, and counts both.
 	const sizePerEntry = DataBlockSize / 2
 	blockSize := max(c.minSize, metrics.BlockCache.Size+c.minSize-metrics.BlockCache.Count*sizePerEntry)
-	// Pebble has reserved the memtables itself.
-	excessSize := c.MaxSize() - int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize) - blockSize
-	sharedSize := c.getSharedSize()
-	c.setReservedSize(max(excessSize, sharedSize))
-	c.setReservedSize(max(excessSize-c.memTableSize, sharedSize))
+	allocatedSize := int64(metrics.MemTable.Size + metrics.MemTable.ZombieSize) // Pebble has reserved it.
+	var freeSize int64
+	if allocatedSize < 2*c.memTableSize {
+		freeSize = min(2*allocatedSize, c.memTableSize) // Each memtable is at most twice as large as the previous one.
+	}
+	reservedSize := max(c.MaxSize()-allocatedSize-blockSize, max(c.getSharedSize(), c.minSharedSize)+freeSize)
+	c.setReservedSize(reservedSize)
+	c.setReservedSize(reservedSize - freeSize)
 }
 
 func (c *blockCache) setReservedSize(size int64) {

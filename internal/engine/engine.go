@@ -76,7 +76,7 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 	d.DB = db
 	d.background.Go(func() { scheduler.run(d.lifetime) })
 	d.health.sampleMetrics(db)
-	d.background.Go(func() { d.health.runSampler(db, blocks.limitEntryCount) })
+	d.background.Go(func() { d.health.runSampler(db, blocks.limitBlocks) })
 	d.background.Go(d.compactTableChains)
 	return d, nil
 }

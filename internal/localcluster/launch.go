@@ -50,8 +50,6 @@ func (s *starter) launchNode(node *Node) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	// The recorded command alone configures a node.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PERKV_") })
-	// In a build with cgo, Pebble takes its memory from malloc, which process.AdviseHugePages does not cover.
-	command.Env = slices.Insert(command.Env, 0, "GLIBC_TUNABLES=glibc.malloc.hugetlb=1")
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", node.Name, err)
 	}

@@ -12,7 +12,7 @@ import (
 
 func TestMallocArenasAreLimitedUnlessTheCallerChose(t *testing.T) {
 	if os.Getenv("IS_CHILD") != "" {
-		LimitMallocArenas()
+		ConfigureMalloc()
 		fmt.Printf("pid=%d arenas=%s\n", os.Getpid(), os.Getenv("MALLOC_ARENA_MAX"))
 		return
 	}

@@ -2,8 +2,8 @@
 
 package process
 
-// LimitMallocArenas does nothing in a build that does not use glibc's malloc.
-func LimitMallocArenas() {}
+// ConfigureMalloc does nothing in a build that does not use glibc's malloc.
+func ConfigureMalloc() {}
 
 // GetRuntimeMemoryLimit returns the part of a process's memoryLimit that the Go runtime may use. Its limit is soft, and
 // omits the program's own pages.

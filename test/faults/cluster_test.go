@@ -28,6 +28,7 @@ const (
 type clusterConfig struct {
 	metaCount   int // Default defaultMetaCount.
 	storeCount  int
+	zoneCount   int // 0 starts the nodes without zones.
 	settings    *pb.ClusterSettings
 	memoryLimit int64
 	maxProcs    int
@@ -63,7 +64,10 @@ func startCluster(t *testing.T, config clusterConfig) *cluster {
 	for index := range config.storeCount {
 		c.nodes = append(c.nodes, &node{cluster: c, role: roleStore, name: fmt.Sprint(roleStore, index)})
 	}
-	for _, n := range c.nodes {
+	for index, n := range c.nodes {
+		if config.zoneCount > 0 {
+			n.zone = fmt.Sprint("zone", index%config.zoneCount)
+		}
 		if config.hasProxies {
 			n.address, err = c.network.startProxy(n)
 		} else {

@@ -15,7 +15,6 @@ import (
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
 	"github.com/perkv/perkv/internal/retry"
-	"github.com/perkv/perkv/internal/testutil/knownbug"
 	"github.com/perkv/perkv/internal/testutil/testtier"
 	"github.com/perkv/perkv/internal/workload"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -104,27 +103,33 @@ func checkFailover(longestGap time.Duration, result *workload.Result) error {
 	return nil
 }
 
-// TestFaultsAtThePeakDelayNoCall offers the rate of a closed loop, which leaves no capacity for a backlog.
+// TestFaultsAtThePeakDelayNoCall offers peakShare of the rate of a closed loop, which is the load that a cluster is sized for. With the
+// loss of a zone, it is that share of what the other zones carry.
 func TestFaultsAtThePeakDelayNoCall(t *testing.T) {
 	testtier.RequireIntegration(t)
-	for name, signal := range map[string]syscall.Signal{"failure": syscall.SIGKILL, "restart": syscall.SIGTERM} {
-		t.Run(name, func(t *testing.T) {
-			const leadDuration = 3 * time.Second
-			c := startMeasuredCluster(t, clusterConfig{})
-			database, config := c.newClient(), newMeasuredMix(5*leadDuration)
-			config.Rate = c.measurePeak(database)
-			config.Concurrency = max(peakClientCount, int(config.Rate/5)) // Fewer callers in flight may not reach that rate.
-			leader := c.findBusiestLeader(roleStore)
-			mix := c.startWalletMix(database, config)
-			time.Sleep(leadDuration)
-			if leader.stopProcess(signal); signal == syscall.SIGTERM {
-				leader.startProcess()
-			}
-			result := mix.awaitResult()
-			t.Logf("rate=%.0f %s", config.Rate, formatResult(result))
-			knownbug.TolerateMissedTarget(t, "a fault at the peak delays or fails calls", checkFailover(0, result))
-		})
+	const peakShare, zoneCount, leadDuration, loadDuration = 0.8, 3, 2 * time.Second, 10 * time.Second
+	c := startMeasuredCluster(t, clusterConfig{zoneCount: zoneCount, storeCount: 2 * zoneCount})
+	database := c.newClient()
+	rate := peakShare * c.measurePeak(database)
+	for _, name := range []string{roleStore, roleMeta, "zone"} {
+		config := newMeasuredMix(loadDuration)
+		config.Rate, config.Concurrency = rate, max(peakClientCount, int(rate/5)) // Fewer callers in flight may not reach that rate.
+		victims := []*node{c.findBusiestLeader(name)}
+		if name == "zone" {
+			zone := c.findBusiestLeader(roleMeta).zone
+			victims = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.zone != zone })
+			config.Rate *= float64(zoneCount-1) / zoneCount
+		}
+		mix := c.startWalletMix(database, config)
+		time.Sleep(leadDuration)
+		killProcesses(victims)
+		result := mix.awaitResult()
+		t.Logf("SIGKILL of %s: rate=%.0f %s", name, config.Rate, formatResult(result))
+		requireFailover(t, 0, result)
+		startProcesses(victims)
+		c.waitUntilHealthy()
 	}
+	c.checkRollingRestart(database, rate, 4*time.Second) // A store needs longer to catch up at this rate.
 }
 
 func TestFailoverServesEveryKeyWithinTwoSeconds(t *testing.T) {
@@ -256,10 +261,15 @@ func TestReturningStoreDelaysNoTransfer(t *testing.T) {
 func TestRollingRestartCausesNoClientError(t *testing.T) {
 	testtier.RequireIntegration(t)
 	c := startMeasuredCluster(t, clusterConfig{})
-	const restartInterval = 2 * time.Second
 	database := c.newClient()
+	c.checkRollingRestart(database, c.selectRate(database), 2*time.Second)
+}
+
+// checkRollingRestart restarts every node under a load of rate, at most one in each restartInterval.
+func (c *cluster) checkRollingRestart(database *client.Client, rate float64, restartInterval time.Duration) {
+	t := c.t
 	config := newMeasuredMix(time.Duration(len(c.nodes)+2) * restartInterval) // It also bounds the time of the restarts.
-	config.Rate = c.selectRate(database)
+	config.Rate = rate
 	mix := c.startWalletMix(database, config)
 	for _, n := range c.nodes {
 		nextRestart := time.After(restartInterval)
@@ -274,21 +284,10 @@ func TestRollingRestartCausesNoClientError(t *testing.T) {
 	default:
 	}
 	result := mix.awaitResult()
-	t.Log(formatResult(result))
-	// The known bug delays transfers at one restart, to at most knownDelayMS. They can end in two successive seconds.
-	const knownDelayMS = 1000
-	slowSamples := slices.DeleteFunc(slices.Clone(result.Timeline),
-		func(sample workload.Sample) bool { return sample.TransferMaxMS <= handoverTargetMS })
-	isRepeated := len(slowSamples) > 0 && slowSamples[len(slowSamples)-1].Second > slowSamples[0].Second+1
-	if result.ErrorCount > 0 || result.ReadMaxMS > handoverTargetMS || result.TransferMaxMS > knownDelayMS || isRepeated {
-		t.Fatalf("errors=%q timeline=%+v: expected no error, no transfer above %d ms, and no call above %d ms but the transfers "+
-			"of one restart", result.Errors, result.Timeline, knownDelayMS, handoverTargetMS)
+	t.Logf("rolling restart: rate=%.0f %s", rate, formatResult(result))
+	if result.ErrorCount > 0 || max(result.ReadMaxMS, result.TransferMaxMS) > handoverTargetMS {
+		t.Errorf("errors=%q timeline=%+v: expected no error and no call above %d ms", result.Errors, result.Timeline, handoverTargetMS)
 	}
-	var violation error
-	if result.TransferMaxMS > handoverTargetMS {
-		violation = fmt.Errorf("timeline=%+v: expected no transfer above %d ms", result.Timeline, handoverTargetMS)
-	}
-	knownbug.TolerateMissedTarget(t, "a rolling restart sometimes delays a transfer", violation)
 }
 
 func formatResult(result *workload.Result) string {

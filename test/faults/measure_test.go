@@ -37,7 +37,7 @@ func startMeasuredCluster(t *testing.T, config clusterConfig) *cluster {
 		t.Skip("set -measure to compare speeds with their targets")
 	}
 	setHeapHeadroom()
-	config.storeCount = cmp.Or(*storeCount, measuredStoreCount)
+	config.storeCount = cmp.Or(*storeCount, config.storeCount, measuredStoreCount)
 	config.memoryLimit, config.maxProcs, config.cpuList = *memoryLimit, *maxProcs, *serverCPUs
 	return startCluster(t, config)
 }

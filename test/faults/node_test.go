@@ -29,6 +29,7 @@ type node struct {
 	cluster *cluster
 	role    string
 	name    string
+	zone    string
 	address string // Advertised. It is the proxy's, if the cluster has proxies.
 
 	mutex   sync.Mutex // Serializes starts and stops.
@@ -98,6 +99,9 @@ func (n *node) launchProcess() (err error) {
 		*executablePath, n.role, "--data-directory", n.getDataDirectory(), "--listen", p.listenAddress,
 		"--advertise", n.address, "--http-listen", p.httpAddress, "--join", strings.Join(c.endpoints, ","),
 		"--memory-limit", fmt.Sprint(c.config.memoryLimit), "--max-procs", fmt.Sprint(c.config.maxProcs),
+	}
+	if n.zone != "" {
+		arguments = append(arguments, "--zone", n.zone)
 	}
 	if cpuLists := strings.Split(c.config.cpuList, "/"); c.config.cpuList != "" {
 		cpuList := cpuLists[0]

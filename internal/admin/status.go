@@ -64,7 +64,7 @@ type Node struct {
 	IsAwaited        bool      `json:"is_awaited"`         // Restarted stores or meta wait for the store.
 	MaintenanceTTLMS uint64    `json:"maintenance_ttl_ms"` // The remaining time of its maintenance, or 0.
 	Health           string    `json:"health"`             // "healthy", "slow" or "recovering", or empty unless the node runs.
-	SlowCause        string    `json:"slow_cause"`         // "network", "cpu" or "disk", or empty.
+	SlowCause        string    `json:"slow_cause"`         // "network", "cpu", "disk" or "clients", or empty.
 	ExcessLatencyMS  float64   `json:"excess_latency_ms"`  // The delay that a slow node adds, or a recovering one last added.
 	LeaderCount      uint32    `json:"leader_count"`
 	ReplicaCount     uint32    `json:"replica_count"`

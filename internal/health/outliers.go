@@ -16,6 +16,9 @@ const (
 	// maxBaseline exceeds the round trip between any two zones.
 	maxBaseline = 400 * time.Millisecond
 
+	// minForwardedRate keeps a few requests to an idle store from moving its leaders.
+	minForwardedRate = 50
+
 	// A node is busy if it uses busyUtilization of its CPUs, or at least minBusyCPUUsage and busyUsageFactor times
 	// the median usage. Its own load explains its scheduling latency, and up to busyRoundTripAllowance plus
 	// busySchedulingFactor times that latency of its round trips. Evicting its leaders would only move the load.
@@ -34,6 +37,7 @@ const (
 	CauseNetwork Cause = "network"
 	CauseCPU     Cause = "cpu"
 	CauseDisk    Cause = "disk"
+	CauseClients Cause = "clients" // Most requests of clients reach the store through another one.
 )
 
 // Node holds what a node has measured of itself. A latency of 0 is unknown.
@@ -43,6 +47,8 @@ type Node struct {
 	SyncLatency       time.Duration
 	CPUUsage          float64 // In CPUs.
 	CPUCount          int
+	// The requests per second that clients send to the node, and to others that forward them to it.
+	DirectRate, ForwardedRate float64
 	// WasAvoided means that the node has an earlier verdict to avoid leadership. A Tracker that has none adopts it.
 	WasAvoided bool
 }
@@ -94,16 +100,19 @@ func FindOutliers(measurements Measurements) map[kv.NodeID]Outlier {
 			outliers[node.ID] = Outlier{CauseNetwork, roundTripExcesses[node.ID]}
 		case node.SyncLatency > outlierFactor*typicalSync+minSyncExcess+allowance:
 			outliers[node.ID] = Outlier{CauseDisk, node.SyncLatency - typicalSync}
+		case node.ForwardedRate >= max(node.DirectRate, minForwardedRate):
+			roundTrip := findMedian(measurements.Links, func(link Link) time.Duration { return link.RoundTrip })
+			outliers[node.ID] = Outlier{CauseClients, max(roundTrip, time.Microsecond)}
 		}
 	}
 	return outliers
 }
 
 // findMedian returns the upper median of the positive results of getValue, or 0 if there is none.
-func findMedian[T time.Duration | float64](nodes []Node, getValue func(Node) T) T {
+func findMedian[Item any, T time.Duration | float64](items []Item, getValue func(Item) T) T {
 	var values []T
-	for _, node := range nodes {
-		if value := getValue(node); value > 0 {
+	for _, item := range items {
+		if value := getValue(item); value > 0 {
 			values = append(values, value)
 		}
 	}

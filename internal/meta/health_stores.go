@@ -72,12 +72,16 @@ func (l *leader) runStoreHealth(ctx context.Context) {
 func (l *leader) collectStoreMeasurements() (measurements health.Measurements) {
 	views := slices.DeleteFunc(l.listStores(l.getState()), func(view storeView) bool { return !view.IsUp })
 	endpoints, slowNodeIDs := map[kv.NodeID]health.Endpoint{}, l.memberHealth.listSlowNodes()
+	forwardedRates := map[string]float64{}
 	for _, view := range views {
 		endpoints[view.NodeID] = health.Endpoint{ID: view.NodeID, Zone: view.Zone}
+		for _, forwarded := range view.healthReport.GetClientTraffic().GetForwarded() {
+			forwardedRates[forwarded.Address] += float64(forwarded.Rate)
+		}
 	}
 	for _, view := range views {
 		node := health.DecodeNode(view.NodeID, view.healthReport)
-		node.WasAvoided = slices.Contains(slowNodeIDs, view.NodeID)
+		node.WasAvoided, node.ForwardedRate = slices.Contains(slowNodeIDs, view.NodeID), forwardedRates[view.record.Address]
 		measurements.Nodes = append(measurements.Nodes, node)
 		for _, roundTrip := range view.healthReport.GetRoundTrips() {
 			if subject, isUp := endpoints[roundTrip.NodeId]; isUp {

@@ -39,6 +39,8 @@ func describeCause(cause health.Cause) (symptom, remedy string) {
 	switch cause {
 	case health.CauseCPU:
 		return "it waits for a CPU", "check its CPU quota, the other processes on its machine and the stolen time"
+	case health.CauseClients:
+		return "most clients reach it only through another store, which takes", "check the routes and firewalls between them"
 	case health.CauseDisk:
 		return "its log syncs take", "check or replace its disk"
 	}

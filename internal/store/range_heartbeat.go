@@ -51,6 +51,7 @@ type reporter struct {
 	// Owned by sendHeartbeats.
 	directoryTerm uint64 // The term of the directory for which every led range is marked or reported.
 	reportedTerm  uint64 // The term of the directory for which every led range is reported.
+	traffic       trafficMeter
 	// The results of the last scanReplicas.
 	scanTime    time.Time
 	leaderCount uint32
@@ -151,6 +152,7 @@ func (s *store) sendHeartbeat() error {
 		HeardPeerIds: s.host.ListHeardPeers(), HighestIssuedTs: s.meta.GetHighestTimestamp(),
 		HealthReport: s.host.CreateHealthReport(), EventReport: s.pool.Events.TakeReport(),
 	}
+	request.HealthReport.ClientTraffic = s.reporter.traffic.measureTraffic(s.listener)
 	s.describeStore(request)
 	reported := s.reporter.takeReports(request)
 	s.reporter.takeSpans(request)

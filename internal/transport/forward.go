@@ -81,6 +81,7 @@ func (s *Server) EnableForwarding(pool *Pool) {
 			if err := s.authorizeForwarding(pool, request, responder); err != nil {
 				responder.Reply(nil, err)
 			} else {
+				responder.connection.countForwardedRequest(request.target.address)
 				pool.GetPeer(request.target.address, request.target.lane).forwardCall(request, responder)
 			}
 			return true

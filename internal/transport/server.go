@@ -45,6 +45,7 @@ type Server struct {
 	observers       [math.MaxUint8 + 1]atomic.Pointer[func([]byte)]
 	workers         workerPool
 	load            admission.Load
+	clientTraffic   clientTraffic
 	maxPendingCount int
 	connections     *connectionLimit
 	memory          serverMemory

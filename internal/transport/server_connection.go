@@ -32,6 +32,7 @@ type serverConnection struct {
 	callerEpoch     *NodeEpoch // Nil unless the caller is a node.
 	lastPongTime    time.Time
 	lastReadTime    time.Time
+	requestCount    int  // Of a caller that is no node.
 	hasPartialFrame bool // A pause is then a slow link, and no reply will prove liveness.
 
 	mutex sync.Mutex
@@ -116,6 +117,7 @@ func (c *serverConnection) handleFrame(header FrameHeader, payload []byte) error
 		responder := Responder{connection: c, id: header.ID, method: header.Method}
 		if isQueuedWork(header.Method) {
 			c.server.load.RecordArrival()
+			c.countClientRequest()
 		}
 		if err := c.authorizeFrame(header); err != nil {
 			responder.Reply(nil, err)

@@ -92,6 +92,7 @@ type HealthReport struct {
 	SyncLatencyUs       uint32                 `protobuf:"varint,3,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	CpuUsageMillicores  uint32                 `protobuf:"varint,4,opt,name=cpu_usage_millicores,json=cpuUsageMillicores,proto3" json:"cpu_usage_millicores,omitempty"`
 	CpuCount            uint32                 `protobuf:"varint,5,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	ClientTraffic       *ClientTraffic         `protobuf:"bytes,270,opt,name=client_traffic,json=clientTraffic,proto3" json:"client_traffic,omitempty"` // Only a store sets it.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -161,6 +162,119 @@ func (x *HealthReport) GetCpuCount() uint32 {
 	return 0
 }
 
+func (x *HealthReport) GetClientTraffic() *ClientTraffic {
+	if x != nil {
+		return x.ClientTraffic
+	}
+	return nil
+}
+
+// ClientTraffic has the requests per second of the callers that are no nodes.
+type ClientTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DirectRate    uint32                 `protobuf:"varint,1,opt,name=direct_rate,json=directRate,proto3" json:"direct_rate,omitempty"` // For the reporting store.
+	Forwarded     []*ForwardedTraffic    `protobuf:"bytes,2,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientTraffic) Reset() {
+	*x = ClientTraffic{}
+	mi := &file_perkvpb_health_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientTraffic) ProtoMessage() {}
+
+func (x *ClientTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_health_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientTraffic.ProtoReflect.Descriptor instead.
+func (*ClientTraffic) Descriptor() ([]byte, []int) {
+	return file_perkvpb_health_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClientTraffic) GetDirectRate() uint32 {
+	if x != nil {
+		return x.DirectRate
+	}
+	return 0
+}
+
+func (x *ClientTraffic) GetForwarded() []*ForwardedTraffic {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
+// ForwardedTraffic has the requests that the reporting store has forwarded to address, which their callers cannot reach.
+type ForwardedTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Rate          uint32                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedTraffic) Reset() {
+	*x = ForwardedTraffic{}
+	mi := &file_perkvpb_health_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedTraffic) ProtoMessage() {}
+
+func (x *ForwardedTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_perkvpb_health_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedTraffic.ProtoReflect.Descriptor instead.
+func (*ForwardedTraffic) Descriptor() ([]byte, []int) {
+	return file_perkvpb_health_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForwardedTraffic) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ForwardedTraffic) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 type PeerRoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -172,7 +286,7 @@ type PeerRoundTrip struct {
 
 func (x *PeerRoundTrip) Reset() {
 	*x = PeerRoundTrip{}
-	mi := &file_perkvpb_health_proto_msgTypes[2]
+	mi := &file_perkvpb_health_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +298,7 @@ func (x *PeerRoundTrip) String() string {
 func (*PeerRoundTrip) ProtoMessage() {}
 
 func (x *PeerRoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_health_proto_msgTypes[2]
+	mi := &file_perkvpb_health_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +311,7 @@ func (x *PeerRoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRoundTrip.ProtoReflect.Descriptor instead.
 func (*PeerRoundTrip) Descriptor() ([]byte, []int) {
-	return file_perkvpb_health_proto_rawDescGZIP(), []int{2}
+	return file_perkvpb_health_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerRoundTrip) GetNodeId() uint32 {
@@ -233,7 +347,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_perkvpb_health_proto_msgTypes[3]
+	mi := &file_perkvpb_health_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +359,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_perkvpb_health_proto_msgTypes[3]
+	mi := &file_perkvpb_health_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +372,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_perkvpb_health_proto_rawDescGZIP(), []int{3}
+	return file_perkvpb_health_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeHealth) GetState() string {
@@ -291,14 +405,22 @@ const file_perkvpb_health_proto_rawDesc = "" +
 	"\ftimestamp_us\x18\x01 \x01(\x04R\vtimestampUs\x12.\n" +
 	"\x13echoed_timestamp_us\x18\x02 \x01(\x04R\x11echoedTimestampUs\x12 \n" +
 	"\fhold_time_us\x18\x03 \x01(\x04R\n" +
-	"holdTimeUs\"\xf8\x01\n" +
+	"holdTimeUs\"\xbe\x02\n" +
 	"\fHealthReport\x12=\n" +
 	"\vround_trips\x18\x01 \x03(\v2\x1c.perkv.cluster.PeerRoundTripR\n" +
 	"roundTrips\x122\n" +
 	"\x15scheduling_latency_us\x18\x02 \x01(\rR\x13schedulingLatencyUs\x12&\n" +
 	"\x0fsync_latency_us\x18\x03 \x01(\rR\rsyncLatencyUs\x120\n" +
 	"\x14cpu_usage_millicores\x18\x04 \x01(\rR\x12cpuUsageMillicores\x12\x1b\n" +
-	"\tcpu_count\x18\x05 \x01(\rR\bcpuCount\"b\n" +
+	"\tcpu_count\x18\x05 \x01(\rR\bcpuCount\x12D\n" +
+	"\x0eclient_traffic\x18\x8e\x02 \x01(\v2\x1c.perkv.cluster.ClientTrafficR\rclientTraffic\"o\n" +
+	"\rClientTraffic\x12\x1f\n" +
+	"\vdirect_rate\x18\x01 \x01(\rR\n" +
+	"directRate\x12=\n" +
+	"\tforwarded\x18\x02 \x03(\v2\x1f.perkv.cluster.ForwardedTrafficR\tforwarded\"@\n" +
+	"\x10ForwardedTraffic\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"b\n" +
 	"\rPeerRoundTrip\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -322,20 +444,24 @@ func file_perkvpb_health_proto_rawDescGZIP() []byte {
 	return file_perkvpb_health_proto_rawDescData
 }
 
-var file_perkvpb_health_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_perkvpb_health_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_perkvpb_health_proto_goTypes = []any{
-	(*RoundTripProbe)(nil), // 0: perkv.cluster.RoundTripProbe
-	(*HealthReport)(nil),   // 1: perkv.cluster.HealthReport
-	(*PeerRoundTrip)(nil),  // 2: perkv.cluster.PeerRoundTrip
-	(*NodeHealth)(nil),     // 3: perkv.cluster.NodeHealth
+	(*RoundTripProbe)(nil),   // 0: perkv.cluster.RoundTripProbe
+	(*HealthReport)(nil),     // 1: perkv.cluster.HealthReport
+	(*ClientTraffic)(nil),    // 2: perkv.cluster.ClientTraffic
+	(*ForwardedTraffic)(nil), // 3: perkv.cluster.ForwardedTraffic
+	(*PeerRoundTrip)(nil),    // 4: perkv.cluster.PeerRoundTrip
+	(*NodeHealth)(nil),       // 5: perkv.cluster.NodeHealth
 }
 var file_perkvpb_health_proto_depIdxs = []int32{
-	2, // 0: perkv.cluster.HealthReport.round_trips:type_name -> perkv.cluster.PeerRoundTrip
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: perkv.cluster.HealthReport.round_trips:type_name -> perkv.cluster.PeerRoundTrip
+	2, // 1: perkv.cluster.HealthReport.client_traffic:type_name -> perkv.cluster.ClientTraffic
+	3, // 2: perkv.cluster.ClientTraffic.forwarded:type_name -> perkv.cluster.ForwardedTraffic
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_perkvpb_health_proto_init() }
@@ -349,7 +475,7 @@ func file_perkvpb_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perkvpb_health_proto_rawDesc), len(file_perkvpb_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

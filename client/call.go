@@ -51,11 +51,11 @@ func (c *Client) startCall(ctx context.Context, kind event.Call, isNewWork bool)
 
 func (c *Client) admitCall(ctx context.Context, ticket callTicket) error {
 	err := c.limiter.AdmitCall(ctx)
+	if errors.Is(err, admission.ErrRejected) {
+		return errRejected // Recording the delay of each rejection would take a sixth of an overloaded client's CPU time.
+	}
 	if ticket.isLimited {
 		c.connection.Pool.Events.RecordWait(ctx, event.StageAdmission, event.Node{}, ticket.start)
-	}
-	if errors.Is(err, admission.ErrRejected) {
-		return errRejected
 	}
 	return convertError(err)
 }

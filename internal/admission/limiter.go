@@ -32,7 +32,8 @@ var ErrRejected error = kv.NewError(pb.Code_CODE_OVERLOADED,
 // costs two atomic additions. See journal/overload.md.
 //
 // Invariants:
-//  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call.
+//  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call. Only a sudden
+//     burst meets the ceiling, which keeps it from reaching the stores before they can give such a sign.
 //  2. Only new work and rejected requests wait. Any other step of admitted work is counted and never delayed.
 //  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
 //     cannot deadlock, and an abandoned transaction occupies nothing.
@@ -43,6 +44,7 @@ type Limiter struct {
 	isControlling atomic.Bool
 	// The controller sets these.
 	limit          atomic.Int64
+	ceiling        atomic.Int64 // A second limit, which follows the calls in flight. See minCeiling.
 	maxWaiterCount atomic.Int64
 	startInterval  atomic.Int64 // Mean nanoseconds between two admissions.
 
@@ -71,7 +73,7 @@ type Limiter struct {
 func NewLimiter(getCongestionCount func() int64) *Limiter {
 	l := &Limiter{getCongestionCount: getCongestionCount, closed: make(chan struct{}), firstRejection: make(chan struct{}, 1)}
 	l.rejectionDelay.countGoroutines = runtime.NumGoroutine
-	l.limit.Store(noLimit)
+	l.applyState(&controlState{})
 	l.lastProgress = l.readProgress()
 	return l
 }
@@ -85,6 +87,8 @@ func (l *Limiter) Close() {
 	}
 	l.mutex.Unlock()
 	l.controller.Wait()
+	l.ceiling.Store(noLimit)
+	l.startWaiters()
 }
 
 // AdmitCall waits until new work may start. After a nil error the caller must call FinishCall.
@@ -159,12 +163,22 @@ func (l *Limiter) getLimitedCount() int64 { return l.getInFlightCount() - l.excl
 func (l *Limiter) getInFlightCount() int64 { return int64(int32(l.counts.Load())) }
 
 func (l *Limiter) hasRoom() bool {
-	limit := l.limit.Load()
-	return limit == noLimit || l.waiterCount.Load() == 0 && l.getLimitedCount() < limit
+	return l.waiterCount.Load() == 0 && l.isBelowLimits()
+}
+
+func (l *Limiter) isBelowLimits() bool {
+	return l.getLimitedCount() < min(l.limit.Load(), l.ceiling.Load())
 }
 
 func (l *Limiter) addCall(delta int64) {
-	if int32(l.counts.Add(delta)) > minLimit && !l.isControlling.Load() && !l.isControlling.Swap(true) {
+	if int32(l.counts.Add(delta)) > minLimit {
+		l.startController()
+	}
+}
+
+// startController does nothing while the controller runs.
+func (l *Limiter) startController() {
+	if !l.isControlling.Load() && !l.isControlling.Swap(true) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if !l.isClosed {
@@ -222,7 +236,7 @@ func (l *Limiter) waitInQueue(ctx context.Context, queue *waitQueue) bool {
 
 // startWaiters starts groups of waiters while the calls in flight are below the limit.
 func (l *Limiter) startWaiters() {
-	for l.waiterCount.Load() > 0 && l.getLimitedCount() < l.limit.Load() {
+	for l.waiterCount.Load() > 0 && l.isBelowLimits() {
 		group := l.takeGroup()
 		if group == nil {
 			return
@@ -235,7 +249,7 @@ func (l *Limiter) startWaiters() {
 func (l *Limiter) takeGroup() *waiterGroup {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.getLimitedCount() >= l.limit.Load() {
+	if !l.isBelowLimits() {
 		return nil
 	}
 	group, delta := l.retryQueue.removeFirstGroup(), int64(1)

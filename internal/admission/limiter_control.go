@@ -21,7 +21,7 @@ const (
 	throughputMemory = 3 * time.Second
 	// Rejections lower the limit by the rejected share of the work, and at most by decreaseFactor.
 	decreaseFactor = 0.8
-	// An interval with a congested store lowers an existing limit by congestionFactor.
+	// An interval with a congested store and waiting calls lowers the limit by congestionFactor.
 	congestionFactor = 0.85
 	// The limit grows slowly for slowGrowthIntervals after a sign of overload, then fast, and ends at releaseIntervals.
 	slowGrowthFactor    = 1.08
@@ -29,19 +29,21 @@ const (
 	slowGrowthIntervals = 15
 	releaseIntervals    = 30
 
-	// A queue may be long while it drains, and otherwise for burstTime. That turns the backlog of a failover into latency instead
-	// of errors. A queue that does not drain only adds latency.
+	// A queue may grow for burstTime, which turns the backlog of a failover into latency instead of errors. One that grows for longer
+	// will not drain, and only adds latency. One that has stopped growing drains, or holds the callers of a closed loop.
 	burstTime           = 4 * time.Second
 	burstWaiterCount    = 128 << 10
 	standingWaiterCount = 4 << 10
 	// A burst ends early once the queue rejects one call for its deadline for each burstEndDivisor that finish. A long
 	// queue then prevents no errors, and starts its calls so late that many time out after using the stores.
 	burstEndDivisor = 4
-	// A queue drains while it is below drainedShare of its peak length, which decays with the time constant peakMemory.
-	drainedShare = 0.9
-	peakMemory   = 20 * time.Second
+	// Without a limit, the calls in flight may reach minCeiling at once. In each interval they may then grow by ceilingGrowthFactor,
+	// plus the work that the recent throughput finishes in ceilingLatency. Stalled calls accumulate more slowly than that.
+	minCeiling          = 4096
+	ceilingGrowthFactor = 1.25
+	ceilingLatency      = 2 * controlInterval
 	// measuredStandingTime is how long a queue must last before a very low throughput is taken for the capacity.
-	measuredStandingTime = 3 * controlInterval
+	measuredStandingTime = 6 * controlInterval
 )
 
 // loadSample describes one control interval.
@@ -71,11 +73,13 @@ func (s loadSample) getDecreaseFactor() float64 {
 
 // controlState is the state of the controller. Its zero value has no limit.
 type controlState struct {
-	limit           float64       // 0 means none.
-	calmIntervals   int           // Since the last sign of overload.
-	standingTime    time.Duration // Rises while the queue is never empty and does not drain. It falls while the queue empties.
-	peakWaiterCount float64
-	throughput      float64 // New work per second. It rises fast and falls slowly.
+	limit         float64 // 0 means none.
+	calmIntervals int     // Since the last sign of overload.
+	throughput    float64 // New work per second. It rises fast and falls slowly.
+
+	standingTime    time.Duration // Since the queue was last empty, without the delays of the controller itself.
+	peakWaiterCount int64         // Since then.
+	growthTime      time.Duration // Rises while the queue exceeds its peak or rejects calls, and falls while it empties.
 }
 
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
@@ -85,15 +89,14 @@ func (s *controlState) updateState(sample loadSample) {
 	} else {
 		s.throughput += (throughput - s.throughput) * min(sample.duration.Seconds()/throughputMemory.Seconds(), 1)
 	}
-	s.updateStandingTime(sample)
+	s.updateQueueHistory(sample)
 	s.calmIntervals++
 	switch {
 	case sample.rejectionCount > 0:
 		s.lowerLimit(sample.inFlightCount, sample.getDecreaseFactor())
-	case s.limit > 0 && sample.isCongested && sample.hasStandingQueue:
+	case sample.isCongested && sample.hasStandingQueue:
 		// More calls in flight would only queue in the stores, where they conflict and overtake each other.
-		s.calmIntervals = 0
-		s.setLimit(s.limit * congestionFactor)
+		s.lowerLimit(sample.inFlightCount, congestionFactor)
 	case sample.isCPUSaturated():
 		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
 		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
@@ -108,17 +111,20 @@ func (s *controlState) updateState(sample loadSample) {
 	}
 }
 
-func (s *controlState) updateStandingTime(sample loadSample) {
+func (s *controlState) updateQueueHistory(sample loadSample) {
 	isStalled := float64(sample.finishedCount) < s.throughput*sample.duration.Seconds()/2
-	s.peakWaiterCount = max(float64(sample.waiterCount), s.peakWaiterCount*(1-sample.duration.Seconds()/peakMemory.Seconds()))
-	isDraining := s.standingTime < burstTime && float64(sample.waiterCount) < drainedShare*s.peakWaiterCount
+	isGrowing := sample.waiterCount > s.peakWaiterCount || sample.lateCount > 0 || s.growthTime >= burstTime
 	switch {
 	case !isStalled && sample.lateCount*burstEndDivisor > sample.finishedCount:
-		s.standingTime = burstTime + burstTime/2
+		s.growthTime = burstTime + burstTime/2
 	case !sample.hasStandingQueue:
-		s.standingTime, s.peakWaiterCount = max(s.standingTime-sample.duration, 0), 0
-	case !isDraining:
-		s.standingTime = min(s.standingTime+sample.duration, burstTime+burstTime/2)
+		s.growthTime = max(s.growthTime-sample.duration, 0)
+	case isGrowing:
+		s.growthTime = min(s.growthTime+sample.duration, burstTime+burstTime/2)
+	}
+	s.standingTime, s.peakWaiterCount = s.standingTime+min(sample.duration, controlInterval), max(s.peakWaiterCount, sample.waiterCount)
+	if !sample.hasStandingQueue {
+		s.standingTime, s.peakWaiterCount = 0, 0
 	}
 }
 
@@ -152,6 +158,7 @@ func (l *Limiter) measureProgress() (finishedCount int64, duration time.Duration
 
 // runController runs until there is no limit and few calls are in flight, or until Close.
 func (l *Limiter) runController() {
+	defer l.restartBusyController()
 	defer l.isControlling.Store(false)
 	defer l.applyState(&controlState{})
 	// A failover may have started the controller, and then no sample shows the throughput.
@@ -159,6 +166,7 @@ func (l *Limiter) runController() {
 	state := controlState{throughput: float64(finishedCount) / max(duration, controlInterval).Seconds()}
 	l.rejectionCount.Store(0)
 	l.lateCount.Store(0)
+	l.applyState(&state)
 	for state.limit > 0 || l.getInFlightCount() > minLimit/2 {
 		sample, isOpen := l.sampleLoad(&state)
 		if !isOpen {
@@ -169,17 +177,25 @@ func (l *Limiter) runController() {
 	}
 }
 
+// restartBusyController covers the calls that have started while the controller was ending. At the ceiling, no further one would start it.
+func (l *Limiter) restartBusyController() {
+	if l.getInFlightCount() > minLimit {
+		l.startController()
+	}
+}
+
 func (l *Limiter) applyState(state *controlState) {
 	maxWaiterCount, minThroughput := int64(burstWaiterCount), minLimit/minLatency.Seconds()
-	if state.standingTime >= burstTime {
+	if state.growthTime >= burstTime {
 		maxWaiterCount = standingWaiterCount
 	}
-	if state.standingTime >= measuredStandingTime {
+	if state.standingTime >= measuredStandingTime || state.growthTime >= burstTime {
 		minThroughput = 1
 	}
 	l.maxWaiterCount.Store(maxWaiterCount)
 	l.startInterval.Store(int64(float64(time.Second) / max(state.throughput, minThroughput)))
 	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
+	l.ceiling.Store(max(int64(ceilingGrowthFactor*float64(l.getLimitedCount())+state.throughput*ceilingLatency.Seconds()), minCeiling))
 	l.startWaiters()
 }
 

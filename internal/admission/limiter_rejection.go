@@ -17,9 +17,12 @@ const (
 	maxRejectionDelay = 500 * time.Millisecond
 	// Callers that repeat their calls exist whether or not they are delayed. If the process gains maxAddedGoroutineCount goroutines
 	// during the delays, the arrivals do not depend on the rejections, and delays only hold stacks that every collection scans.
-	// Rejections then return at once for undelayedTime.
+	// Rejections then return at once for growthUndelayedTime, which is short because the callers of a closed loop may just be starting.
 	maxAddedGoroutineCount = 2048
-	undelayedTime          = time.Second
+	growthUndelayedTime    = 100 * time.Millisecond
+	// More than maxDelayedCount callers are taken for a pool of workers, whose own queue would grow during the delays.
+	maxDelayedCount   = 64 << 10
+	poolUndelayedTime = 10 * time.Second
 	// One undelayed rejection in yieldInterval yields. A caller that repeats its call would keep its processor for 10 ms.
 	yieldInterval = 16
 )
@@ -44,12 +47,14 @@ func (d *rejectionDelay) wait(ctx context.Context) {
 	}
 	delayedCount := d.delayedCount.Add(1)
 	defer d.delayedCount.Add(-1)
-	goroutineCount := int64(d.countGoroutines())
-	if delayedCount == 1 {
+	switch goroutineCount := int64(d.countGoroutines()); {
+	case delayedCount == 1:
 		d.startGoroutineCount.Store(goroutineCount)
-	} else if delayedCount > maxAddedGoroutineCount && goroutineCount > d.startGoroutineCount.Load()+maxAddedGoroutineCount {
-		d.startGoroutineCount.Store(goroutineCount) // Some callers may still be delayed after undelayedTime.
-		d.resumeTime.Store(new(time.Now().Add(undelayedTime)))
+	case delayedCount > maxDelayedCount:
+		d.resumeTime.Store(new(time.Now().Add(poolUndelayedTime)))
+	case delayedCount > maxAddedGoroutineCount && goroutineCount > d.startGoroutineCount.Load()+maxAddedGoroutineCount:
+		d.startGoroutineCount.Store(goroutineCount) // Some callers may still be delayed after growthUndelayedTime.
+		d.resumeTime.Store(new(time.Now().Add(growthUndelayedTime)))
 	}
 	delay := min(time.Duration(delayedCount)*rejectionInterval, maxRejectionDelay)
 	_ = retry.Sleep(ctx, delay) // The caller reports the rejection in either case.

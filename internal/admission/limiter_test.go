@@ -124,15 +124,35 @@ func TestWaiterNearItsDeadlineIsRefusedInsteadOfStarted(t *testing.T) {
 	})
 }
 
-func TestQueueIsLongOnlyDuringABurst(t *testing.T) {
+func TestQueueGrowsOnlyDuringABurst(t *testing.T) {
 	runWithFullLimiter(t, func(t *testing.T, l *Limiter, _ func()) {
 		const expected = standingWaiterCount + 100
 		if startWaiters(t, l, expected); l.waiterCount.Load() != expected {
 			t.Fatalf("waiter_count=%d: expected %d", l.waiterCount.Load(), expected)
 		}
-		time.Sleep(burstTime + 2*controlInterval)
-		if err := l.AdmitCall(t.Context()); !errors.Is(err, ErrRejected) {
+		for range 2 * (burstTime/controlInterval + 2) {
+			startWaiters(t, l, 1)
+			time.Sleep(controlInterval / 2)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.AfterFunc(time.Second, cancel).Stop() // A deadline would be a second reason for a rejection.
+		if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) {
 			t.Errorf("err=%v: expected ErrRejected", err)
+		}
+	})
+}
+
+func TestSuddenBurstStartsGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 2 * minCeiling
+		l := newTestLimiter()
+		defer l.Close()
+		admitted := startWaiters(t, l, callCount)
+		if len(admitted) != minCeiling {
+			t.Errorf("admitted_count=%d at once: expected %d", len(admitted), minCeiling)
+		}
+		if time.Sleep(5 * controlInterval); len(admitted) != callCount || l.limit.Load() != noLimit {
+			t.Errorf("admitted_count=%d limit=%d without a sign of overload: expected %d and none", len(admitted), l.limit.Load(), callCount)
 		}
 	})
 }
@@ -212,7 +232,7 @@ func TestFirstRefusalOfABacklogSetsTheLimitFromTheEarlierThroughput(t *testing.T
 		}
 		time.Sleep(time.Second)
 		for range backlogCount {
-			_ = l.AdmitCall(t.Context()) // There is no limit yet.
+			_ = l.AdmitCall(t.Context()) // There is no limit yet, and the ceiling rises.
 		}
 		time.Sleep(time.Second + controlInterval/probesPerInterval/2)
 		l.RecordRejection()
@@ -354,8 +374,8 @@ func TestBurstEndsOnceTheQueueRejectsManyCallsUnlessTheyAreStalled(t *testing.T)
 		state.updateState(loadSample{
 			duration: controlInterval, hasStandingQueue: true, finishedCount: test.finishedCount, lateCount: test.lateCount,
 		})
-		if state.standingTime >= burstTime != test.isEnded {
-			t.Errorf("%+v: standing_time=%v", test, state.standingTime)
+		if state.growthTime >= burstTime != test.isEnded {
+			t.Errorf("%+v: growth_time=%v", test, state.growthTime)
 		}
 	}
 }
@@ -366,17 +386,18 @@ func newTestLimiter() *Limiter {
 	return l
 }
 
-func TestCongestionLowersAnExistingLimitToItsFloorWhileCallsWait(t *testing.T) {
+func TestCongestionLowersTheLimitToItsFloorWhileCallsWait(t *testing.T) {
 	const throughput = 100_000
 	for _, test := range []struct {
 		limit            float64
 		hasStandingQueue bool
 		expected         float64
-	}{{12_000, true, throughput * minLatency.Seconds()}, {12_000, false, 0}, {0, true, 0}} {
+	}{{12_000, true, throughput * minLatency.Seconds()}, {12_000, false, 0}, {0, false, 0}} {
 		state := controlState{throughput: throughput, limit: test.limit}
 		for range 2 * releaseIntervals {
 			state.updateState(loadSample{
-				duration: controlInterval, finishedCount: throughput / 10, isCongested: true, hasStandingQueue: test.hasStandingQueue,
+				duration: controlInterval, finishedCount: throughput / 10, inFlightCount: 12_000, isCongested: true,
+				hasStandingQueue: test.hasStandingQueue,
 			})
 		}
 		if state.limit != test.expected {
@@ -385,10 +406,10 @@ func TestCongestionLowersAnExistingLimitToItsFloorWhileCallsWait(t *testing.T) {
 	}
 }
 
-// After an outage of 1.5 s at 80% of the capacity, the backlog takes 6 s to drain.
-func TestQueueStaysLongWhileItDrains(t *testing.T) {
+// After an outage of 1.5 s at 80% of the capacity, the backlog takes 6 s to drain. A closed loop's queue keeps its length.
+func TestQueueStaysLongUnlessItGrows(t *testing.T) {
 	const throughput, backlogCount = 100_000, 120_000
-	for change, isShortened := range map[int64]bool{-2000: false, 0: true, 2000: true} {
+	for change, isShortened := range map[int64]bool{-2000: false, 0: false, 2000: true} {
 		state, waiterCount := controlState{throughput: throughput}, int64(backlogCount)
 		for range 55 {
 			waiterCount += change
@@ -396,8 +417,8 @@ func TestQueueStaysLongWhileItDrains(t *testing.T) {
 				duration: controlInterval, finishedCount: throughput / 10, waiterCount: waiterCount, hasStandingQueue: true,
 			})
 		}
-		if state.standingTime >= burstTime != isShortened {
-			t.Errorf("change=%d in each interval: standing_time=%v: expected is_shortened=%t", change, state.standingTime, isShortened)
+		if state.growthTime >= burstTime != isShortened {
+			t.Errorf("change=%d in each interval: growth_time=%v: expected is_shortened=%t", change, state.growthTime, isShortened)
 		}
 	}
 }

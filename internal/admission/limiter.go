@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -19,6 +20,9 @@ const (
 	// A call that has waited starts only with latencyMargin times the mean latency left. A commit takes about that long
 	// where most calls are reads.
 	latencyMargin = 3
+	// A call joins the queue only with a multiple of its predicted time left. A backlog drains faster than the throughput before it
+	// predicts, since that was the offered load.
+	burstMargin, standingMargin = 1.5, 2.0
 	// admissionUnit counts one admission of new work in Limiter.counts.
 	admissionUnit = 1 << 32
 )
@@ -34,12 +38,13 @@ var ErrRejected error = kv.NewError(pb.Code_CODE_OVERLOADED,
 // Invariants:
 //  1. Without a sign of overload there is no limit, so a failover or a contended key delays no unrelated call. Only a sudden
 //     burst meets the ceiling, which keeps it from reaching the stores before they can give such a sign.
-//  2. Only new work and rejected requests wait. Any other step of admitted work is counted and never delayed.
+//  2. Only new work, and requests that have failed, wait. Any other step of admitted work is counted and never delayed.
 //  3. A call is counted only while the client executes it, never while the application runs. Nested calls therefore
 //     cannot deadlock, and an abandoned transaction occupies nothing.
 //  4. A call that waits for a failover or for a full queue of contended keys is excluded from the limit.
+//  5. The backlog of a failover starts under a limit, oldest first. In the stores its calls would conflict and overtake each other.
 type Limiter struct {
-	getCongestionCount func() int64
+	signals Signals
 
 	isControlling atomic.Bool
 	// The controller sets these.
@@ -51,7 +56,7 @@ type Limiter struct {
 	waiterCount    atomic.Int64  // Of both queues, including the waiters that still wait for the mutex.
 	excludedCount  atomic.Int64  // Of the calls in flight. See Exclusion.
 	rejectionCount atomic.Int64  // Since the last sample.
-	firstRejection chan struct{} // Wakes the controller at a rejection without a limit.
+	limitRequests  chan struct{} // Makes the controller set a first limit.
 
 	lateCount      atomic.Int64 // See loadSample.
 	rejectionDelay rejectionDelay
@@ -69,9 +74,15 @@ type Limiter struct {
 	lastProgress         progress // Belongs to the controller.
 }
 
-// NewLimiter returns a Limiter without a limit. The result of getCongestionCount rises while a store is congested.
-func NewLimiter(getCongestionCount func() int64) *Limiter {
-	l := &Limiter{getCongestionCount: getCongestionCount, closed: make(chan struct{}), firstRejection: make(chan struct{}, 1)}
+// Signals are the parts of the cluster's state that a Limiter polls. Neither blocks.
+type Signals struct {
+	GetCongestionCount func() int64 // The result rises while a store is congested.
+	CheckOracle        func() error // It fails while no call gets a timestamp.
+}
+
+// NewLimiter returns a Limiter without a limit.
+func NewLimiter(signals Signals) *Limiter {
+	l := &Limiter{signals: signals, closed: make(chan struct{}), limitRequests: make(chan struct{}, 1)}
 	l.rejectionDelay.countGoroutines = runtime.NumGoroutine
 	l.applyState(&controlState{})
 	l.lastProgress = l.readProgress()
@@ -101,7 +112,7 @@ func (l *Limiter) AdmitCall(ctx context.Context) error {
 		l.rejectionDelay.wait(ctx)
 		return ErrRejected
 	case !l.waitInQueue(ctx, &l.newQueue):
-		return retry.NewError(ctx, "wait in the client's queue", ErrRejected)
+		return retry.NewError(ctx, "wait in the client's queue", cmp.Or(l.signals.CheckOracle(), ErrRejected))
 	case !l.hasTimeFor(ctx, latencyMargin*l.getLimitedCount()): // The queue has moved more slowly than predicted.
 		l.recordLateCall()
 		l.counts.Add(-admissionUnit)
@@ -125,9 +136,17 @@ func (l *Limiter) FinishCall() {
 func (l *Limiter) RecordRejection() (isPaced bool) {
 	isPaced = l.isControlling.Load()
 	if l.rejectionCount.Add(1); isPaced && l.limit.Load() == noLimit {
-		syncutil.SendSignal(l.firstRejection)
+		syncutil.SendSignal(l.limitRequests)
 	}
 	return isPaced
+}
+
+// RecordResumption records that the wait of an excluded call has ended. If many are about to follow, it requests a limit, so that
+// the stores get them in order and not all at once.
+func (l *Limiter) RecordResumption() {
+	if l.excludedCount.Load() > minLimit && l.limit.Load() == noLimit {
+		syncutil.SendSignal(l.limitRequests)
+	}
 }
 
 // RequeueCall waits, ahead of new work, until a rejected call may retry or ctx ends. The call is not counted meanwhile.
@@ -196,8 +215,11 @@ func (l *Limiter) recordLateCall() {
 // isQueueTooLong also rejects work that would start just before its deadline, and time out after using its resources.
 func (l *Limiter) isQueueTooLong(ctx context.Context) bool {
 	waiterCount := l.waiterCount.Load()
-	return waiterCount >= l.maxWaiterCount.Load() ||
-		waiterCount > 0 && !l.hasTimeFor(ctx, 2*(waiterCount+l.getLimitedCount()))
+	maxWaiterCount, margin := l.maxWaiterCount.Load(), standingMargin
+	if maxWaiterCount == burstWaiterCount {
+		margin = burstMargin
+	}
+	return waiterCount >= maxWaiterCount || waiterCount > 0 && !l.hasTimeFor(ctx, int64(margin*float64(waiterCount+l.getLimitedCount())))
 }
 
 // hasTimeFor reports whether callCount calls finish before the deadline of ctx, at the recent throughput.

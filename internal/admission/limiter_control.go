@@ -56,14 +56,18 @@ type loadSample struct {
 	lateCount        int64 // The new work that the long queue has rejected.
 	waiterCount      int64 // At the end.
 	hasStandingQueue bool  // Every probe found waiters.
+	isOracleStalled  bool  // Hardly any call has finished, and the oracle does not respond.
 	isCongested      bool  // A store has reported congestion.
 }
 
 // isCPUSaturated ignores busy CPUs while the calls hardly finish. They then wait for an unavailable range, and the load on
 // the CPUs is the application's own.
 func (s loadSample) isCPUSaturated() bool {
-	isStalled := s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
-	return s.runQueueDelay > maxRunQueueDelay && !isStalled
+	return s.runQueueDelay > maxRunQueueDelay && !s.isStalled()
+}
+
+func (s loadSample) isStalled() bool {
+	return s.inFlightCount*s.duration.Seconds() > float64(s.finishedCount)*stalledLatency.Seconds()
 }
 
 // getDecreaseFactor spares the limit the few rejections with which a store ends an overload.
@@ -73,9 +77,10 @@ func (s loadSample) getDecreaseFactor() float64 {
 
 // controlState is the state of the controller. Its zero value has no limit.
 type controlState struct {
-	limit         float64 // 0 means none.
-	calmIntervals int     // Since the last sign of overload.
-	throughput    float64 // New work per second. It rises fast and falls slowly.
+	limit           float64 // 0 means none.
+	calmIntervals   int     // Since the last sign of overload.
+	throughput      float64 // New work per second. It rises fast and falls slowly.
+	isOracleStalled bool    // From the last sample.
 
 	standingTime    time.Duration // Since the queue was last empty, without the delays of the controller itself.
 	peakWaiterCount int64         // Since then.
@@ -84,6 +89,11 @@ type controlState struct {
 
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
 func (s *controlState) updateState(sample loadSample) {
+	if s.isOracleStalled = sample.isOracleStalled; s.isOracleStalled {
+		// Calls that need a timestamp lose no time in the queue. The interval says nothing about the capacity.
+		s.calmIntervals, s.limit = 0, cmp.Or(s.limit, max(sample.inFlightCount, minLimit))
+		return
+	}
 	if throughput := float64(sample.finishedCount) / sample.duration.Seconds(); throughput > s.throughput {
 		s.throughput += (throughput - s.throughput) / 3
 	} else {
@@ -193,7 +203,11 @@ func (l *Limiter) applyState(state *controlState) {
 		minThroughput = 1
 	}
 	l.maxWaiterCount.Store(maxWaiterCount)
-	l.startInterval.Store(int64(float64(time.Second) / max(state.throughput, minThroughput)))
+	startInterval := int64(float64(time.Second) / max(state.throughput, minThroughput))
+	if state.isOracleStalled { // A rejection would report an overload.
+		startInterval = 0
+	}
+	l.startInterval.Store(startInterval)
 	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
 	l.ceiling.Store(max(int64(ceilingGrowthFactor*float64(l.getLimitedCount())+state.throughput*ceilingLatency.Seconds()), minCeiling))
 	l.startWaiters()
@@ -210,11 +224,11 @@ func (l *Limiter) setFirstLimit(state *controlState) {
 // sampleLoad observes one interval.
 func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen bool) {
 	sample.hasStandingQueue = true
-	congestionCount := l.getCongestionCount()
+	congestionCount := l.signals.GetCongestionCount()
 	for range probesPerInterval {
 		select {
 		case <-time.After(controlInterval / probesPerInterval):
-		case <-l.firstRejection:
+		case <-l.limitRequests:
 			l.setFirstLimit(state)
 		case <-l.closed:
 			return sample, false
@@ -227,8 +241,9 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval
 		sample.hasStandingQueue = sample.hasStandingQueue && l.waiterCount.Load() > 0
 	}
-	sample.waiterCount, sample.isCongested = l.waiterCount.Load(), l.getCongestionCount() != congestionCount
+	sample.waiterCount, sample.isCongested = l.waiterCount.Load(), l.signals.GetCongestionCount() != congestionCount
 	sample.finishedCount, sample.duration = l.measureProgress()
+	sample.isOracleStalled = sample.isStalled() && l.signals.CheckOracle() != nil
 	sample.rejectionCount, sample.lateCount = l.rejectionCount.Swap(0), l.lateCount.Swap(0)
 	sample.finishedCount = max(sample.finishedCount-sample.rejectionCount, 0)
 	return sample, true

@@ -21,7 +21,7 @@ func TestCallersThatRepeatRejectionsAtOnceAreDelayed(t *testing.T) {
 		for range callerCount {
 			callers.Go(func() {
 				for time.Now().Before(endTime) && rejectionCount.Load() <= maxRejectionCount {
-					ctx, cancel := context.WithTimeout(t.Context(), 80*time.Millisecond) // Shorter than the predicted wait.
+					ctx, cancel := context.WithTimeout(t.Context(), 60*time.Millisecond) // Shorter than the predicted wait.
 					if err := l.AdmitCall(ctx); !errors.Is(err, ErrRejected) {
 						t.Errorf("err=%v: expected ErrRejected", err)
 					}

@@ -381,7 +381,7 @@ func TestBurstEndsOnceTheQueueRejectsManyCallsUnlessTheyAreStalled(t *testing.T)
 }
 
 func newTestLimiter() *Limiter {
-	l := NewLimiter(func() int64 { return 0 })
+	l := NewLimiter(Signals{GetCongestionCount: func() int64 { return 0 }, CheckOracle: func() error { return nil }})
 	l.rejectionDelay.countGoroutines = func() int { return 0 } // The process has those of other tests too.
 	return l
 }

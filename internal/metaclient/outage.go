@@ -3,6 +3,9 @@ package metaclient
 import (
 	"sync"
 	"time"
+
+	"github.com/perkv/perkv/internal/kv"
+	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
 const (
@@ -40,4 +43,23 @@ func (o *outageTracker) recordFailure() time.Duration {
 		return 1
 	}
 	return time.Duration(min(o.callerCount/callersPerSlowdown+1, maxSlowdown))
+}
+
+// minStallTime plus four round trips without a response to a timestamp request is a stall.
+const minStallTime = 100 * time.Millisecond
+
+var errOracleStalled = kv.NewError(pb.Code_CODE_UNAVAILABLE, "the oracle does not respond")
+
+// CheckOracle returns the reason why callers are waiting for timestamps, or nil if they get them.
+func (c *Client) CheckOracle() error {
+	b := &c.batcher
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case len(b.inFlight) == 0:
+		return nil
+	case b.lastFailure == nil && time.Since(b.inFlight[0].attempt.sendTime) > minStallTime+4*c.GetRoundTripTime():
+		return errOracleStalled
+	}
+	return b.lastFailure
 }

@@ -63,5 +63,14 @@ func (g *RetryGate) AdmitRetry(ctx context.Context, cause error) bool {
 // ExcludeCall stops counting the call against the client's limit, before a wait that loads no store.
 func (g *RetryGate) ExcludeCall() { g.exclusion.SetExcluded(true) }
 
+// ResumeCall ends the wait of ExcludeCall. The call then waits for room, ahead of new work.
+func (g *RetryGate) ResumeCall(ctx context.Context) {
+	if !admission.IsLowPriority(ctx) {
+		g.router.Limiter.RecordResumption()
+		g.exclusion.SetExcluded(false)
+		g.router.Limiter.RequeueCall(ctx)
+	}
+}
+
 // Close subjects the call to the limit again.
 func (g *RetryGate) Close() { g.exclusion.SetExcluded(false) }

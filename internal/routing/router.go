@@ -61,7 +61,7 @@ type Router struct {
 // NewRouter returns a Router with an empty cache.
 func NewRouter(pool *transport.Pool, meta *metaclient.Client) *Router {
 	r := &Router{
-		Limiter:           admission.NewLimiter(pool.GetCongestionCount),
+		Limiter:           admission.NewLimiter(admission.Signals{GetCongestionCount: pool.GetCongestionCount, CheckOracle: meta.CheckOracle}),
 		pool:              pool,
 		meta:              meta,
 		cache:             newRouteCache(pool),

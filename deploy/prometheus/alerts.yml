@@ -74,7 +74,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.address }} responds {{ $value | humanizeDuration }} later than the other nodes, so it leads nothing."
-          description: "`perkv status` names the cause: its network, its CPU or its disk."
+          description: "`perkv status` names the cause: its network, its CPU, its disk or the route from its clients."
 
       - alert: PerkvRangesUnderReplicated
         expr: max by (job) (perkv_meta_under_replicated_ranges) > 0

@@ -8,6 +8,8 @@ import (
 const (
 	// minLimit is also the number of calls in flight that starts the controller.
 	minLimit = 512
+	// minCongestedLimit replaces minLimit while stores are congested, which the sum of many clients' minimums can cause.
+	minCongestedLimit = 128
 	// maxRunQueueDelay is the wait of a runnable goroutine from which the client's own CPUs count as overloaded.
 	maxRunQueueDelay = 10 * time.Millisecond
 	// stalledLatency is the mean latency from which calls count as stalled.
@@ -37,11 +39,11 @@ const (
 	// A burst ends early once the queue rejects one call for its deadline for each burstEndDivisor that finish. A long
 	// queue then prevents no errors, and starts its calls so late that many time out after using the stores.
 	burstEndDivisor = 4
-	// Without a limit, the calls in flight may reach minCeiling at once. In each interval they may then grow by ceilingGrowthFactor,
-	// plus the work that the recent throughput finishes in ceilingLatency. Stalled calls accumulate more slowly than that.
+	// Without a limit, the calls in flight may reach minCeiling at once. With each probe they may then grow by ceilingGrowthFactor, plus
+	// the work that the recent throughput finishes in ceilingLatency. Stalled calls accumulate more slowly than that.
 	minCeiling          = 4096
 	ceilingGrowthFactor = 1.25
-	ceilingLatency      = 2 * controlInterval
+	ceilingLatency      = controlInterval
 	// measuredStandingTime is how long a queue must last before a very low throughput is taken for the capacity.
 	measuredStandingTime = 6 * controlInterval
 )
@@ -77,10 +79,11 @@ func (s loadSample) getDecreaseFactor() float64 {
 
 // controlState is the state of the controller. Its zero value has no limit.
 type controlState struct {
-	limit           float64 // 0 means none.
-	calmIntervals   int     // Since the last sign of overload.
-	throughput      float64 // New work per second. It rises fast and falls slowly.
-	isOracleStalled bool    // From the last sample.
+	limit         float64 // 0 means none.
+	calmIntervals int     // Since the last sign of overload.
+	throughput    float64 // New work per second. It rises fast and falls slowly.
+
+	isOracleStalled, isCongested bool // From the last sample.
 
 	standingTime    time.Duration // Since the queue was last empty, without the delays of the controller itself.
 	peakWaiterCount int64         // Since then.
@@ -89,7 +92,8 @@ type controlState struct {
 
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
 func (s *controlState) updateState(sample loadSample) {
-	if s.isOracleStalled = sample.isOracleStalled; s.isOracleStalled {
+	s.isOracleStalled, s.isCongested = sample.isOracleStalled, sample.isCongested
+	if s.isOracleStalled {
 		// Calls that need a timestamp lose no time in the queue. The interval says nothing about the capacity.
 		s.calmIntervals, s.limit = 0, cmp.Or(s.limit, max(sample.inFlightCount, minLimit))
 		return
@@ -111,7 +115,7 @@ func (s *controlState) updateState(sample loadSample) {
 		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
 		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
 		s.calmIntervals = 0
-		s.setLimit(s.throughput * maxLatency.Seconds())
+		s.setLimit(max(s.throughput*maxLatency.Seconds(), minLimit))
 	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
 		s.limit = 0
 	case s.calmIntervals >= slowGrowthIntervals:
@@ -144,7 +148,11 @@ func (s *controlState) lowerLimit(inFlightCount, factor float64) {
 }
 
 func (s *controlState) setLimit(limit float64) {
-	s.limit = max(limit, s.throughput*minLatency.Seconds(), minLimit)
+	floor := min(cmp.Or(s.limit, minLimit), minLimit)
+	if s.isCongested {
+		floor = minCongestedLimit
+	}
+	s.limit = max(limit, s.throughput*minLatency.Seconds(), floor)
 }
 
 // progress is the new work that had finished at one time.
@@ -209,6 +217,10 @@ func (l *Limiter) applyState(state *controlState) {
 	}
 	l.startInterval.Store(startInterval)
 	l.limit.Store(cmp.Or(int64(state.limit), noLimit))
+	l.updateCeiling(state)
+}
+
+func (l *Limiter) updateCeiling(state *controlState) {
 	l.ceiling.Store(max(int64(ceilingGrowthFactor*float64(l.getLimitedCount())+state.throughput*ceilingLatency.Seconds()), minCeiling))
 	l.startWaiters()
 }
@@ -236,6 +248,9 @@ func (l *Limiter) sampleLoad(state *controlState) (sample loadSample, isOpen boo
 		runQueueDelay := measureRunQueueDelay()
 		if runQueueDelay > probesPerInterval*maxRunQueueDelay && l.readProgress().finishedCount != l.lastProgress.finishedCount {
 			l.setFirstLimit(state) // The remaining probes would take as long, and cannot lower the mean enough.
+		}
+		if runQueueDelay < maxRunQueueDelay && l.signals.GetCongestionCount() == congestionCount {
+			l.updateCeiling(state)
 		}
 		sample.runQueueDelay += runQueueDelay / probesPerInterval
 		sample.inFlightCount += float64(l.getInFlightCount()) / probesPerInterval

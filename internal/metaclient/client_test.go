@@ -247,3 +247,23 @@ func TestPrefetchedIDAgesFromItsRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckOracleFailsOnlyWhileACallerWaitsInVain(t *testing.T) {
+	runWithClient(t, func(t *testing.T, cluster *fakecluster.Cluster, client *metaclient.Client) {
+		leaderID := cluster.GetState().MetaLeader
+		cluster.UpdateState(func(state *fakecluster.State) { state.MetaLeader = 0 })
+		if err := client.CheckOracle(); err != nil {
+			t.Errorf("err=%v without a caller: expected none", err)
+		}
+		go mustGetTimestamp(t, client)
+		time.Sleep(200 * time.Millisecond)
+		if err := client.CheckOracle(); err == nil || !strings.Contains(err.Error(), "not the meta leader") {
+			t.Errorf("err=%v: expected the cause of the wait", err)
+		}
+		cluster.UpdateState(func(state *fakecluster.State) { state.MetaLeader = leaderID })
+		time.Sleep(time.Second)
+		if err := client.CheckOracle(); err != nil {
+			t.Errorf("err=%v after the failover: expected none", err)
+		}
+	})
+}

@@ -19,6 +19,10 @@ const (
 	// at most that of maxLatency, however large the backlog of a failover is.
 	minLatency = 50 * time.Millisecond
 	maxLatency = 150 * time.Millisecond
+	// A call also spends about runQueueWaitsPerCall delays of the run queue in the client, which extend both latencies by up to
+	// maxClientLatency. Where arrivals fill that queue, a limit that ignored them would lower the throughput, and so itself.
+	runQueueWaitsPerCall = 4
+	maxClientLatency     = 300 * time.Millisecond
 	// throughputMemory is the time constant with which the recent throughput follows a fall. It outlasts a failover.
 	throughputMemory = 3 * time.Second
 	// Rejections lower the limit by the rejected share of the work, and at most by decreaseFactor.
@@ -83,7 +87,9 @@ type controlState struct {
 	calmIntervals int     // Since the last sign of overload.
 	throughput    float64 // New work per second. It rises fast and falls slowly.
 
-	isOracleStalled, isCongested bool // From the last sample.
+	// From the last sample.
+	isOracleStalled, isCongested bool
+	clientLatency                time.Duration
 
 	standingTime    time.Duration // Since the queue was last empty, without the delays of the controller itself.
 	peakWaiterCount int64         // Since then.
@@ -93,6 +99,7 @@ type controlState struct {
 // updateState lowers the limit after a sign of overload, and otherwise raises it.
 func (s *controlState) updateState(sample loadSample) {
 	s.isOracleStalled, s.isCongested = sample.isOracleStalled, sample.isCongested
+	s.clientLatency = min(runQueueWaitsPerCall*max(sample.runQueueDelay-maxRunQueueDelay, 0), maxClientLatency)
 	if s.isOracleStalled {
 		// Calls that need a timestamp lose no time in the queue. The interval says nothing about the capacity.
 		s.calmIntervals, s.limit = 0, cmp.Or(s.limit, max(sample.inFlightCount, minLimit))
@@ -115,7 +122,7 @@ func (s *controlState) updateState(sample loadSample) {
 		// The limit only keeps the run queue from growing without bound. A lower one would give the CPUs to the
 		// application's arrivals and to their rejection, and lower the throughput from which the next limit follows.
 		s.calmIntervals = 0
-		s.setLimit(max(s.throughput*maxLatency.Seconds(), minLimit))
+		s.setLimit(max(min(s.getMaxLimit(), cmp.Or(s.limit*fastGrowthFactor, noLimit)), minLimit))
 	case s.limit == 0 || s.calmIntervals >= releaseIntervals:
 		s.limit = 0
 	case s.calmIntervals >= slowGrowthIntervals:
@@ -144,7 +151,12 @@ func (s *controlState) updateQueueHistory(sample loadSample) {
 
 func (s *controlState) lowerLimit(inFlightCount, factor float64) {
 	s.calmIntervals = 0
-	s.setLimit(min(factor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.throughput*maxLatency.Seconds()))
+	s.setLimit(min(factor*min(cmp.Or(s.limit, noLimit), inFlightCount), s.getMaxLimit()))
+}
+
+// getMaxLimit allows for twice clientLatency, so that the limit can grow.
+func (s *controlState) getMaxLimit() float64 {
+	return s.throughput * (maxLatency + 2*s.clientLatency).Seconds()
 }
 
 func (s *controlState) setLimit(limit float64) {
@@ -152,7 +164,7 @@ func (s *controlState) setLimit(limit float64) {
 	if s.isCongested {
 		floor = minCongestedLimit
 	}
-	s.limit = max(limit, s.throughput*minLatency.Seconds(), floor)
+	s.limit = max(limit, s.throughput*(minLatency+s.clientLatency).Seconds(), floor)
 }
 
 // progress is the new work that had finished at one time.

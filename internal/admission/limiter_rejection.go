@@ -16,10 +16,12 @@ const (
 	rejectionInterval = 50 * time.Microsecond
 	maxRejectionDelay = 500 * time.Millisecond
 	// Callers that repeat their calls exist whether or not they are delayed. If the process gains maxAddedGoroutineCount goroutines
-	// during the delays, the arrivals do not depend on the rejections, and delays only hold stacks that every collection scans.
-	// Rejections then return at once for growthUndelayedTime, which is short because the callers of a closed loop may just be starting.
+	// during the delays, the arrivals may not depend on the rejections, and delays would only hold stacks that every collection scans.
+	// Rejections then return at once for trialTime, which is short because the callers of a closed loop may just be starting. If
+	// half as many goroutines end meanwhile, the trial is extended by openLoopTime.
 	maxAddedGoroutineCount = 2048
-	growthUndelayedTime    = 100 * time.Millisecond
+	trialTime              = 100 * time.Millisecond
+	openLoopTime           = 2 * time.Second
 	// More than maxDelayedCount callers are taken for a pool of workers, whose own queue would grow during the delays.
 	maxDelayedCount   = 64 << 10
 	poolUndelayedTime = 10 * time.Second
@@ -32,13 +34,18 @@ const (
 type rejectionDelay struct {
 	countGoroutines func() int
 
-	startGoroutineCount atomic.Int64 // When delayedCount last became positive.
-	delayedCount        atomic.Int64
-	resumeTime          atomic.Pointer[time.Time] // If not nil, no rejection is delayed before it.
+	// baseGoroutineCount is the result of countGoroutines when delayedCount last became positive, or the last trial began.
+	baseGoroutineCount atomic.Int64
+	isInTrial          atomic.Bool
+	delayedCount       atomic.Int64
+	resumeTime         atomic.Pointer[time.Time] // If not nil, no rejection is delayed before it.
 }
 
 // wait returns once a rejection may be reported. It returns early if ctx ends.
 func (d *rejectionDelay) wait(ctx context.Context) {
+	if d.isInTrial.Load() && int64(d.countGoroutines()) < d.baseGoroutineCount.Load()-maxAddedGoroutineCount/2 {
+		d.suspendDelays(openLoopTime, false)
+	}
 	if resumeTime := d.resumeTime.Load(); resumeTime != nil && time.Until(*resumeTime) > 0 {
 		if rand.N(yieldInterval) == 0 {
 			runtime.Gosched()
@@ -49,13 +56,19 @@ func (d *rejectionDelay) wait(ctx context.Context) {
 	defer d.delayedCount.Add(-1)
 	switch goroutineCount := int64(d.countGoroutines()); {
 	case delayedCount == 1:
-		d.startGoroutineCount.Store(goroutineCount)
+		d.isInTrial.Store(false)
+		d.baseGoroutineCount.Store(goroutineCount)
 	case delayedCount > maxDelayedCount:
-		d.resumeTime.Store(new(time.Now().Add(poolUndelayedTime)))
-	case delayedCount > maxAddedGoroutineCount && goroutineCount > d.startGoroutineCount.Load()+maxAddedGoroutineCount:
-		d.startGoroutineCount.Store(goroutineCount) // Some callers may still be delayed after growthUndelayedTime.
-		d.resumeTime.Store(new(time.Now().Add(growthUndelayedTime)))
+		d.suspendDelays(poolUndelayedTime, false)
+	case delayedCount > maxAddedGoroutineCount && goroutineCount > d.baseGoroutineCount.Load()+maxAddedGoroutineCount:
+		d.baseGoroutineCount.Store(goroutineCount)
+		d.suspendDelays(trialTime, true)
 	}
 	delay := min(time.Duration(delayedCount)*rejectionInterval, maxRejectionDelay)
 	_ = retry.Sleep(ctx, delay) // The caller reports the rejection in either case.
+}
+
+func (d *rejectionDelay) suspendDelays(duration time.Duration, isTrial bool) {
+	d.isInTrial.Store(isTrial)
+	d.resumeTime.Store(new(time.Now().Add(duration)))
 }

@@ -60,3 +60,28 @@ func TestRejectionsAreDelayedOnlyWhileThatAddsNoGoroutines(t *testing.T) {
 		})
 	}
 }
+
+func TestTrialWithoutDelaysIsExtendedOnlyIfGoroutinesEnd(t *testing.T) {
+	for _, isOpenLoop := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var goroutineCount atomic.Int64
+			delay := rejectionDelay{countGoroutines: func() int { return int(goroutineCount.Load()) }}
+			var callers sync.WaitGroup
+			for !delay.isInTrial.Load() {
+				goroutineCount.Add(1)
+				callers.Go(func() { delay.wait(t.Context()) })
+				synctest.Wait()
+			}
+			if isOpenLoop {
+				goroutineCount.Store(0)
+			}
+			delay.wait(t.Context())
+			callers.Wait()
+			time.Sleep(trialTime)
+			startTime := time.Now()
+			if delay.wait(t.Context()); time.Since(startTime) == 0 != isOpenLoop {
+				t.Errorf("is_open_loop=%t: a rejection after the trial took %v", isOpenLoop, time.Since(startTime))
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -248,9 +249,9 @@ func TestBusyCPUsLowerTheLimitOnlyWhileCallsFinish(t *testing.T) {
 	for finishedCount, expected := range map[int64]float64{10_000: 15_000, 10: 0} {
 		state := controlState{throughput: 100_000}
 		state.updateState(loadSample{
-			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: 40_000, finishedCount: finishedCount,
+			duration: controlInterval, runQueueDelay: maxRunQueueDelay + 1, inFlightCount: 40_000, finishedCount: finishedCount,
 		})
-		if state.limit != expected {
+		if math.Round(state.limit) != expected {
 			t.Errorf("finished_count=%d: limit=%g: expected %g", finishedCount, state.limit, expected)
 		}
 	}
@@ -357,10 +358,10 @@ func TestBusyCPUsAloneNeverLowerTheLimitBelowTheLongestLatency(t *testing.T) {
 	state := controlState{throughput: 100_000}
 	for range 50 {
 		state.updateState(loadSample{
-			duration: controlInterval, runQueueDelay: 2 * maxRunQueueDelay, inFlightCount: state.limit, finishedCount: 10_000,
+			duration: controlInterval, runQueueDelay: maxRunQueueDelay + 1, inFlightCount: state.limit, finishedCount: 10_000,
 		})
 	}
-	if expected := state.throughput * maxLatency.Seconds(); state.limit != expected {
+	if expected := state.throughput * maxLatency.Seconds(); math.Round(state.limit) != expected {
 		t.Errorf("limit=%g: expected %g", state.limit, expected)
 	}
 }
@@ -404,6 +405,13 @@ func TestCongestionLowersTheLimitToItsFloorWhileCallsWait(t *testing.T) {
 			t.Errorf("%+v: limit=%g", test, state.limit)
 		}
 	}
+	state := controlState{throughput: 1000, limit: minLimit} // One of many clients.
+	for range releaseIntervals {
+		state.updateState(loadSample{duration: controlInterval, finishedCount: 100, inFlightCount: state.limit, isCongested: true, hasStandingQueue: true})
+	}
+	if state.limit != minCongestedLimit {
+		t.Errorf("limit=%g at a low throughput: expected %d", state.limit, minCongestedLimit)
+	}
 }
 
 // After an outage of 1.5 s at 80% of the capacity, the backlog takes 6 s to drain. A closed loop's queue keeps its length.
@@ -420,5 +428,20 @@ func TestQueueStaysLongUnlessItGrows(t *testing.T) {
 		if state.growthTime >= burstTime != isShortened {
 			t.Errorf("change=%d in each interval: growth_time=%v: expected is_shortened=%t", change, state.growthTime, isShortened)
 		}
+	}
+}
+
+// Each call waits four times behind the arrivals in the run queue, so the throughput is proportional to the limit.
+func TestLimitGrowsWhileArrivalsFillTheRunQueue(t *testing.T) {
+	const runQueueDelay, capacity = 100 * time.Millisecond, 10_000
+	state := controlState{limit: minLimit}
+	for range 50 {
+		throughput := min(state.limit/(4*runQueueDelay).Seconds(), capacity)
+		state.updateState(loadSample{
+			duration: time.Second, runQueueDelay: runQueueDelay, inFlightCount: state.limit, finishedCount: int64(throughput),
+		})
+	}
+	if state.throughput < 0.9*capacity || state.limit > capacity {
+		t.Errorf("throughput=%g limit=%g: expected %d, and at most a second of it", state.throughput, state.limit, capacity)
 	}
 }

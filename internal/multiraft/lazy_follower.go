@@ -206,3 +206,18 @@ func (f *follower) sendCommitIndex(index, term uint64) {
 	update.index, update.logTerm, update.commit = index, term, index
 	f.sendMessage(&update)
 }
+
+// AnnounceCommitIndex makes a leader tell its followers now, instead of after commitUpdateDelay, what it has applied. It is for a
+// caller that waits until every replica has applied its command.
+func (g *Group) AnnounceCommitIndex() {
+	g.loop.postTask(func() {
+		if !g.isLeader() {
+			return
+		}
+		for _, f := range g.leader.followers {
+			if f.peer.isReachable() {
+				f.sendCommitIndex(g.appliedIndex, g.appliedTerm)
+			}
+		}
+	})
+}

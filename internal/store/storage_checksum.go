@@ -94,6 +94,7 @@ func (s *store) serveCheckRange(ctx context.Context, request *pb.CheckRangeReque
 	} else if err != nil {
 		return err
 	}
+	view.group.AnnounceCommitIndex()
 	response.Range = view.descriptor
 	s.addresses.fetchAddresses(s.getCallContext()) // A voter may just have moved to another address.
 	var requests sync.WaitGroup

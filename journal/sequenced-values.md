@@ -47,8 +47,9 @@ A sequenced transfer writes 7 keys instead of 4, and its statement is a reverse 
 | Prewrite skips the memtables for an absent key; the counters are loaded | 41,006, 31,394 (77%) | 32,032, 26,676 (83%) |
 | The same, later | 35,973, 29,085 (81%); 38,905, 28,839 (74%) | |
 | Fewer allocations, and the key filter of each range | 31,151, 30,824; 37,290, 32,274; 31,346, 30,914 (87 to 99%) | 31,312, 21,525; 26,001, 19,360; 24,004, 21,656 (69 to 90%) |
+| With [queued commits](queued-commits.md), which sequenced batches do not use | 31,672, 26,030; 31,369, 26,682; 32,587, 27,562 (82 to 85%) | 26,915, 21,852; 26,569, 21,835; 28,045, 21,845 (78 to 82%) |
 
-The first build spent 14% of the stores' time on the seeks of its absence checks, under merchant skew. In the last row the CPU time of servers and client gives the ratios 87 to 95% and
+The first build spent 14% of the stores' time on the seeks of its absence checks, under merchant skew. In the fourth row the CPU time of servers and client gives the ratios 87 to 95% and
 67 to 86%. The rest of the cost is spread over the locks, the log and the memtables of the additional keys. Plain transfers under merchant skew ran at 8,623 (a stall), 25,155 and 23,480 a second before the
 feature, and at 25,270, 25,972 and 23,717 with it.
 

@@ -47,3 +47,9 @@ during the run. Hosts stole up to 2 of a store's 4 vCPUs, and up to 4 of a clien
 | A store 60 ms late | The p99 of a second stayed at 260 to 680 ms, as it was before and after. | |
 
 No call failed in these faults, apart from the invalid one.
+
+## 12 stores again
+
+That run led to [queued commits](fast-path.md) on hot keys, pacing only on busy connections, later commit notices and an ordered backlog after a
+failover. Each targets a cost that only real round trips and packets have, so the same cluster must show whether they reach half the median and a
+third of the p99, and whether a cut-off zone now delays no transfer by more than 2 s.

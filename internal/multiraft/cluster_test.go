@@ -164,7 +164,11 @@ func (n *testNode) start(recorded ...*pb.LogPosition) error {
 		config.UpdateFences = func(context.Context, *pb.UpdateFencesRequest) (*pb.UpdateFencesResponse, error) {
 			response := &pb.UpdateFencesResponse{IsApplied: true, Record: &pb.FenceRecord{}}
 			for _, nodeID := range n.requiredPeerIDs {
-				response.Peers = append(response.Peers, &pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]})
+				if other := (&pb.StorePeer{NodeId: nodeID, Fence: n.peerFences[nodeID]}); nodeID == c.lostNodeID.Load() {
+					response.LostPeers = append(response.LostPeers, other)
+				} else {
+					response.Peers = append(response.Peers, other)
+				}
 			}
 			return response, nil
 		}

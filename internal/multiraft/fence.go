@@ -75,7 +75,7 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 	}
 	peers, isLogComplete := map[kv.NodeID]peerResult{}, h.applyStopRecord(response.Record)
 	localEnds := indexLogEnds(h.listLogEnds())
-	for _, other := range response.Peers {
+	for index, other := range slices.Concat(response.Peers, response.LostPeers) {
 		if err := h.CheckPosition(other.Fence.GetPeerPosition()); err != nil {
 			return nil, err
 		}
@@ -89,6 +89,9 @@ func (f *fencer) loadRecord(ctx context.Context) (map[kv.NodeID]peerResult, erro
 			// A leader has synced its vote, so the node has led no group of which it has no log.
 			maps.DeleteFunc(result.floors, func(groupID uint64, _ *pb.RaftLogEnd) bool { return localEnds[groupID] == nil })
 			result.hasFencedEnds = len(result.floors) > 0
+		}
+		if isLost := index >= len(response.Peers); isLost {
+			result = peerResult{isSkipped: true, needsSubstitutes: result.isRequired}
 		}
 		if h.openedPosition.Incarnation != 0 || response.Record.GetVersion() != 0 {
 			peers[other.NodeId] = result

@@ -19,8 +19,8 @@ import (
 //
 // Invariant: a replica counts toward no quorum while it could form one with voters that have not answered, one of them
 // required. After an answer, the vote floors protect the entries that only the peer holds. A replica that continues without a
-// required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go).
-// Package restartmodel checks these rules.
+// required voter also needs promises (term_promises.go), and a large group discounts provisional ends (provisional_ends.go)
+// and lost voters (lost_voters.go). Package restartmodel checks these rules.
 
 const (
 	positionQueryTimeout     = time.Second
@@ -57,14 +57,15 @@ type startupGroup struct {
 
 // peerResult is what the node has learnt from one peer. Its maps have group ids as keys.
 type peerResult struct {
-	isRequired     bool
-	isSkipped      bool                      // The comparison has ended early, because the peer is lost or dispensable.
-	isRecovering   bool                      // The last answer preceded the end of the peer's replay. It is false without a fencer.
-	isAwaitingPeer bool                      // The last answer preceded that of a peer that this peer requires. It is false without a fencer.
-	hasFencedEnds  bool                      // The peer's fence supplied floors, which bind without its answer.
-	position       *pb.LogPosition           // Of the peer's own log.
-	ends           map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
-	floors         map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
+	isRequired       bool
+	isSkipped        bool                      // The comparison has ended early, because the peer is lost or dispensable.
+	needsSubstitutes bool                      // The peer was lost while it was required and pending. See requireSubstitutes.
+	isRecovering     bool                      // The last answer preceded the end of the peer's replay. It is false without a fencer.
+	isAwaitingPeer   bool                      // The last answer preceded that of a peer that this peer requires. It is false without a fencer.
+	hasFencedEnds    bool                      // The peer's fence supplied floors, which bind without its answer.
+	position         *pb.LogPosition           // Of the peer's own log.
+	ends             map[uint64]*pb.RaftLogEnd // Of the last answer. Nil before the first.
+	floors           map[uint64]*pb.RaftLogEnd // The ends of the first answer that the local log has not reached.
 
 	provisionalEnds map[uint64]*pb.RaftLogEnd // The ends whose floors the next answer replaces, because the peer is suspended.
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
@@ -83,8 +84,8 @@ func (s *checkState) isUnanswered(result peerResult) bool {
 	return result.isAwaited() || result.isRequired && (s.mayAwaitVoter(result) || s.hasOutdatedEnd(result))
 }
 
-// selectVoters returns the mask of the queried voters whose result satisfies isSelected. A peer that was not queried is newer
-// than the restart, or is lost.
+// selectVoters returns the mask of the voters whose result satisfies isSelected. A peer without a result is newer than the restart,
+// or is removed.
 func (s *checkState) selectVoters(voters *voterSet, isSelected func(peerResult) bool) (mask uint64) {
 	for i, p := range voters.peers {
 		if p == nil {
@@ -117,6 +118,7 @@ func (c *peerCheck) updateState(modify func(*checkState)) {
 		round: previous.round, groupRounds: previous.groupRounds,
 	}
 	modify(next)
+	next.requireSubstitutes()
 	next.hasOnlySmallGroups = !next.hasLargeGroup()
 	for nodeID, result := range next.peers {
 		if isUnanswered := next.isUnanswered(result); isUnanswered || result.hasBindingFloors() || len(result.unadoptedTerms) > 0 {
@@ -138,8 +140,10 @@ func (h *Host) startPeerCheck(
 		maps.Copy(state.peers, peers)
 	})
 	h.markStartupPeers(startupGroups)
-	for nodeID := range peers {
-		h.startGoroutine(h.getPeer(nodeID).compareLogs)
+	for nodeID, result := range peers {
+		if !result.isSkipped {
+			h.startGoroutine(h.getPeer(nodeID).compareLogs)
+		}
 	}
 	deadline := time.Now().Add(absentPeerTimeout)
 	return h.pollUntil(ctx, time.Millisecond, func() (bool, error) {
@@ -152,12 +156,9 @@ func (h *Host) startPeerCheck(
 // has not answered, it then waits for requests for promises, which a later split or snapshot may cause.
 func (p *peer) compareLogs() {
 	h, check := p.host, &p.host.peerCheck
-	result := check.state.Load().peers[p.nodeID]
 	backoff := retry.Backoff{Initial: positionQueryInterval, Maximum: maxPositionQueryInterval}
-	for result.isRequired || result.hasFencedEnds || check.state.Load().hasUnansweredPeer {
-		if !p.waitForQuerySlot() {
-			return
-		}
+	for p.waitUntilQueryIsNeeded() && p.waitForQuerySlot() {
+		result := check.state.Load().peers[p.nodeID]
 		var reportedTerms map[uint64]uint64
 		var roundTrip time.Duration // Of a query that has succeeded.
 		wasAwaited, promisedTerms := result.isAwaited(), p.collectPromises()
@@ -174,10 +175,7 @@ func (p *peer) compareLogs() {
 			result.isRecovering = response.IsRecovering && h.fencer != nil
 			result.isAwaitingPeer = response.IsAwaitingPeer && h.fencer != nil
 		} else if h.isPeerLost(p.nodeID) && p.recordSkippedLog(result) == nil {
-			h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
-			result.isRequired, result.isSkipped = false, true
-			result.floors, result.provisionalEnds, result.unadoptedTerms = nil, nil, nil
-			check.updateState(func(state *checkState) { state.peers[p.nodeID] = result })
+			p.skipComparison(result)
 			return
 		}
 		result.floors = h.listUnreachedEnds(result.floors)
@@ -189,6 +187,7 @@ func (p *peer) compareLogs() {
 		var previousState *checkState
 		check.updateState(func(state *checkState) {
 			previousState = check.state.Load()
+			result.isRequired = result.isRequired || state.peers[p.nodeID].isRequired
 			state.peers[p.nodeID] = result
 			state.mergeReportedVoters(voters)
 			state.reportedTerms = mergeMaxima(state.reportedTerms, reportedTerms)
@@ -198,13 +197,28 @@ func (p *peer) compareLogs() {
 			h.repeatOutdatedQueries()
 		}
 		h.repeatInconclusiveQueries(previousState)
+		h.queryNewlyRequiredPeers(previousState)
 		if !p.waitForNextQuery(result, &backoff, roundTrip) {
 			return
 		}
 	}
 }
 
-// waitForNextQuery returns false if the comparison with the peer, whose result is given, has ended.
+// waitUntilQueryIsNeeded returns false if the host has stopped. The loss of another peer can make this one required at any time.
+func (p *peer) waitUntilQueryIsNeeded() bool {
+	for {
+		state := p.host.peerCheck.state.Load()
+		if result := state.peers[p.nodeID]; result.isRequired || result.hasFencedEnds || state.hasUnansweredPeer {
+			return true
+		}
+		if !p.waitForQueryTimer(nil) {
+			return false
+		}
+	}
+}
+
+// waitForNextQuery returns false if the comparison with the peer, whose result is given, has ended. With a fencer it only pauses,
+// because the loss of another peer can outdate the answer.
 func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff, roundTrip time.Duration) bool {
 	state := p.host.peerCheck.state.Load()
 	needsAnswer := state.hasUnansweredPeer && (result.ends == nil || result.isRecovering || len(result.provisionalEnds) > 0 ||
@@ -216,7 +230,7 @@ func (p *peer) waitForNextQuery(result peerResult, backoff *retry.Backoff, round
 			delay = max(delay, min(latenessFactor*roundTrip, maxLatenessDelay))
 		}
 		retryTimer = time.After(delay)
-	} else if !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
+	} else if p.host.fencer == nil && !state.hasUnansweredPeer && !result.mayBecomeInconclusive() {
 		return false
 	}
 	return p.waitForQueryTimer(retryTimer)
@@ -351,7 +365,7 @@ func (g *Group) hasUnknownMajority(state *checkState, voters *voterSet) bool {
 		}
 		result, isQueried := state.peers[p.nodeID]
 		switch {
-		case !isQueried: // The peer is newer than the restart, or is lost.
+		case !isQueried: // The peer is newer than the restart, or is removed.
 		case result.ends == nil || state.isEndOutdated(result, g.id):
 			unknownMask, isInDoubt = unknownMask|1<<i, isInDoubt || result.isRequired
 		case result.ends[g.id] == nil && isUnconfirmed:

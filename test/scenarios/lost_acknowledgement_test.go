@@ -138,6 +138,23 @@ func TestTwoOldDisksAmongFiveReplicasLoseNoCommit(t *testing.T) {
 	})
 }
 
+// One holder of a commit is declared lost before the second starts on an old disk, and the third is down.
+func TestOldDiskBesideALostStoreAmongFiveReplicasLosesNoCommit(t *testing.T) {
+	t.Parallel()
+	runWithFiveReplicas(t, func(s *scenario.Scenario) {
+		leader, rolledBack := rollBackTwoOfThreeHolders(s)
+		lostID := s.FindNodeID(rolledBack[0])
+		s.Require(retry.WaitUntil(s.Context, func() error { return declareNodeLost(s, lostID) }))
+		s.Require(rolledBack[1].Start())
+		time.Sleep(10 * time.Second) // The three running voters can elect a leader meanwhile.
+		requireValueOrNoResponse(s, "a", "new")
+		s.WaitForProblem(fmt.Sprint("wait for store ", s.FindNodeID(leader)))
+		s.Require(leader.Start())
+		s.CheckValues()
+		s.Require(rolledBack[0].Start())
+	})
+}
+
 // Two members lose a hold that a bare majority has. The other holders are down, and no store can reveal the old disks.
 func TestOldDisksOfAMinorityOfMetaMembersLoseNoHold(t *testing.T) {
 	testtier.RequireIntegration(t)

@@ -1,0 +1,101 @@
+package multiraft
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/perkv/perkv/internal/kv"
+	"github.com/perkv/perkv/internal/syncutil"
+	pb "github.com/perkv/perkv/proto/perkvpb"
+)
+
+// A restarted node does not wait for a lost peer. In a large group, the two are only a minority, so a commit that both lack must
+// survive on its other holders. For example, A commits with B and C, A is lost, and B has an old disk: B must wait for C.
+//
+// Invariants:
+//  1. A lost voter counts as unknown, whether it was lost before the start or after it, unless its answer was conclusive.
+//  2. If the comparison with a required peer ends through its loss, every replica of its large groups is required instead. A fence
+//     between the node and such a replica proves nothing of the entries that the lost peer sent to both.
+//  3. That loss outdates the earlier answers, because the lost peer may have completed a commit after them.
+
+// skipComparison ends the comparison with the lost or dispensable peer, whose state is result.
+func (p *peer) skipComparison(result peerResult) {
+	h := p.host
+	h.logger.Warn("continuing without the log of an absent peer", "peer_id", p.nodeID)
+	var previousState *checkState
+	h.peerCheck.updateState(func(state *checkState) {
+		previousState = h.peerCheck.state.Load()
+		if h.fencer != nil { // Otherwise the evidence for IsPeerDispensable covers each acknowledged entry.
+			result.needsSubstitutes = previousState.peers[p.nodeID].isRequired && slices.Contains(previousState.pendingNodeIDs, p.nodeID)
+			if result.needsSubstitutes || len(result.provisionalEnds) > 0 {
+				result.ends = nil
+			}
+		}
+		result.isRequired, result.isSkipped = false, true
+		result.floors, result.provisionalEnds, result.unadoptedTerms = nil, nil, nil
+		if result.needsSubstitutes {
+			rounds := map[uint64]uint64{}
+			for groupID := range state.listLargeGroups(p.nodeID) {
+				rounds[groupID] = state.round + 1
+			}
+			state.round, state.groupRounds = state.round+1, mergeMaxima(state.groupRounds, rounds)
+		}
+		state.peers[p.nodeID] = result
+	})
+	h.repeatOutdatedQueries()
+	h.queryNewlyRequiredPeers(previousState)
+}
+
+// requireSubstitutes upholds invariant 2. Each update repeats it, since only an answer may name a group that the disk has forgotten.
+func (s *checkState) requireSubstitutes() {
+	for lostID, lost := range s.peers {
+		if !lost.needsSubstitutes {
+			continue
+		}
+		for _, membership := range s.listLargeGroups(lostID) {
+			for _, replicaID := range kv.ListReplicas(membership) {
+				if result, isQueried := s.peers[kv.GetNodeID(replicaID)]; isQueried && !result.isSkipped && !result.isRequired {
+					result.isRequired = true
+					s.peers[kv.GetNodeID(replicaID)] = result
+				}
+			}
+		}
+	}
+}
+
+// listLargeGroups yields the large groups that have a replica on nodeID, according to the disk or to an answer. It may repeat a group.
+func (s *checkState) listLargeGroups(nodeID kv.NodeID) iter.Seq2[uint64, *pb.Membership] {
+	isMatch := func(membership *pb.Membership) bool {
+		return isLargeMembership(membership) && kv.FindReplica(membership, nodeID) != 0
+	}
+	return func(yield func(uint64, *pb.Membership) bool) {
+		for groupID, group := range s.startupGroups {
+			if isMatch(group.membership) && !yield(groupID, group.membership) {
+				return
+			}
+		}
+		for _, result := range s.peers {
+			for groupID, end := range result.ends {
+				if isMatch(end.Membership) && !yield(groupID, end.Membership) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// queryNewlyRequiredPeers resumes the queries of the peers without an answer, if requireSubstitutes has made one of them required
+// since previousState. The others may be voters beside it.
+func (h *Host) queryNewlyRequiredPeers(previousState *checkState) {
+	state := h.peerCheck.state.Load()
+	if !slices.ContainsFunc(state.pendingNodeIDs, func(nodeID kv.NodeID) bool {
+		return state.peers[nodeID].isAwaited() && !previousState.peers[nodeID].isRequired
+	}) {
+		return
+	}
+	for nodeID, result := range state.peers {
+		if result.ends == nil {
+			syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# A lost voter of five ended the wait for an intact one
+
+- **Found by:** simulation seed 20227, one of about 500, and then in 3 of 60 repeats. Two stores exited because a leader lacked their committed entry.
+- **Symptom:** a leader committed with two followers and was cut off. The first follower found its disk old and retired its id. The second had an old
+  disk that nothing revealed, and elected a leader with the two voters that had never had the entry. Only two of five disks were faulty.
+- **Cause:** a restarted store got no result for a peer that was already lost, and took such a voter for one that had joined later. It and the
+  absent leader were then no majority. The [model](../restart-rules.md#the-model) assumed that a lost voter is awaited for ever, so it could not show this.
+- **Relatives:** reading the code for other consequences of a loss found four. Each test failed in 10 of 10 runs before the fix.
+
+  | Rule | Loss without it | Test |
+  | --- | --- | --- |
+  | A lost voter counts as unknown | The seed | `TestOldDiskWaitsForItsLeaderBesideALostFollower`, `TestOldDiskBesideALostStoreAmongFiveReplicasLosesNoCommit` |
+  | The loss of a required peer makes the other voters required | The leader is lost, and a fence had made the third holder's response unnecessary | `TestOldDiskWaitsForAFencedHolderBesideItsLostLeader` |
+  | The same after that peer has responded | Its floor went with it, and the queries of the holder had ended | `TestOldDiskWaitsForAFencedHolderIfTheSourceOfItsFloorIsLost` |
+  | The loss outdates the earlier responses | The leader committed after the holder had responded | `TestLossOfTheLeaderOutdatesTheEarlierResponses` |
+  | A lost voter's provisional response is void | A second old disk promised a term, and its loss made that promise count | `TestProvisionalResponseOfALostVoterProvesNothing` |
+
+- **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
+  Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
+- **Rejected:** keeping the floor of a lost peer. No other log may ever reach it, and the replica would then never vote.

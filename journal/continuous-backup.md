@@ -35,6 +35,17 @@ standard library's AES-GCM on whole objects, which are already verified whole in
 
 A restore to a time is the same replay, followed by the steps of a promotion.
 
+### The rate of the replay
+
+| Measurement | Result |
+| --- | --- |
+| 3.2 million changes and a base of 1 million rows, 3 stores with one replica, 8 vCPUs | 6.7 and 7.2 s with steps of 12 MiB, and 6.9 s twice with 48 MiB: no gain on loopback |
+| A commit of 37,000 keys on 12 stores, in virtual time with a round trip of 3.5 ms | 80 ms, and 42 ms once the lock memory of all stores is requested at once |
+
+At 320,000 changes/s a step of 12 MiB may take 115 ms, so the round trips matter on a real network. Steps therefore grow with the number of stores, to
+48 MiB. That gain is computed, not measured. A restore to a time needs no atomic steps, and could merge the log into the base and load the result,
+at about 2 million small rows/s instead of 350,000 changes/s. That needs a sort of the whole log on disk, and is not built.
+
 ## Refusing requests
 
 A flag in meta would reach stores by heartbeat, so safety would depend on timing. The state is in each range's descriptor instead. It only advances,
@@ -47,3 +58,13 @@ snapshots that were opened earlier.
 A recovery raises an epoch because the lost nodes have the same cluster id. A standby has its own id, which nodes and clients already check on each
 connection, so an epoch would add nothing. Neither stops an old primary from serving its own clients. A fence through the bucket was rejected: it cannot
 reach a primary that is cut off, and a drill on a second standby would stop production.
+
+## Do the tests notice?
+
+Fourteen bugs were planted one at a time, and a directed test failed for each: a cursor that advances after a failed upload, a chain that ignores gaps, no
+hold, a hold that is renewed without progress, expiry that trusts a manifest, resumption after the newest base, the first change of a key instead of
+the last, no check of the marker's owner, a range state that goes back, no advance of the oracle, a split that drops the state, reads during the load, no
+safe point before the ranges open, and a promotion that does not wait.
+
+The simulation ran with two of them. It caught the wrong change in 6 of 6 seeds, and the advancing cursor in none: that leaves a gap, which the backup reports
+and heals with a new base, so no restore is wrong. None of these tests had a fault in the cluster under restore, which hid a [stall](bugs/restore-refuses-its-own-probe.md).

@@ -36,7 +36,37 @@ Neither a store's CPU usage (44% of its threads with 24 saturated stores, 60% in
 separates the two cases. The time that messages already wait does: the excess of the heartbeats' round trip over its lowest value. Heartbeats
 bypass the loops, so the pacing does not feed back into it. A loop with little input is never paced, so a single caller on a busy machine loses nothing.
 
+The first rule took a third of that excess, and needed 8 inputs for a turn. It seldom applied: on 24 saturated stores the mean interval was 0.6 to
+1.7 ms, because the pacing lowers the delay that it follows. The interval is now the whole excess over three times the lowest round trip. That
+factor keeps the jitter of a real network from counting. With 24 stores on 8 idle cores, twelve alternations:
+
+| Variant | Transfers/s | Store CPU, us | Entries | Syncs | Socket writes of stores |
+| --- | --- | --- | --- | --- | --- |
+| The first rule | 14,215 | 416 | 1.45 | 0.69 | 7.4 |
+| Turns 4 ms apart | 18,109 | 306 | 0.77 | 0.24 | 5.9 |
+| Turns 8 ms apart | 17,610 | 306 | 0.54 | 0.15 | 6.1 |
+| 4 ms, and one entry in flight for each range | 17,220 | 315 | 0.42 | 0.25 | 6.1 |
+| 4 ms, and syncs 8 ms apart | 18,784 | 293 | 0.73 | 0.13 | 6.1 |
+| 4 ms, and the oracle's leader confirms every request | 18,497 | 298 | 0.75 | 0.24 | 5.9 |
+| 4 ms, and one confirmation in flight for each peer | 18,215 | 303 | 0.75 | 0.24 | 6.1 |
+| **4 ms, and clients confirm their reads** | 19,574 | 275 | 0.73 | 0.23 | 4.3 |
+
+## Busy clients confirm their reads
+A busy client on a fast network used to leave the confirmation of its reads to the leader, to save its own CPU time. That choice came from 3 stores.
+With 24, a leader's round serves few reads and takes two writes, whereas a client's query often shares the write of another read. The exception is removed:
+
+| Cluster | Leader confirms | Client confirms |
+| --- | --- | --- |
+| 24 stores, 32 cores, on a contended host | 25,387/s | 27,378/s |
+| 3 stores, 8 clients, 8 cores | 24,078/s | 25,330/s |
+| 3 stores, 32 clients, 32 cores, on a contended host | 48,274/s | 45,223/s |
+| 3 stores at 30,000 transfers/s: read p50, and all CPU | 3.1 ms, 693 us | 2.4 ms, 741 us |
+
+The oracle keeps its exception. Without it the last row had 2.7 ms and 749 us, and saturated clusters gained nothing.
+
 ## Wrong guesses
+- A sender that writes to the socket itself, instead of waking the writer, halved a confirmation's round trip at 30,000 transfers/s. At saturation it
+  made a third more writes with 24 stores and was 2 to 4% slower. Reads no longer wait for that round trip, so it was not kept.
 - Fewer socket writes should have saved CPU time on one machine. A third fewer saved none, as in two earlier attempts.
 - A copy of the text in anonymous huge pages gained 11% over a copy in small pages. That baseline was wrong: 24 private copies evict each other
   from the caches. Against the shared file mapping, huge pages gain nothing.

@@ -33,7 +33,8 @@ sends over 500 reads/s on a network with a round trip below 0.5 ms. Three altern
 | The leader confirms | 28,982, 25,184, 26,071 | 51, 48, 49 |
 | With the rule | 28,755, 26,407, 25,032 | 52, 50, 51 |
 
-The cost on a slower network, where a busy client does ask the followers, was not measured on real processes.
+The cost on a slower network, where a busy client does ask the followers, was not measured on real processes. The exception for
+busy clients was [removed later](pacing.md#busy-clients-confirm-their-reads).
 
 ## Safety
 

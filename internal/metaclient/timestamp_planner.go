@@ -83,7 +83,7 @@ type follower struct {
 func (f *follower) recordRoundTrip(sample time.Duration) {
 	// The estimate follows a fall at once, because the first sample includes the dial and probes are rare.
 	f.roundTrip = min(updateAverage(f.roundTrip, sample), sample+sample/4)
-	f.minRoundTrip = UpdateMinRoundTrip(f.minRoundTrip, sample)
+	f.minRoundTrip = min(sample, cmp.Or(f.minRoundTrip+f.minRoundTrip/64, sample)) // It rises slowly with larger samples.
 }
 
 func (s *voterSet) getLatency(index int) time.Duration {
@@ -180,22 +180,7 @@ func (p *attemptPlanner) restoreRelays(pool *transport.Pool, now time.Time) {
 }
 
 func (p *attemptPlanner) recordSend(interval time.Duration) {
-	p.sendInterval = UpdateSendInterval(p.sendInterval, interval)
-}
-
-// UpdateSendInterval returns the moving average of the intervals between a caller's requests, after another interval.
-func UpdateSendInterval(average, interval time.Duration) time.Duration {
-	return average + (min(interval, 4*busySendInterval)-average)/8
-}
-
-// UpdateMinRoundTrip returns a minimum that rises by 1/64 for each larger sample. A minimum of 0 is unknown.
-func UpdateMinRoundTrip(minimum, sample time.Duration) time.Duration {
-	return min(sample, cmp.Or(minimum+minimum/64, sample))
-}
-
-// IsBusyOnFastNetwork reports whether attestations would cost a caller more CPU time than the round trip that they save is worth.
-func IsBusyOnFastNetwork(sendInterval, minRoundTrip time.Duration) bool {
-	return sendInterval < busySendInterval && minRoundTrip != 0 && minRoundTrip < fastRoundTrip
+	p.sendInterval += (min(interval, 4*busySendInterval) - p.sendInterval) / 8
 }
 
 func (p *attemptPlanner) getDirectedInterval() time.Duration {
@@ -245,7 +230,7 @@ func (p *attemptPlanner) selectFollowers(waiterCount int) uint64 {
 		}
 		mask, roundTrip, minRoundTrip = mask|1<<index, max(roundTrip, f.roundTrip), max(minRoundTrip, f.minRoundTrip)
 	}
-	isBusyAndFast := waiterCount < sharedWaiterCount && IsBusyOnFastNetwork(p.sendInterval, minRoundTrip)
+	isBusyAndFast := waiterCount < sharedWaiterCount && p.sendInterval < busySendInterval && minRoundTrip != 0 && minRoundTrip < fastRoundTrip
 	isFartherThanLeader := p.leaderLatency != 0 && roundTrip > p.leaderLatency
 	if p.confirmation == ConfirmAdaptively && (isBusyAndFast || isFartherThanLeader) {
 		return 0

@@ -50,11 +50,11 @@ func (l *peerLatency) countsSilentTick() bool {
 // 0 for about a second after the heartbeats have begun, and for a peer of an earlier release.
 func (p *peer) getLatency() time.Duration { return time.Duration(p.latency.appendLatency.Load()) }
 
-// getQueueingDelay returns the excess of the recent round trip over the lowest one.
+// getQueueingDelay returns the part of the recent round trip that the network does not explain.
 func (l *peerLatency) getQueueingDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(l.roundTrip.GetLatency(time.Now())-l.roundTrip.GetFloor(), 0)
+	return max(l.roundTrip.GetLatency(time.Now())-floorFactor*l.roundTrip.GetFloor(), 0)
 }
 
 func (l *peerLatency) createProbe() *pb.RoundTripProbe {

@@ -6,13 +6,14 @@ import (
 )
 
 // Each turn of a loop costs a sync, a frame to each peer and an entry for each group, however little input it has. While
-// messages wait in queues anyway, a loop therefore collects its input for a fraction of that wait. See journal/pacing.md.
+// messages wait in queues anyway, a loop therefore collects its input for about as long. See journal/pacing.md.
 const (
-	queueingDelayDivisor = 3
-	minTurnInterval      = time.Millisecond // The runtime rounds shorter timers up.
-	maxTurnInterval      = 4 * time.Millisecond
+	// The queueing delay is the part of a round trip beyond floorFactor times its lowest value, which allows for the network's jitter.
+	floorFactor     = 3
+	minTurnInterval = 1500 * time.Microsecond
+	maxTurnInterval = 4 * time.Millisecond
 	// minPacedInputCount is the number of messages and commands that a paced turn must collect on average.
-	minPacedInputCount = 8
+	minPacedInputCount = 4
 )
 
 // turnPacer holds the minimum time between the starts of two turns. Only a loop's goroutine uses it.
@@ -24,7 +25,7 @@ type turnPacer struct {
 
 // updateInterval runs once for each tick.
 func (p *turnPacer) updateInterval(queueingDelay time.Duration, now time.Time) {
-	interval := min(queueingDelay/queueingDelayDivisor, maxTurnInterval)
+	interval := min(queueingDelay, maxTurnInterval)
 	if interval < minTurnInterval || time.Duration(p.inputCount)*interval/minPacedInputCount < now.Sub(p.updateTime) {
 		interval = 0
 	}

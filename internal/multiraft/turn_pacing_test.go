@@ -32,7 +32,7 @@ func countEntriesOfStream(t *testing.T, leader *listMachine, commandCount int, i
 
 func TestLoopIsPacedOnlyWhileItIsBusyAndMostPeersAreDelayed(t *testing.T) {
 	const (
-		delay           = queueingDelayDivisor * maxTurnInterval
+		delay           = 3 * maxTurnInterval
 		commandCount    = 600
 		commandInterval = entryInterval / 2
 		pacedCount      = int(commandCount * commandInterval / maxTurnInterval)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perkv/perkv/internal/metaclient"
 	"github.com/perkv/perkv/internal/transport"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -30,8 +29,6 @@ const (
 // attester sends the queries of reads to followers, in one batch for each socket write, and ends the waits that are overdue.
 type attester struct {
 	epoch time.Time
-	// The time of the latest read, and the moving average of the intervals between reads. A concurrent update may be lost.
-	lastReadTime, readInterval atomic.Int64
 
 	mutex          sync.Mutex
 	awaitedBatches []*queryBatch // The timer is armed unless this is empty.
@@ -41,7 +38,6 @@ type attester struct {
 // queryQueue is the attester's state for one store.
 type queryQueue struct {
 	latency       atomic.Int64 // Moving average, in nanoseconds. It is 0 until the first response.
-	minLatency    atomic.Int64 // See metaclient.UpdateMinRoundTrip.
 	isSuspect     atomic.Bool  // The latest result of a batch is a failure or an overdue wait.
 	hasOpenBatch  atomic.Bool  // It mirrors openBatch != nil.
 	lastQueryTime atomic.Int64 // The attester's time of the latest batch or probe.
@@ -84,14 +80,6 @@ func newAttester() *attester {
 }
 
 func (a *attester) getTime() time.Duration { return time.Since(a.epoch) }
-
-// recordRead returns the average interval between the reads of this process, including one at now.
-func (a *attester) recordRead(now time.Duration) time.Duration {
-	interval := max(now-time.Duration(a.lastReadTime.Swap(int64(now))), 0)
-	average := metaclient.UpdateSendInterval(time.Duration(a.readInterval.Load()), interval)
-	a.readInterval.Store(int64(average))
-	return average
-}
 
 // getLatency returns unusableLatency until the store has responded, and while it is suspect.
 func (q *queryQueue) getLatency() time.Duration {
@@ -190,7 +178,6 @@ func (q *queryQueue) recordLatency(sample, now time.Duration) {
 	}
 	q.lastResponseTime = now
 	q.latency.Store(int64(max(latency+(sample-latency)/8, 1)))
-	q.minLatency.Store(int64(metaclient.UpdateMinRoundTrip(time.Duration(q.minLatency.Load()), max(sample, 1))))
 	q.isSuspect.Store(false)
 }
 

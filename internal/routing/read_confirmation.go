@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/perkv/perkv/internal/kv"
-	"github.com/perkv/perkv/internal/metaclient"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
 
@@ -104,8 +103,7 @@ func (r *Router) startConfirmation(call *Call, route *Route) {
 func (r *Router) queryFollowers(confirmation *readConfirmation, list *voterList) bool {
 	now := r.attester.getTime()
 	mask, isReached := list.selectQuorum()
-	isBusyAndFast := metaclient.IsBusyOnFastNetwork(r.attester.recordRead(now), list.getMinRoundTrip(mask))
-	if isBusyAndFast || bits.OnesCount64(mask&^list.leaderMask) > len(confirmation.queries) {
+	if bits.OnesCount64(mask&^list.leaderMask) > len(confirmation.queries) {
 		mask, isReached = 0, false
 	}
 	for index, v := range list.voters {
@@ -135,14 +133,6 @@ func (l *voterList) selectQuorum() (mask uint64, isReached bool) {
 		mask |= 1 << index
 	}
 	return mask, true
-}
-
-// getMinRoundTrip returns the time in which the stores of the voters in mask have all responded at best, or 0 if it is unknown.
-func (l *voterList) getMinRoundTrip(mask uint64) (roundTrip time.Duration) {
-	for ; mask != 0; mask &= mask - 1 {
-		roundTrip = max(roundTrip, time.Duration(l.voters[bits.TrailingZeros64(mask)].store.queries.minLatency.Load()))
-	}
-	return roundTrip
 }
 
 // getCost returns the latency of the voter's store, halved if a query would join a batch and so cost no frame.

@@ -68,7 +68,7 @@ func TestLeaderConfirmsForAReaderThatReachesNoFollower(t *testing.T) {
 	}
 }
 
-func TestOnlyABusyReaderOnAFastNetworkLeavesTheConfirmationToTheLeader(t *testing.T) {
+func TestBusyReaderConfirmsItsReadsOnEveryNetwork(t *testing.T) {
 	runFixture(t, testcluster.Config{}, readByGet, func(f *fixture) {
 		countUnconfirmedReads := func() int64 {
 			var reads sync.WaitGroup
@@ -89,8 +89,8 @@ func TestOnlyABusyReaderOnAFastNetworkLeavesTheConfirmationToTheLeader(t *testin
 		}
 		f.Network.SetDefaultLink(simnet.Link{Latency: roundTripTime / 20})
 		f.requireAttestedReads()
-		if count := countUnconfirmedReads(); count != 0 {
-			t.Errorf("%d of 100 reads are unconfirmed with a round trip of %v: expected none", count, roundTripTime/10)
+		if count := countUnconfirmedReads(); count != 100 {
+			t.Errorf("%d of 100 reads are unconfirmed with a round trip of %v: expected all", count, roundTripTime/10)
 		}
 	})
 }

@@ -131,3 +131,16 @@ The batches of the first four tests could take the fast path, so they no longer 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
 | `TestWaiterEndsTheDeferralOfASecondaryCommit` | Its reader is a scan | A point read no longer waits. `TestPointReadsPassADeferredSecondaryCommit` holds it to the same 1.25 ms, which no longer follows the deferral. |
+
+## Independent check
+
+A model-run review that wrote none of these changes removed the code that each test protects.
+
+| Test | Result |
+| --- | --- |
+| `TestPagesAreBounded` | As strict: it fails without the limit on skipped keys. |
+| `TestProxyForwardsOnlyWhatTheCallerMayRequest` | It passed without the check of the target, since a failed dial has the same code. A server now listens at that address, and the test fails in 5 of 5 runs without the check. |
+| `TestAllFollowersAreEagerForASingleCallerIfSyncsTakeTime` | Stricter, by reading: it also checks the count, and a load below the limit. |
+| `TestGracefulStopDuringAFenceUpdateNeedsNoAbsentStore` | As strict: it fails in 10 of 10 runs without `writer_nonce`. Its members are killed together, which avoids [a known wait](bugs/returning-store-is-no-witness.md). |
+| `TestHealthyClusterRecordsLoadButNoFault`, formerly `…ButNoEvents` | It allowed 10 slow calls at any time. Those of the second half, when no range splits or moves, now fail it. |
+| `TestPointReadsPassADeferredSecondaryCommit` | It failed in 103 of 200 runs: its read raced with the resolution, which first asks the oracle. The tests of that file now wait for that. |

@@ -25,10 +25,11 @@ func TestProxyForwardsOnlyWhatTheCallerMayRequest(t *testing.T) {
 		proxy, peer := connectWithTLS(t, "proxy", serverConfig, loadClientConfig(t, directory, security.RoleReadOnly))
 		network := simnet.New(1)
 		target := startServer(t, transport.ServerConfig{Network: network.GetHost("server"), Address: serverAddress})
+		nonPeer := startServer(t, transport.ServerConfig{Network: network.GetHost("other"), Address: "other:1"})
 		pool := startPool(t, transport.PoolConfig{Network: network.GetHost("proxy")})
 		pool.GetPeer(serverAddress, transport.LaneRaft)
 		proxy.EnableForwarding(pool)
-		for _, server := range []*transport.Server{proxy, target} {
+		for _, server := range []*transport.Server{proxy, target, nonPeer} {
 			transport.HandleFunc(server, transport.MethodSetHold, func(context.Context, *pb.Hold, *pb.Empty) error { return nil })
 		}
 		forwardCall := func(request *rawMessage) error {
@@ -39,7 +40,7 @@ func TestProxyForwardsOnlyWhatTheCallerMayRequest(t *testing.T) {
 		for request, expected := range map[*rawMessage]pb.Code{
 			encodeForwardRequest(serverAddress, transport.MethodSetHold, 0, &pb.Hold{Name: "backup"}): pb.Code_CODE_PERMISSION_DENIED,
 			encodeForwardRequest(serverAddress, transport.MethodPrewrite, 0, nil):                     pb.Code_CODE_PERMISSION_DENIED,
-			encodeForwardRequest("other:1", methodEcho, 0, nil):                                       pb.Code_CODE_OUTCOME_UNKNOWN,
+			encodeForwardRequest("other:1", transport.MethodSetHold, 0, ownHold):                      pb.Code_CODE_OUTCOME_UNKNOWN,
 			encodeForwardRequest(serverAddress, methodEcho, transport.LaneRaft, nil):                  pb.Code_CODE_INVALID_ARGUMENT,
 			encodeForwardRequest(serverAddress, transport.MethodForward, 0, nil):                      pb.Code_CODE_INVALID_ARGUMENT,
 			encodeForwardRequest(serverAddress, transport.FirstRaftMethod, 0, nil):                    pb.Code_CODE_INVALID_ARGUMENT,

@@ -43,7 +43,7 @@ func (s resolutionScenario) commitPrimary(value string) (startTS, commitTS kv.Ti
 	return transaction.StartTS, transaction.RequireCommit("a", "z")
 }
 
-// startResolution returns once the leader of "z" has the request. getDuration waits for its response.
+// startResolution returns once the leader of "z" has evaluated the request. getDuration waits for its response.
 func (s resolutionScenario) startResolution(startTS, commitTS kv.Timestamp) (getDuration func() time.Duration) {
 	request := &pb.ResolveLocksRequest{
 		MayDefer: true, Resolutions: []*pb.LockResolution{{StartTs: startTS, CommitTs: commitTS, Keys: [][]byte{[]byte("z")}}},
@@ -55,7 +55,7 @@ func (s resolutionScenario) startResolution(startTS, commitTS kv.Timestamp) (get
 		duration = time.Since(startTime)
 		result <- err
 	}()
-	time.Sleep(2 * resolutionLatency)
+	time.Sleep(6 * resolutionLatency) // The leader may first validate commitTS with the oracle, in up to two round trips.
 	return func() time.Duration {
 		s.Require(<-result)
 		return duration

@@ -133,13 +133,14 @@ func TestHealthyClusterRecordsLoadButNoFault(t *testing.T) {
 		defer stopTransfers()
 		s.SplitRanges("c", "f", "r", "t")
 		s.Require(s.TransferLeader(s.Context, []byte("z"), s.FindNodeID(scenario.ExcludeNodes(s.ListReplicaStores("z"), s.FindLeader("z"))[0])))
+		balancedTime := time.Now().Add(15 * time.Second)
 		time.Sleep(30 * time.Second)
 		history := fetchHistory(s)
 		// The two callers are sequential, and a split, a move or a transfer can delay the current call of each past the threshold.
 		slowCallCount := uint64(0)
 		for _, e := range history.Events {
-			if slowCallCount += e.Count; e.Kind != event.KindSlowCall || slowCallCount > 10 {
-				t.Errorf("event=%+v: expected no fault, and at most 10 slow calls among over 1,000", e)
+			if slowCallCount += e.Count; e.Kind != event.KindSlowCall || slowCallCount > 10 || e.Time.After(balancedTime) {
+				t.Errorf("event=%+v: expected no fault, at most 10 slow calls among over 1,000, and none after %v", e, balancedTime)
 			}
 		}
 		if len(history.Clients) == 0 || len(history.Samples) == 0 {

@@ -213,7 +213,8 @@ func (s *starter) checkNode(ctx context.Context, node *Node, requireHealthy bool
 	return nil
 }
 
-// probeCluster checks the status, then commits a transaction that reads and locks a key and leaves no value.
+// probeCluster checks the status, then commits a transaction that reads a key, locks another and leaves no value. A standby, and a
+// cluster with an unfinished restore, may refuse every request but that read.
 func (s *starter) probeCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -238,7 +239,7 @@ func (s *starter) probeCluster(ctx context.Context) error {
 	}
 	s.cluster.ClusterID = status.ClusterID
 	_, err = session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
-		if _, _, err := transaction.GetValue(ctx, []byte(probeKey)); err != nil {
+		if _, isRestoring, err := transaction.GetValue(ctx, []byte(kv.RestoreMarkerKey)); err != nil || isRestoring {
 			return err
 		}
 		return transaction.LockKey([]byte(probeKey))

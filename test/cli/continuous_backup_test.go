@@ -163,6 +163,22 @@ func TestStandbyFollowsABackupInS3ThroughOutagesAndIsPromoted(t *testing.T) {
 	standby.requireFailure("another cluster", "put", "step", "stale", "--cluster-id", promotion.SourceClusterID)
 }
 
+func TestClusterStartRestartsAStandby(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	source, standby, location := newShell(t), newShell(t), t.TempDir()
+	source.startSmallCluster()
+	directory := standby.startSmallCluster().Directory
+	source.startCommand("backup", "--output", location, "--follow")
+	standby.startCommand("restore", "--input", location, "--follow")
+	standby.waitForStandby(source.putKey("step", "before"))
+	standby.runCommand("cluster", "stop", "--directory", directory)
+	standby.runCommand("cluster", "start", "--directory", directory)
+	lastTS := source.putKey("step", "after")
+	standby.waitForStandby(lastTS)
+	standby.requireRowsOf(source, lastTS)
+}
+
 func TestBackupFlagsThatContradictEachOtherAreRefused(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()

@@ -49,8 +49,8 @@ at about 2 million small rows/s instead of 350,000 changes/s. That needs a sort 
 ## Refusing requests
 
 A flag in meta would reach stores by heartbeat, so safety would depend on timing. The state is in each range's descriptor instead. It only advances,
-because a replaced restore can still have a request in flight that would otherwise lock a promoted cluster. A standby accepts a prewrite only if its
-primary is the marker, so the coordinator needed no new field. Reads are refused until the base is whole, and the safe point then excludes the
+because a replaced restore can still have a request in flight that would otherwise lock a promoted cluster. A standby accepts a prewrite only if the
+restore has marked it. Testing its primary key instead [let other programs write](bugs/standby-accepts-marker-transactions.md). Reads are refused until the base is whole, and the safe point then excludes the
 snapshots that were opened earlier.
 
 ## No epoch for a promotion

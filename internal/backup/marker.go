@@ -8,6 +8,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/coordinator"
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
@@ -99,7 +100,7 @@ func (m *marker) newPassedError(targetTS kv.Timestamp) error {
 func (o *Options) runTransaction(
 	ctx context.Context, session *admin.Session, step func(context.Context, *client.Transaction, *marker) error,
 ) error {
-	return o.retryStep(ctx, func(ctx context.Context) error {
+	return o.retryStep(coordinator.WithRestoreAccess(ctx), func(ctx context.Context) error {
 		_, err := session.Client.RunTransaction(ctx, func(transaction *client.Transaction) error {
 			current, err := readMarker(ctx, transaction)
 			if err != nil {

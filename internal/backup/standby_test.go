@@ -124,6 +124,10 @@ func TestStandbyRefusesEveryWriteUntilItIsPromoted(t *testing.T) {
 				f.t.Errorf("%s has the error %v: expected ErrPermissionDenied that names the standby", name, err)
 			}
 		}
+		_, markerErr := standby.session.Client.RunTransaction(f.t.Context(), func(transaction *client.Transaction) error {
+			return errors.Join(transaction.DeleteKey([]byte(backup.MarkerKey)), transaction.SetValue([]byte("y"), nil))
+		})
+		requireErrorIs(f.t, markerErr, client.ErrPermissionDenied)
 		lastTS := f.commitRows("a=2", "z")
 		standby.waitForStandby(lastTS)
 		f.requireSourceRows(standby, lastTS)

@@ -25,6 +25,7 @@ type Prewrite struct {
 	IsLeaderTimed    bool
 	IsLarge          bool
 	isDryRun         bool
+	isRestore        bool
 }
 
 // prewriteState records what the requests of a Prewrite did.
@@ -64,7 +65,7 @@ func (s *prewriteState) newCall(mutations []*pb.Mutation) routing.Call {
 		StartTs: s.StartTS, PrimaryKey: s.PrimaryKey, Mutations: mutations, ReservationOwner: s.ReservationOwner,
 		LockTtlMs: kv.ConvertToMilliseconds(s.LockTTL), MaxWaitMs: kv.ConvertToMilliseconds(s.MaxWait),
 		IsFirstStep: s.IsFirstStep && len(s.locked) == 0, IsLeaderTimed: s.IsLeaderTimed, IsLarge: s.IsLarge,
-		IsDryRun: s.isDryRun, IsLowPriority: s.isLowPriority,
+		IsDryRun: s.isDryRun, IsLowPriority: s.isLowPriority, IsRestore: s.isRestore,
 	}}
 	call := routing.Call{Method: transport.MethodPrewrite, Request: &messages.request, Response: &messages.response}
 	if findMutation(mutations, s.PrimaryKey) >= 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perkv/perkv/client"
 	"github.com/perkv/perkv/internal/admin"
+	"github.com/perkv/perkv/internal/kv"
 	"github.com/perkv/perkv/internal/revert"
 	"github.com/perkv/perkv/internal/testutil/testcluster"
 	pb "github.com/perkv/perkv/proto/perkvpb"
@@ -208,6 +209,19 @@ func TestRevertEndsWithoutProgress(t *testing.T) {
 		}
 		if err := revert.RevertWindow(f.Context(), f.session, options); !errors.Is(err, revert.ErrNoProgress) {
 			f.Fatalf("error=%v: expected ErrNoProgress", err)
+		}
+	})
+}
+
+// A restore deletes its marker after it has raised the safe point, so a window can contain that deletion.
+func TestRevertDoesNotRecreateTheRestoreMarker(t *testing.T) {
+	runFixture(t, nil, func(f *fixture) {
+		afterTS := f.executeBatch(setValue(kv.RestoreMarkerKey, "finishing"), setValue("a", "0"))
+		untilTS := f.executeBatch(deleteKey(kv.RestoreMarkerKey), setValue("a", "1"))
+		lines, err := f.revertWindow(revert.Options{AfterTS: afterTS, UntilTS: untilTS})
+		f.requireSuccess(err)
+		if rows := f.readRows(); !slices.Equal(lines, []string{"a restored"}) || !maps.Equal(rows, map[string]string{"a": "0"}) {
+			f.Errorf("lines=%q rows=%q: expected only the key a, with the value 0", lines, rows)
 		}
 	})
 }

@@ -58,8 +58,12 @@ func newWindowChanges(memoryLimit int) *windowChanges {
 	return &windowChanges{keys: map[string]*changedKey{}, memoryLimit: memoryLimit}
 }
 
-// addChange returns errMemoryLimit only if there are two keys or more.
+// addChange returns errMemoryLimit only if there are two keys or more. It ignores the marker of a restore, whose earlier value would
+// make a finished restore an unfinished one.
 func (w *windowChanges) addChange(change *kv.Change) error {
+	if kv.IsRestoreMarker(change.Key) {
+		return nil
+	}
 	k := w.keys[string(change.Key)]
 	if k == nil {
 		k = &changedKey{key: bytes.Clone(change.Key), firstTS: ^kv.Timestamp(0)}

@@ -13,7 +13,7 @@ func (s *store) admitPrewrite(view *rangeView, request *pb.PrewriteRequest, size
 	if kv.HasOnlyDeletes(request.Mutations) {
 		size = 0
 	}
-	return cmp.Or(view.checkRestoreWrite(kv.IsRestoreMarker(request.PrimaryKey)), s.admitWrite(view, size), s.checkLockMemory(request))
+	return cmp.Or(view.checkRestoreWrite(request.IsRestore), s.admitWrite(view, size), s.checkLockMemory(request))
 }
 
 // admitWrite is the check of admitPrewrite, for a write of growingSize bytes. That is 0 if it only deletes.

@@ -631,6 +631,7 @@ type PrewriteRequest struct {
 	IsLarge       bool `protobuf:"varint,10,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`                      // The transaction has many keys, so it may not use the lock memory that is kept for small ones.
 	IsDryRun      bool `protobuf:"varint,11,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`                 // The leader only checks that it has the space and the capacity for the mutations.
 	IsLowPriority bool `protobuf:"varint,270,opt,name=is_low_priority,json=isLowPriority,proto3" json:"is_low_priority,omitempty"` // The request waits for the store's share of low-priority work.
+	IsRestore     bool `protobuf:"varint,310,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`               // As in ScanRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +746,13 @@ func (x *PrewriteRequest) GetIsDryRun() bool {
 func (x *PrewriteRequest) GetIsLowPriority() bool {
 	if x != nil {
 		return x.IsLowPriority
+	}
+	return false
+}
+
+func (x *PrewriteRequest) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
 	}
 	return false
 }
@@ -1712,7 +1720,7 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12%\n" +
 	"\x0erequire_absent\x18\x04 \x01(\bR\rrequireAbsent\x12\x1e\n" +
 	"\vhas_read_ts\x18\x05 \x01(\bR\thasReadTs\x12\x17\n" +
-	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xbc\x03\n" +
+	"\aread_ts\x18\x06 \x01(\x04R\x06readTs\"\xdc\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1728,7 +1736,9 @@ const file_perkvpb_store_txn_proto_rawDesc = "" +
 	" \x01(\bR\aisLarge\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\v \x01(\bR\bisDryRun\x12'\n" +
-	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\"f\n" +
+	"\x0fis_low_priority\x18\x8e\x02 \x01(\bR\risLowPriority\x12\x1e\n" +
+	"\n" +
+	"is_restore\x18\xb6\x02 \x01(\bR\tisRestore\"f\n" +
 	"\x18ReserveLockMemoryRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\rR\bkeyCount\x12\x12\n" +

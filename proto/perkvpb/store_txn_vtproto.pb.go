@@ -207,6 +207,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.IsLarge = m.IsLarge
 	r.IsDryRun = m.IsDryRun
 	r.IsLowPriority = m.IsLowPriority
+	r.IsRestore = m.IsRestore
 	if rhs := m.PrimaryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -841,6 +842,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		return false
 	}
 	if this.IsLowPriority != that.IsLowPriority {
+		return false
+	}
+	if this.IsRestore != that.IsRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1784,6 +1788,18 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRestore {
+		i--
+		if m.IsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsLowPriority {
 		i--
@@ -2922,6 +2938,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLowPriority {
+		n += 3
+	}
+	if m.IsRestore {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4723,6 +4742,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8001,6 +8040,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLowPriority = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,12 @@ func (a *Audit) Close() {
 }
 
 // DrawKey returns a key of the run, for splits and moves.
-func (a *Audit) DrawKey(random *rand.Rand) []byte { return a.encodeKey(random.IntN(totalKeyCount)) }
+func (a *Audit) DrawKey(random *rand.Rand) []byte {
+	if random.IntN(ledgerCallStride) == 0 {
+		return a.drawEntryKey(random)
+	}
+	return a.encodeKey(random.IntN(totalKeyCount))
+}
 
 // WaitForLoad returns once loadedWriteCount more writes are recorded, or ctx ends. A fault that follows it meets a
 // cluster that has recovered from the previous one and has commits in flight.
@@ -182,6 +187,9 @@ func (a *Audit) RunRound(injectFaults func()) error {
 	workers.Wait()
 	others.Wait()
 	final, err := a.readAllKeys()
+	if err == nil {
+		err = a.recordAllStatements()
+	}
 	if err != nil {
 		return fmt.Errorf("read the final state: %w", err)
 	}
@@ -206,16 +214,23 @@ func (a *Audit) checkRound(final *readRecord) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	checked := checkHistory(&a.history)
+	for _, write := range a.history.Writes {
+		if write.Postings != nil && write.Failure == nil {
+			a.ledger.Writes = append(a.ledger.Writes, write)
+		}
+	}
+	checked.checkLedger(&a.ledger)
 	a.counts["skipped_comparisons"] += checked.skippedCount
 	if violations := slices.Concat(a.failures, checked.violations); len(violations) > 0 {
 		file, err := os.CreateTemp(a.config.OutputDirectory, "history-*.gob")
 		if err == nil {
-			err = errors.Join(gob.NewEncoder(file).Encode(&a.history), file.Close())
+			encoder := gob.NewEncoder(file)
+			err = errors.Join(encoder.Encode(&a.history), encoder.Encode(&a.ledger), file.Close())
 		}
 		return errors.Join(err, fmt.Errorf("%d violations under %q, with the history in %q:\n%s", len(violations),
 			a.keySpace, a.config.OutputDirectory, strings.Join(violations[:min(len(violations), maxPrintedCount)], "\n")))
 	}
-	a.history = history{Initial: make([]value, totalKeyCount)}
+	a.history, a.ledger.Statements = history{Initial: make([]value, totalKeyCount)}, nil
 	a.history.Timestamps = []timestampRecord{{final.interval, final.Interface, final.Timestamp}}
 	for _, finalRow := range final.Rows {
 		a.history.Initial[finalRow.Key] = finalRow.Value
@@ -243,7 +258,7 @@ func (a *Audit) checkCoverage() (err error) {
 		"gateway.transaction.commits", "gateway.reads", "tikv.transaction.commits", "tikv.reads",
 		"merged.batch.commits", "merged.transaction.commits", "merged.reads", "load.commits", "native.own.reads",
 		"json.batch.commits", "json.transaction.commits", "json.reads",
-		"grpc.batch.commits", "grpc.transaction.commits", "grpc.reads", "late_resolutions.answers",
+		"grpc.batch.commits", "grpc.transaction.commits", "grpc.reads", "late_resolutions.answers", "sequenced.commits", "deletions",
 	} {
 		if a.counts[name] == 0 {
 			err = errors.Join(err, fmt.Errorf("%s is 0: expected at least 1", name))

@@ -218,6 +218,8 @@ func (g gatewayFrontEnd) newResolver(token string) resolveFunc {
 
 func (g gatewayFrontEnd) executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error {
 	operations := []*pb.Operation{{Key: markerKey, Action: &pb.Operation_InsertValue{InsertValue: []byte(markerValue)}}}
+	operations = g.appendGatewayPostings(operations, write.Postings)
+	offset := len(operations)
 	for _, o := range write.Operations {
 		encoded := &pb.Operation{Key: g.encodeKey(o.Key)}
 		switch {
@@ -244,15 +246,17 @@ func (g gatewayFrontEnd) executeBatch(ctx context.Context, markerKey []byte, wri
 	switch detail := findErrorDetail(err); {
 	case err == nil:
 		write.CommitTS, write.Sequence = response.CommitTs, int(response.Sequence)
-		for _, result := range response.Values[min(1, len(response.Values)):] {
-			write.Results = append(write.Results, newValue(result.Value, result.Found))
+		var results []value
+		for _, result := range response.Values {
+			results = append(results, newValue(result.Value, result.Found))
 		}
+		write.setResults(results, offset)
 	case detail == nil:
 		return &unknownOutcome{func(ctx context.Context) (uint64, error) { return g.cancelBatch(ctx, markerKey) }, false}
 	case detail.CommitToken != "":
 		return &unknownOutcome{g.newResolver(detail.CommitToken), true}
 	case detail.FailedOperation != nil:
-		write.Failure = &conditionFailure{Index: int(detail.FailedOperation.Index) - 1}
+		write.Failure = &conditionFailure{Index: int(detail.FailedOperation.Index) - offset}
 		if found := detail.FailedOperation.Value; found != nil {
 			write.Failure.Found = new(newValue(found.Value, found.Found))
 		}

@@ -95,3 +95,7 @@ func (g grpcGateway) ResolveCommit(
 ) (*pb.ResolveCommitResponse, error) {
 	return invokeMethod[pb.ResolveCommitResponse](ctx, g, pb.GatewayResolveCommitProcedure, request)
 }
+
+func (g grpcGateway) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	return invokeMethod[pb.DeleteRangeResponse](ctx, g, pb.GatewayDeleteRangeProcedure, request)
+}

@@ -34,9 +34,10 @@ type commitFunc func(ctx context.Context, write *writeRecord) error
 type resolveFunc func(ctx context.Context) (commitTS uint64, err error)
 
 type batchExecutor interface {
-	// executeBatch first inserts markerKey, which is unique, and then applies write.Operations.
+	// executeBatch first inserts markerKey, which is unique, and then applies write.Postings and write.Operations.
 	// Only the Go client accepts a nil markerKey, which omits that insert.
 	executeBatch(ctx context.Context, markerKey []byte, write *writeRecord) error
+	deleteRange(ctx context.Context, startKey, endKey []byte) error
 }
 
 type unknownOutcome struct {
@@ -175,6 +176,7 @@ func (n nativeFrontEnd) executeBatch(ctx context.Context, markerKey []byte, writ
 	if markerKey != nil {
 		operations = append(operations, client.InsertValue(markerKey, []byte(markerValue)))
 	}
+	operations = n.appendNativePostings(operations, write.Postings)
 	offset := len(operations)
 	for _, o := range write.Operations {
 		key := n.encodeKey(o.Key)
@@ -191,8 +193,10 @@ func (n nativeFrontEnd) executeBatch(ctx context.Context, markerKey []byte, writ
 		return nil
 	}
 	write.CommitTS, write.Sequence = uint64(result.CommitTS), result.Sequence
-	for _, content := range result.Values[min(offset, len(result.Values)):] {
-		write.Results = append(write.Results, newValue(content, content != nil))
+	var results []value
+	for _, content := range result.Values {
+		results = append(results, newValue(content, content != nil))
 	}
+	write.setResults(results, offset)
 	return n.convertCommitError(write, err)
 }

@@ -42,7 +42,7 @@ func (w *worker) recordWrite(write *writeRecord, send commitFunc) {
 	case write.Failure == nil:
 		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".commits")
 	case write.Failure.Index < 0:
-		w.recordFailure(fmt.Sprintf("a batch found its own marker key, so it was applied before: %+v", *write))
+		w.recordFailure(fmt.Sprintf("a batch failed at its own marker key or at a posting, so it was applied before: %+v", *write))
 	default:
 		appendRecord(&w.recorder, &w.history.Writes, write, write.Interface+".failed_conditions")
 	}

@@ -77,6 +77,7 @@ func applyOperation(o operation, current value) (next value, isSatisfied bool) {
 type writeRecord struct {
 	interval
 	Interface  string
+	Postings   []posting // In a batch, they precede Operations.
 	Operations []operation
 	StartTS    uint64 // 0 for a batch.
 	CommitTS   uint64
@@ -137,6 +138,7 @@ type recorder struct {
 	startTime  time.Time
 	mutex      sync.Mutex
 	history    history
+	ledger     ledgerHistory
 	counts     map[string]int
 	failures   []string
 	markerKeys [][]byte // Of the committed batches of all rounds.

@@ -96,6 +96,9 @@ func (w *worker) runCalls(ctx context.Context, name string, meanInterval time.Du
 		default:
 			w.runRead(name)
 		}
+		if hasBatches && w.random.IntN(ledgerCallStride) == 0 {
+			w.runLedgerCall(name, executor)
+		}
 		w.incrementCount("calls")
 	}
 }

@@ -71,7 +71,7 @@ func (r *Range) applyToTable(effect *keyEffect, now time.Time) error {
 		prewritten = effect.newLock(now)
 	}
 	if prewritten == nil || r.locks.filter.getCounter(prewritten.keyHash).Load() != 0 {
-		current = r.locks.findLock(effect.key)
+		current = r.locks.findLockAsWriter(effect.key)
 	}
 	if current != nil && current.isReleased {
 		// Readers may ignore a new lock, so they must first see the previous one's version.

@@ -40,7 +40,7 @@ func (r *Range) findOnePhaseCommit(keys decoder, scratch *applyScratch) (remaind
 		return decoder{}, false
 	}
 	for keys.readKeyEffect(header, &prewrite) {
-		if !remainder.readKeyEffect(commitHeader, &commit) || !bytes.Equal(commit.key, prewrite.key) || r.locks.findLock(commit.key) != nil {
+		if !remainder.readKeyEffect(commitHeader, &commit) || !bytes.Equal(commit.key, prewrite.key) || r.locks.findLockAsWriter(commit.key) != nil {
 			return decoder{}, false
 		}
 	}

@@ -82,7 +82,7 @@ func (r *Range) applyWindow(window *effectWindow) error {
 	now, prewritten := time.Now(), new(Lock)
 	for entries := x.entries; len(entries) > 0; {
 		key := x.getKey(entries[0])
-		stored := r.locks.findLock(key)
+		stored := r.locks.findLockAsWriter(key)
 		current := stored
 		var prewriteHeader *effectHeader // Not nil if current is no longer derived from stored.
 		for ; len(entries) > 0 && bytes.Equal(x.getKey(entries[0]), key); entries = entries[1:] {

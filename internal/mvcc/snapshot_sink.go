@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +19,9 @@ import (
 	"github.com/perkv/perkv/internal/kv"
 	pb "github.com/perkv/perkv/proto/perkvpb"
 )
+
+// recordsPerYield keeps requests from waiting for a whole chunk, which takes milliseconds.
+const recordsPerYield = 128
 
 // stagedTableSize is the size at which a staged table ends, at the next user key.
 const stagedTableSize = 32 << 20
@@ -100,7 +104,10 @@ func (s *SnapshotSink) WriteChunk(chunk []byte) error {
 	case chunkLocks:
 		return s.addLockPage(payload)
 	case chunkRecords:
-		for d := (decoder{data: payload}); len(d.data) > 0; {
+		for d, count := (decoder{data: payload}), 1; len(d.data) > 0; count++ {
+			if count%recordsPerYield == 0 {
+				runtime.Gosched()
+			}
 			recordKey, value := d.readBytes(), d.readBytes()
 			if d.isMalformed || !isRecordKey(recordKey) {
 				return s.newDamageError("malformed record")

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"io"
 	"iter"
+	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -75,7 +76,10 @@ func (s *SnapshotSource) ReadChunk() ([]byte, error) {
 
 func (s *SnapshotSource) readRecords() error {
 	s.chunk = append(s.chunk[:0], chunkRecords)
-	for iterator := s.captured.iterator; len(s.chunk) < snapshotChunkSize; {
+	for iterator, count := s.captured.iterator, 1; len(s.chunk) < snapshotChunkSize; count++ {
+		if count%(4*recordsPerYield) == 0 { // Reading a record costs a quarter of staging it.
+			runtime.Gosched()
+		}
 		if iterator.Valid() {
 			value, err := readValue(iterator)
 			if err != nil {

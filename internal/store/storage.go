@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/perkv/perkv/internal/admission"
 	"github.com/perkv/perkv/internal/datadir"
@@ -19,6 +21,7 @@ import (
 // storageState is the part of a store that manages its data files and its disk space.
 type storageState struct {
 	engine                     *mvcc.Engine
+	stagingSlots               *semaphore.Weighted // For the chunks of incoming snapshots.
 	checksums                  checksumTable
 	readSafePoint, gcSafePoint atomic.Uint64
 	outcomeSafePoints          outcomeSafePoints
@@ -35,6 +38,8 @@ func (s *store) openEngine(fs vfs.FS) (ranges []*mvcc.Range, err error) {
 	} else if err != nil {
 		return nil, err
 	}
+	// Staging a snapshot is bound by the CPU, and half of the processors stay free for requests.
+	s.stagingSlots = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 2)))
 	s.engine, ranges, err = mvcc.OpenEngine(mvcc.Config{
 		ClusterID: s.directory.GetIdentity().ClusterID, Metrics: s.metrics,
 		Config: engine.Config{

@@ -46,6 +46,10 @@ func (s *store) ReceiveSnapshot(groupID uint64, checkpoint multiraft.Checkpoint,
 
 // WriteChunk implements multiraft.SnapshotSink.
 func (i *incomingSnapshot) WriteChunk(chunk []byte) error {
+	if err := i.store.stagingSlots.Acquire(i.store.ctx, 1); err != nil {
+		return err
+	}
+	defer i.store.stagingSlots.Release(1)
 	if err := i.SnapshotSink.WriteChunk(chunk); err != nil {
 		return err
 	}

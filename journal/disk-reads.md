@@ -61,3 +61,40 @@ reached the limit from which the store rejects everything, cached reads included
 
 A bulk load leaves tables of 3 MB. 22 GB were 6,500 of them, and with a limit of 20,000 open files the store kept 5,000 open: reopening took 5% of its CPU.
 100 GB would have exceeded the cap of 16,384 under any limit. Both bounds were raised.
+
+## Under a memory limit
+[docs/workloads.md](../docs/workloads.md#with-a-limit-on-the-page-cache) has the run on an idle machine. It has 18 GB where the goal is 50 or more, and it
+ended before the limit was reached, so it shows a cold start but no steady eviction. Its slow seconds were not traced. Point reads were 14% of the profile, and scans 10%.
+Two earlier runs with 22 GB shared their disk and CPUs with other jobs, and had seconds with a p99 of hundreds of milliseconds long after the start in one of them. They showed that reloading
+index blocks took 7 to 10% of the CPU, when the block cache could not use the version cache's unused share.
+
+## Rebuilds
+A copy costs its sender about 3 ns a byte and its receiver 10, most of that to build and compress tables. In traces of 2 s, 510 goroutines of the receiver waited over
+1.5 ms to run, and 39 of a sender. Staging now uses at most half of the processors, and both sides yield within a chunk. One run each; the p99 is the transfers', of each second:
+
+| Machine | Staging | MB/s | Median p99 before; during | Highest p99 during |
+| --- | --- | --- | --- | --- |
+| Idle, 20 vCPUs, 4,000/s | Unlimited | 121 | 4.6; 9.5 ms | 202 ms |
+| | Limited | 125 | 5.6; 9.2 ms | 28 ms |
+| Busy, 8 vCPUs, 2,000/s | Unlimited | 133 | 6.2; 10 ms | 43 ms |
+| | Limited | 133 | 7.4; 10 ms | 25 ms |
+
+The medians do not differ. The highest seconds do, but the first run also followed the bulk load directly, so the gain is not established. All stores shared one disk,
+whose log syncs the copies may delay. Sending table blocks as they are would remove most of the receiver's work, and needs a new snapshot format.
+
+## Other workloads
+Against the previous release on an idle 32-core machine, with five groups of benchmarks at once on 6 vCPUs each and one disk. Medians of three alternating runs, as wall time over the
+release's; 1.11 is 90% of its speed. The host delayed the new build's vCPUs more in two of its runs.
+
+| Workload | Ratio |
+| --- | --- |
+| Full scans, forward; reverse | 0.90-1.04; 1.09-1.20 |
+| `LoadRows`; bulk load by transactions | 0.90; 1.07-1.15 |
+| Deletes; with the first scan after them | 1.29; 1.15 |
+| Transactions of 1 to 500,000 keys | 1.09-1.28 |
+| Sequential inserts | 1.18-1.19 |
+| Reads of one value up to 4 KiB; larger | 1.14-1.15; 0.78-1.01 |
+| Writes of one value up to 400 KiB; of 4 MiB | 0.93-1.18; 1.37 |
+
+Searches of the lock tree were a quarter of the servers' CPU in large transactions and deletes. With path hints in trees of 512 locks or more, the servers' CPU for those benchmarks fell from
+1.05-1.09 times the release's to 0.97, with both builds running at once on the same 3 vCPUs. A small read's client now asks the followers itself, which moves about 9 µs from the servers to it.

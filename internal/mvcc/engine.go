@@ -131,7 +131,8 @@ func OpenEngine(config Config) (*Engine, []*Range, error) {
 	e.keyFilters.initialize(config.MemoryLimit)
 	e.memTableFilter.initialize(config.GetMemTableSize())
 	config.OnFlushEnd = e.memTableFilter.handleFlushEnd
-	config.GetSharedCacheSize = func() int64 { return int64(e.cache.getStatistics().allocatedSize) }
+	cache := e.cache // Tests replace the field while the sampler runs.
+	config.GetSharedCacheSize = func() int64 { return int64(cache.getStatistics().allocatedSize) }
 
 	var err error
 	if e.db, err = engine.Open(e.lifetime, config.Config); err != nil {

@@ -24,10 +24,10 @@ const (
 )
 
 const (
-	// While over a quarter of the recent attempts are wasted, only one batch in probeInterval tries the fast path.
-	wasteScale, maxWaste = 1 << 16, wasteScale / 4
-	wasteSampleCount     = 32 // The span of the moving average.
-	probeInterval        = 32
+	// A share is high above a quarter. While that of the wasted attempts is, only one batch in probeInterval tries the fast path.
+	shareScale, maxLowShare = 1 << 16, shareScale / 4
+	shareSampleCount        = 32 // The span of the moving average.
+	probeInterval           = 32
 )
 
 // ErrFallback reports that the fast path was not tried or had no effect.
@@ -48,25 +48,32 @@ func IsSmall(operations []*pb.BatchOperation) bool {
 	return count <= MaxFastOperationCount && size <= MaxFastSize
 }
 
+// shareMeter measures the share of recent samples that are true. Concurrent updates may be lost, which only drops samples.
+type shareMeter struct {
+	share atomic.Int32 // A moving average, in units of 1/shareScale.
+}
+
+func (m *shareMeter) isHigh() bool { return m.share.Load() > maxLowShare }
+
+func (m *shareMeter) recordSample(isTrue bool) {
+	share, sample := m.share.Load(), int32(0)
+	if isTrue {
+		sample = shareScale
+	}
+	if change := (sample - share) / shareSampleCount; change != 0 {
+		m.share.Store(share + change)
+	}
+}
+
 // wasteMeter measures the share of attempts that fall back, or that lock keys for a batch that fails. Each costs more than its
-// batch would have cost at its home. Concurrent updates may be lost, which only drops samples.
+// batch would have cost at its home.
 type wasteMeter struct {
-	share        atomic.Int32 // A moving average, in units of 1/wasteScale.
+	shareMeter
 	skippedCount atomic.Uint32
 }
 
 func (m *wasteMeter) admitAttempt() bool {
-	return m.share.Load() <= maxWaste || m.skippedCount.Add(1)%probeInterval == 0
-}
-
-func (m *wasteMeter) recordAttempt(isWasted bool) {
-	share, sample := m.share.Load(), int32(0)
-	if isWasted {
-		sample = wasteScale
-	}
-	if change := (sample - share) / wasteSampleCount; change != 0 {
-		m.share.Store(share + change)
-	}
+	return !m.isHigh() || m.skippedCount.Add(1)%probeInterval == 0
 }
 
 // fastAttempt is one attempt of a batch on the fast path.
@@ -153,7 +160,7 @@ func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchReq
 	commitTS, err := s.connection.Coordinator.CommitOperations(ctx, &a.OperationsTransaction)
 	switch {
 	case commitTS != 0:
-		s.waste.recordAttempt(false)
+		s.waste.recordSample(false)
 		if last := &a.Ranges[len(a.Ranges)-1]; last.IsEvaluated && last.Request.QueuedOperationNumber != 0 {
 			s.recordQueuedCommit(busiestKey, &last.Response)
 		}
@@ -162,14 +169,14 @@ func (s *Sender) SendOnFastPath(ctx context.Context, request *pb.ExecuteBatchReq
 	case kv.HasCode(err, pb.Code_CODE_OUTCOME_UNKNOWN):
 		return &UnknownError{AnchorKey: bytes.Clone(a.PrimaryKey), BatchID: a.StartTS, IsTransaction: true, Cause: err, ReleaseHold: a.ReleaseHold}
 	case a.collectFailure(response):
-		s.waste.recordAttempt(a.hasLockedKeys())
+		s.waste.recordSample(a.hasLockedKeys())
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case kv.HasCode(err, pb.Code_CODE_OVERLOADED) && !kv.ConvertError(err).IsQueueFull:
 		return err
 	}
-	s.waste.recordAttempt(true)
+	s.waste.recordSample(true)
 	return ErrFallback
 }
 

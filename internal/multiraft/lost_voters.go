@@ -84,18 +84,16 @@ func (s *checkState) listLargeGroups(nodeID kv.NodeID) iter.Seq2[uint64, *pb.Mem
 	}
 }
 
-// queryNewlyRequiredPeers resumes the queries of the peers without an answer, if requireSubstitutes has made one of them required
-// since previousState. The others may be voters beside it.
+// queryNewlyRequiredPeers resumes the queries of every peer if a pending one has become required since previousState. The queries of a
+// peer that was not required may have paused at an inconclusive answer, or before the first, and the others may be voters beside it.
 func (h *Host) queryNewlyRequiredPeers(previousState *checkState) {
 	state := h.peerCheck.state.Load()
 	if !slices.ContainsFunc(state.pendingNodeIDs, func(nodeID kv.NodeID) bool {
-		return state.peers[nodeID].isAwaited() && !previousState.peers[nodeID].isRequired
+		return state.peers[nodeID].isRequired && !previousState.peers[nodeID].isRequired
 	}) {
 		return
 	}
-	for nodeID, result := range state.peers {
-		if result.ends == nil {
-			syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
-		}
+	for nodeID := range state.peers {
+		syncutil.SendSignal(h.getPeer(nodeID).queryWakeup)
 	}
 }

@@ -17,4 +17,6 @@
 
 - **Cost:** if two of five stores stay down and a third has crashed, declaring one of the two lost no longer suffices. `perkv status` names the other.
   Groups of three are unaffected: there, the lost and the restarted store are a majority, which is reported as an incident.
+- **What failed:** the first fix woke only the queries of a newly required peer that had never responded. One whose last response was inconclusive stayed paused, and
+  suspended a replica for ever: seed 22285, in 3 of 12 repeats. Every query now resumes, and 36 repeats passed. Only the simulation covers that.
 - **Rejected:** keeping the floor of a lost peer. No other log may ever reach it, and the replica would then never vote.

@@ -71,6 +71,7 @@ type peerResult struct {
 	promisedTerms   map[uint64]uint64         // The terms that the peer had synced before the answer that set its floor.
 	largeGroupTerms map[uint64]uint64         // Those of promisedTerms for which the end in that answer had a large membership.
 	unadoptedTerms  map[uint64]uint64         // The terms that a required peer has reported, and the local replicas have not reached.
+	recoveredNonce  uint64                    // Of the first process that has answered after its recovery, or 0.
 	round           uint64                    // The value of checkState.round before the last answered query.
 }
 
@@ -279,7 +280,7 @@ func (h *Host) relayPosition(request *pb.RaftPositionRequest, reply *pb.RaftPosi
 }
 
 // applyAnswer sets the floors from the first answer, and from one that follows a provisional end, an outdated end or
-// promisedTerms, or first describes a forgotten group. It returns the terms that came with those floors. It raises no other floor:
+// promisedTerms, first describes a forgotten group, or withdraws a floor. It returns the terms that came with those floors. It raises no other floor:
 // later entries were not acknowledged before the restart. It lowers one if a leader has replaced the peer's entries, and drops one
 // whose holder cannot be elected.
 func (r *peerResult) applyAnswer(
@@ -288,6 +289,10 @@ func (r *peerResult) applyAnswer(
 	previous, didAwaitVoter := *r, r.awaitsVoter() || r.isRecovering || r.isAwaitingPeer
 	r.position, r.ends, r.round = response.ReceiverPosition, indexLogEnds(response.LogEnds), stateAtQuery.round
 	r.floors, r.provisionalEnds, terms = map[uint64]*pb.RaftLogEnd{}, map[uint64]*pb.RaftLogEnd{}, map[uint64]uint64{}
+	if r.recoveredNonce == 0 && !response.IsRecovering {
+		r.recoveredNonce = response.ReceiverPosition.GetNonce()
+	}
+	isSameProcess := !response.IsRecovering && response.ReceiverPosition.GetNonce() == previous.recoveredNonce
 	r.promisedTerms = mergeMaxima(previous.promisedTerms, promisedTerms)
 	largeGroupTerms := maps.Clone(promisedTerms)
 	maps.DeleteFunc(largeGroupTerms, func(groupID, _ uint64) bool { return !hasLargeMembership(r.ends[groupID]) })
@@ -295,7 +300,8 @@ func (r *peerResult) applyAnswer(
 	for groupID, end := range r.ends {
 		switch floor := previous.floors[groupID]; {
 		case previous.ends == nil || previous.provisionalEnds[groupID] != nil || stateAtQuery.isEndOutdated(previous, groupID) ||
-			promisedTerms[groupID] != 0 || didAwaitVoter && isFirstDescription(previous.ends[groupID], end):
+			promisedTerms[groupID] != 0 || didAwaitVoter && isFirstDescription(previous.ends[groupID], end) ||
+			isSameProcess && isFloorWithdrawn(floor, end):
 			r.floors[groupID], terms[groupID] = end, end.CurrentTerm
 			if end.IsSuspended {
 				r.provisionalEnds[groupID] = end

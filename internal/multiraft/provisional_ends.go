@@ -46,6 +46,12 @@ func (s *checkState) raiseToFloors(membership *pb.Membership, end *pb.RaftLogEnd
 	return omitted != nil && isLogEndAfter(omitted, end.Term, end.Index)
 }
 
+// isFloorWithdrawn reports whether the process that has passed on floor, which may be nil, has released it since, and says so in the
+// provisional end. Its receiver must release it too: two replicas that kept each other's would both stay provisional, and never vote.
+func isFloorWithdrawn(floor, end *pb.RaftLogEnd) bool {
+	return floor.GetIsLost() && end.IsSuspended && isLogEndAfter(floor, end.Term, end.Index)
+}
+
 // hasLargeMembership reports whether the sender of end, which may be nil, knows that the group is large. Otherwise end lacks the
 // fields of describeRecovery, and its sender may have lost the split, the checkpoint or the membership change with an old disk.
 func hasLargeMembership(end *pb.RaftLogEnd) bool { return isLargeMembership(end.GetMembership()) }
